@@ -153,7 +153,9 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
             List.of(),
             evidence,
             predecessor,
-            pulses.own());
+            pulses.own(),
+            handover.custody(),
+            Report.Requests.NONE);
     released
         .keepers()
         .forEach(

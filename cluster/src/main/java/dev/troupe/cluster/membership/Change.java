@@ -2,6 +2,8 @@ package dev.troupe.cluster.membership;
 
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Horizon;
+import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.Bytes;
@@ -23,14 +25,17 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * What differs between two agreements, packed: a seat takes two bytes. The change from nothing is
+ * What differs between two agreements, packed: a seat takes ten bytes. The change from nothing is
  * the whole agreement, so one format serves the log, the network and the disk.
  */
 public record Change(Bytes bytes) {
-  private static final byte FORMAT = 4;
+  private static final byte FORMAT = 5;
 
-  /** A disk may still have a view in this format. */
-  private static final byte WITHOUT_LINEAGES = 3;
+  // A disk may still have a view in any earlier format. These are the first to have each part.
+  private static final byte WITH_LOCATIONS = 2;
+  private static final byte WITH_REMOVED = 3;
+  private static final byte WITH_LINEAGES = 4;
+  private static final byte WITH_HORIZON = 5;
 
   private interface Writer<T> {
     void write(T element) throws IOException;
@@ -57,10 +62,14 @@ public record Change(Bytes bytes) {
       writeMembers(out, base.view().members(), next.view().members());
       writeAll(out, next.view().leaving(), out::writeUTF);
       writeAll(out, next.view().declared(), out::writeUTF);
-      writeUnconfirmed(out, next.view().unconfirmed());
+      writeNumbers(out, Map.of(), next.view().unconfirmed());
       writeLocations(out, base.locations(), next.locations());
       writeAll(out, next.removed(), node -> writeId(out, node));
       writeGroups(out, base.view().groups(), next.view());
+      writeNumbers(out, base.view().admitted(), next.view().admitted());
+      writeHorizon(out, next.view().horizon());
+      writeLoss(out, next.view().loss());
+      out.writeLong(next.view().logsSince());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -84,7 +93,7 @@ public record Change(Bytes bytes) {
   Agreement applyTo(Agreement base) {
     try (var in = new DataInputStream(new ByteArrayInputStream(bytes.toArray()))) {
       byte format = in.readByte();
-      if ((format != FORMAT && format != WITHOUT_LINEAGES) || in.readLong() != base.number()) {
+      if (format < 1 || format > FORMAT || in.readLong() != base.number()) {
         throw new IOException("a view in an unknown format, or meant to follow another view");
       }
       long number = in.readLong();
@@ -95,13 +104,30 @@ public record Change(Bytes bytes) {
       Map<String, Member> members = readMembers(in, base.view().members());
       Set<String> leaving = Set.copyOf(readAll(in, in::readUTF));
       Set<String> declared = Set.copyOf(readAll(in, in::readUTF));
-      Map<String, Long> unconfirmed = new TreeMap<>();
-      readAll(in, () -> Map.entry(in.readUTF(), in.readLong()))
-          .forEach(entry -> unconfirmed.put(entry.getKey(), entry.getValue()));
-      Map<NodeId, Location> locations = readLocations(in, base.locations(), format);
-      List<NodeId> removed = readAll(in, () -> readId(in));
-      List<Group> groups = readGroups(in, base.view().groups(), List.copyOf(members.keySet()));
+      Map<String, Long> unconfirmed =
+          format < WITH_LOCATIONS ? Map.of() : readNumbers(in, Map.of());
+      Map<NodeId, Location> locations =
+          format < WITH_LOCATIONS ? Map.of() : readLocations(in, base.locations(), format);
+      List<NodeId> removed = format < WITH_REMOVED ? List.of() : readAll(in, () -> readId(in));
+      List<Group> groups =
+          readGroups(in, base.view().groups(), List.copyOf(members.keySet()), format);
       var view = new View(number, members, leaving, declared, unconfirmed, groups);
+      if (format >= WITH_HORIZON) {
+        Map<String, Long> admitted = readNumbers(in, base.view().admitted());
+        admitted.keySet().retainAll(members.keySet());
+        view =
+            new View(
+                number,
+                members,
+                leaving,
+                declared,
+                unconfirmed,
+                groups,
+                admitted,
+                readHorizon(in),
+                readLoss(in),
+                in.readLong());
+      }
       return new Agreement(cluster, epoch, voters, outgoing, view, locations, removed);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -144,15 +170,63 @@ public record Change(Bytes bytes) {
     return members;
   }
 
-  private static void writeUnconfirmed(DataOutputStream out, Map<String, Long> unconfirmed)
-      throws IOException {
+  /** Writes the entries that are new or changed. */
+  private static void writeNumbers(
+      DataOutputStream out, Map<String, Long> before, Map<String, Long> after) throws IOException {
     writeAll(
         out,
-        unconfirmed.entrySet(),
+        after.entrySet().stream()
+            .filter(entry -> !entry.getValue().equals(before.get(entry.getKey())))
+            .toList(),
         entry -> {
           out.writeUTF(entry.getKey());
           out.writeLong(entry.getValue());
         });
+  }
+
+  private static Map<String, Long> readNumbers(DataInputStream in, Map<String, Long> before)
+      throws IOException {
+    Map<String, Long> numbers = new HashMap<>(before);
+    for (int left = in.readUnsignedShort(); left > 0; left--) {
+      numbers.put(in.readUTF(), in.readLong());
+    }
+    return numbers;
+  }
+
+  private static void writeHorizon(DataOutputStream out, Horizon horizon) throws IOException {
+    out.writeLong(horizon.passed());
+    out.writeLong(horizon.earlier());
+    out.writeLong(horizon.due());
+    out.writeBoolean(horizon.quiet());
+    writeAll(out, horizon.givenUp(), node -> writeId(out, node));
+  }
+
+  private static Horizon readHorizon(DataInputStream in) throws IOException {
+    return new Horizon(
+        in.readLong(),
+        in.readLong(),
+        in.readLong(),
+        in.readBoolean(),
+        readAll(in, () -> readId(in)));
+  }
+
+  private static void writeLoss(DataOutputStream out, Loss loss) throws IOException {
+    writeAll(
+        out,
+        loss.shards().entrySet(),
+        entry -> {
+          out.writeShort(entry.getKey());
+          out.writeLong(entry.getValue());
+        });
+    writeAll(out, loss.homes(), out::writeUTF);
+  }
+
+  private static Loss readLoss(DataInputStream in) throws IOException {
+    Map<Integer, Long> shards = new HashMap<>();
+    for (int left = in.readUnsignedShort(); left > 0; left--) {
+      shards.put(in.readUnsignedShort(), in.readLong());
+    }
+    return new Loss(shards, Set.copyOf(readAll(in, in::readUTF)));
   }
 
   /**
@@ -182,7 +256,7 @@ public record Change(Bytes bytes) {
     for (int left = in.readUnsignedShort(); left > 0; left--) {
       NodeId node = readId(in);
       var location = new Location(in.readLong(), in.readLong(), in.readLong(), in.readLong());
-      locations.put(node, format == WITHOUT_LINEAGES ? location : location.with(in.readLong()));
+      locations.put(node, format < WITH_LINEAGES ? location : location.with(in.readLong()));
     }
     return locations;
   }
@@ -205,16 +279,22 @@ public record Change(Bytes bytes) {
               out,
               after.group(shard).seats(),
               seat -> out.writeShort(Collections.binarySearch(names, seat)));
+          writeAll(out, after.group(shard).taken(), out::writeLong);
+          out.writeByte(after.group(shard).formerSize());
         });
   }
 
-  private static List<Group> readGroups(DataInputStream in, List<Group> before, List<String> names)
-      throws IOException {
+  private static List<Group> readGroups(
+      DataInputStream in, List<Group> before, List<String> names, byte format) throws IOException {
     List<Group> groups = new ArrayList<>(before);
     for (int left = in.readUnsignedShort(); left > 0; left--) {
       int shard = in.readUnsignedShort();
       long since = in.readLong();
-      Group group = new Group(readAll(in, () -> names.get(in.readUnsignedShort())), since);
+      List<String> seats = readAll(in, () -> names.get(in.readUnsignedShort()));
+      Group group =
+          format < WITH_HORIZON
+              ? new Group(seats, since)
+              : new Group(seats, since, readAll(in, in::readLong), in.readByte());
       if (shard == groups.size()) {
         groups.add(group);
       } else {

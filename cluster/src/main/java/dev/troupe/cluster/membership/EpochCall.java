@@ -136,7 +136,7 @@ final class EpochCall {
     var replacements = new Replacements(base, number);
     shown.forEach(replacements::admit);
     Map<String, Long> unconfirmed = replacements.among(members.keySet());
-    View view = new View(number, members, leaving, Set.of(), unconfirmed, old.groups());
+    View view = old.followedBy(number, members, leaving, Set.of(), unconfirmed, old.groups());
     List<NodeId> removed = Removals.afterRestart(base, view, shown);
     return new Agreement(
         base.cluster(), number, survivors(base), List.of(), view, base.locations(), removed);

@@ -14,6 +14,7 @@ import dev.troupe.cluster.membership.MembershipMessage.Released;
 import dev.troupe.cluster.membership.MembershipMessage.RolledBack;
 import dev.troupe.cluster.membership.MembershipMessage.Tell;
 import dev.troupe.cluster.membership.MembershipMessage.WhoIsThere;
+import dev.troupe.cluster.membership.Report.Requests;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.protocol.Host;
@@ -73,6 +74,7 @@ public final class Membership implements Protocol<MembershipMessage> {
   private final Handover handover;
   private long confirmedAt;
   private Optional<NodeId> predecessor = Optional.empty();
+  private Requests requests = Requests.NONE;
   private volatile boolean hasOldFolder;
   private boolean hasWholeDisk = true;
   private boolean loaded;
@@ -199,6 +201,28 @@ public final class Membership implements Protocol<MembershipMessage> {
    */
   public boolean hasOldFolder() {
     return hasOldFolder;
+  }
+
+  /**
+   * This start has lost a store. A view after the one that it has now will admit it again, and so
+   * renew its seats in every {@linkplain View#roster roster}.
+   */
+  public void renewSeats() {
+    host.execute(
+        () ->
+            requests =
+                new Requests(standing.published(), requests.acceptLossThrough(), requests.logs()));
+  }
+
+  /** Asks for durable logs to be {@linkplain View#logsSince in use}, for good. */
+  public void useLogs() {
+    host.execute(
+        () -> requests = new Requests(requests.readmitAfter(), requests.acceptLossThrough(), true));
+  }
+
+  /** An operator accepts the {@linkplain View#loss loss} that the view of this number records. */
+  public void acceptLoss(long view) {
+    host.execute(() -> requests = new Requests(requests.readmitAfter(), view, requests.logs()));
   }
 
   /** A member has refused this node a stream, since {@code holder} has its name and is running. */
@@ -364,6 +388,8 @@ public final class Membership implements Protocol<MembershipMessage> {
       Optional<NodeId> earlier = last != null ? Optional.of(last.id()) : predecessor;
       hasWholeDisk =
           earlier.isEmpty() || earlier.map(NodeId::incarnation).equals(platform.stopped());
+    } else if (standing.published() == 0 && hasOldFolder) {
+      handover.onOldFolder();
     } else if (standing.published() == 0 && hasWholeDisk) {
       handover.onWholeDisk();
     }
@@ -405,7 +431,9 @@ public final class Membership implements Protocol<MembershipMessage> {
         declarations.names(),
         evidence(),
         predecessor,
-        pulses.own());
+        pulses.own(),
+        handover.custody(),
+        requests);
   }
 
   private Evidence evidence() {

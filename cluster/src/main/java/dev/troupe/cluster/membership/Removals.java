@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.placement.Conditions;
 import dev.troupe.cluster.protocol.Handover;
+import dev.troupe.cluster.view.Horizon;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
@@ -21,33 +22,55 @@ import java.util.stream.Stream;
  * <p>A node comes off the list when it has handed over, when an operator declares it gone, or when
  * a node joins with its disk and so takes on that duty. The last needs {@link Evidence} that it is
  * the very disk. That the old start has ended is not enough, since a snapshot looks like the disk
- * itself but lacks the later writes.
+ * itself but lacks the later writes. All come off it when the {@link Horizon} rises.
  */
 final class Removals {
-  /**
-   * Machines that die are listed until an operator says so. Beyond this, the oldest are dropped.
-   */
+  /** The horizon may wait for an operator. Beyond this, the oldest are dropped. */
   private static final int MOST = 1_000;
 
   private Removals() {}
 
-  /** The list for the agreement that follows {@code current} with the view {@code next}. */
-  static List<NodeId> after(
-      Agreement current, View next, Conditions conditions, List<Report> reports) {
+  /** The removed nodes that are waited for, and those that are {@linkplain Horizon#givenUp not}. */
+  record Lists(List<NodeId> removed, List<NodeId> givenUp) {
+    View recordedIn(View next) {
+      Horizon it = next.horizon();
+      return next.with(new Horizon(it.passed(), it.earlier(), it.due(), it.quiet(), givenUp));
+    }
+  }
+
+  /** The lists for the agreement that follows {@code current} with the view {@code next}. */
+  static Lists after(Agreement current, View next, Conditions conditions, List<Report> reports) {
     View view = current.view();
     List<NodeId> removed = new ArrayList<>(current.removed());
+    List<NodeId> givenUp = new ArrayList<>(view.horizon().givenUp());
     for (Member member : view.members().values()) {
       String name = member.name();
-      if (!next.members().containsKey(name)
-          && conditions.lost().contains(name)
-          && !conditions.declared().contains(name)) {
+      if (next.members().containsKey(name)) {
+        continue;
+      }
+      if (conditions.declared().contains(name)) {
+        givenUp.add(member.id());
+      } else if (conditions.lost().contains(name)) {
         removed.add(member.id());
+      } else if (reports.stream()
+          .anyMatch(report -> report.member().equals(member) && report.custody().inDoubt())) {
+        givenUp.add(member.id());
       }
     }
     removed.addAll(replaced(view, next));
-    removed.removeIf(
-        node -> reports.stream().anyMatch(report -> clears(report, node, current, next)));
-    return newest(removed);
+    for (NodeId node : List.copyOf(removed)) {
+      Optional<Report> handover =
+          reports.stream().filter(report -> hasHandedOver(report, node, current)).findFirst();
+      if (reports.stream().anyMatch(report -> joinsWithDisk(report, node, current, next))) {
+        removed.remove(node);
+      } else if (handover.isPresent() || isDeclared(node, next, reports)) {
+        removed.remove(node);
+        if (handover.map(report -> report.custody().inDoubt()).orElse(true)) {
+          givenUp.add(node);
+        }
+      }
+    }
+    return new Lists(newest(removed), newest(givenUp));
   }
 
   /** The same for a restart of the cluster, at which its nodes have shown this evidence. */
@@ -110,13 +133,26 @@ final class Removals {
         .or(() -> starts.stream().findFirst());
   }
 
-  private static boolean clears(Report report, NodeId removed, Agreement current, View next) {
+  private static boolean hasHandedOver(Report report, NodeId removed, Agreement current) {
     NodeId reporter = report.member().id();
     boolean isItself = reporter.equals(removed) || reporter.equals(AliasHandover.aliasOf(removed));
-    boolean hasItsDisk = report.evidence().hasDiskOf(removed, current);
-    boolean isHeir = hasItsDisk && report.predecessor().equals(Optional.of(removed));
-    return (report.stage() == Stage.HANDED_OVER && (isItself || isHeir))
-        || (next.holds(reporter) && hasItsDisk && reporter.name().equals(removed.name()))
-        || report.declared().stream().anyMatch(word -> isMeant(word, removed, next));
+    boolean isHeir =
+        report.evidence().hasDiskOf(removed, current)
+            && report.predecessor().equals(Optional.of(removed));
+    return report.stage() == Stage.HANDED_OVER && (isItself || isHeir);
+  }
+
+  private static boolean joinsWithDisk(
+      Report report, NodeId removed, Agreement current, View next) {
+    NodeId reporter = report.member().id();
+    return next.holds(reporter)
+        && reporter.name().equals(removed.name())
+        && report.evidence().hasDiskOf(removed, current);
+  }
+
+  private static boolean isDeclared(NodeId removed, View next, List<Report> reports) {
+    return reports.stream()
+        .flatMap(report -> report.declared().stream())
+        .anyMatch(word -> isMeant(word, removed, next));
   }
 }

@@ -1,6 +1,9 @@
 package dev.troupe.cluster.membership;
 
+import dev.troupe.cluster.protocol.Custody;
+import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +21,8 @@ import java.util.Optional;
  * @param evidence what it can show that earlier starts under its name have ended
  * @param predecessor the earlier start whose disk it has, if it knows of one
  * @param pulse the one on its disk
+ * @param custody what it tells of shared state
+ * @param requests what else it wants of the leader
  */
 public record Report(
     Member member,
@@ -32,4 +37,26 @@ public record Report(
     List<String> declared,
     Evidence evidence,
     Optional<NodeId> predecessor,
-    Pulse pulse) {}
+    Pulse pulse,
+    Custody custody,
+    Requests requests) {
+  /**
+   * What a member asks for until its start ends. Granting it twice changes nothing.
+   *
+   * @param readmitAfter it has lost a store in the view of this number, or 0
+   * @param acceptLossThrough an operator accepts the losses that were recorded up to this view
+   * @param logs whether it has a use for durable logs
+   */
+  public record Requests(long readmitAfter, long acceptLossThrough, boolean logs) {
+    static final Requests NONE = new Requests(0, 0, false);
+
+    /** Grants them in the next view. */
+    View grant(NodeId member, View next) {
+      View granted = next.readmitting(member, readmitAfter);
+      if (next.loss().shards().values().stream().allMatch(view -> view <= acceptLossThrough)) {
+        granted = granted.with(Loss.NONE);
+      }
+      return logs ? granted.withLogs() : granted;
+    }
+  }
+}

@@ -2,6 +2,7 @@ package dev.troupe.cluster.membership;
 
 import dev.troupe.cluster.placement.Conditions;
 import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.protocol.Custody;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
@@ -33,20 +34,33 @@ final class Steward {
 
   /** The agreement that should follow {@code current}, if any should. */
   Optional<Agreement> after(Agreement current, boolean needsNewLog) {
+    View view = current.view();
     View next = nextView(current);
-    List<NodeId> removed =
-        Removals.after(current, next, conditions(current.view()), heartbeats.reports());
+    Removals.Lists lists = Removals.after(current, next, conditions(view), heartbeats.reports());
+    next = withWhatWasTold(view, lists.recordedIn(next));
+    boolean hasRisen = next.horizon().passed() > view.horizon().passed();
+    List<NodeId> removed = hasRisen ? List.of() : lists.removed();
     List<NodeId> voters = new Electorate(heartbeats, current, next, conditions(next)).choose(self);
     boolean sameVoters = Set.copyOf(voters).equals(Set.copyOf(current.voters()));
     if (!voters.isEmpty() && (!sameVoters || needsNewLog || hasQuitter(current))) {
       return Optional.of(current.sealedBy(next, removed, voters).locating(heartbeats.evidence()));
     }
     // Until something follows a seal, a restart would have to wait for the outgoing voters too.
-    return current.outgoing().isEmpty()
-            && isAlike(current.view(), next)
-            && removed.equals(current.removed())
+    return current.outgoing().isEmpty() && isAlike(view, next) && removed.equals(current.removed())
         ? Optional.empty()
         : Optional.of(current.followedBy(next, removed).locating(heartbeats.evidence()));
+  }
+
+  private View withWhatWasTold(View view, View next) {
+    var told = new HashMap<NodeId, Custody>();
+    for (Report report : heartbeats.reports()) {
+      NodeId node = report.member().id();
+      if (view.holds(node)) {
+        told.put(node, report.custody());
+        next = report.requests().grant(node, next);
+      }
+    }
+    return Horizons.advance(view, next, told);
   }
 
   private View nextView(Agreement current) {
@@ -59,7 +73,7 @@ final class Steward {
     replacements.review(conditions, heartbeats);
     if (!leaving.isEmpty() && staying(members, leaving, declared).count() < Group.HOMES) {
       // The third copy has nowhere else to go. They go on asking, and leave when there is room.
-      return new View(
+      return view.followedBy(
           view.number() + 1,
           members,
           Set.of(),
@@ -89,7 +103,7 @@ final class Steward {
       }
     }
     declared.retainAll(members.keySet());
-    return new View(
+    return view.followedBy(
         view.number() + 1,
         members,
         leaving,
@@ -194,6 +208,9 @@ final class Steward {
         && one.leaving().equals(other.leaving())
         && one.declared().equals(other.declared())
         && one.unconfirmed().equals(other.unconfirmed())
-        && one.groups().equals(other.groups());
+        && one.groups().equals(other.groups())
+        && one.horizon().equals(other.horizon())
+        && one.loss().equals(other.loss())
+        && one.logsSince() == other.logsSince();
   }
 }

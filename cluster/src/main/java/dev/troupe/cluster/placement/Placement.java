@@ -33,7 +33,9 @@ public final class Placement {
     while (true) {
       List<Group> groups = new Round(view, conditions, 1).play();
       if (groups.equals(view.groups())) {
-        return view;
+        // The steps that led here were taken by nobody.
+        return new View(
+            1, byName, Set.of(), groups.stream().map(it -> new Group(it.seats(), 1)).toList());
       }
       view = new View(1, byName, Set.of(), groups);
     }

@@ -70,7 +70,8 @@ final class Round {
     }
     List<Group> next = new ArrayList<>();
     for (Seats group : groups) {
-      next.add(group.isChanged() ? new Group(group.names(), number) : view.group(next.size()));
+      Group last = view.group(next.size());
+      next.add(group.isChanged() ? last.step(group.names(), number) : last);
     }
     return next;
   }

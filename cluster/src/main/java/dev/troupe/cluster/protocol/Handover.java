@@ -49,6 +49,19 @@ public interface Handover {
    */
   default void onWholeDisk() {}
 
+  /**
+   * Before a member's first view: its data folder is empty, or older than its last start may have
+   * left it, as far as the cluster remembers that start.
+   */
+  default void onOldFolder() {}
+
+  /**
+   * What the node tells of its data, as a member or not. It is asked for several times a second.
+   */
+  default Custody custody() {
+    return Custody.NONE;
+  }
+
   /** A newer view. It holds no node of this name, and is given to no protocol otherwise. */
   void onView(View view);
 

@@ -1,5 +1,6 @@
 package dev.troupe.cluster.view;
 
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -11,8 +12,10 @@ import java.util.List;
  * @param seats 5 names; 3 in a cluster of 3 or 4; fewer only while the cluster is smaller than 3;
  *     one more while a seat changes hands. Each is a member of the view
  * @param since the number of the view that last changed the seats or their order
+ * @param taken for each seat, the number of the view that gave it to that name
+ * @param formerSize how many seats it had before its last step
  */
-public record Group(List<String> seats, long since) {
+public record Group(List<String> seats, long since, List<Long> taken, int formerSize) {
   /** How many nodes keep a copy of a shard's state. */
   public static final int HOMES = 3;
 
@@ -22,6 +25,19 @@ public record Group(List<String> seats, long since) {
   /** Makes the seats immutable. */
   public Group {
     seats = List.copyOf(seats);
+    taken = List.copyOf(taken);
+  }
+
+  /** A group whose seats were all given in one view. */
+  public Group(List<String> seats, long since) {
+    this(seats, since, Collections.nCopies(seats.size(), since), seats.size());
+  }
+
+  /** The group once the view of that number has given it these seats. */
+  public Group step(List<String> next, long number) {
+    List<Long> given =
+        next.stream().map(seats::indexOf).map(at -> at < 0 ? number : taken.get(at)).toList();
+    return new Group(next, number, given, seats.size());
   }
 
   /** The seats that store the shard's state. */

@@ -1,13 +1,18 @@
 package dev.troupe.cluster.view;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.troupe.process.NodeId;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * What the cluster has agreed on. No two different views have the same number.
@@ -20,6 +25,11 @@ import java.util.TreeSet;
  * @param unconfirmed members that have replaced a node of the same name which may still be running,
  *     each with the number of the view in which it did. They count towards no majority of a group
  * @param groups one for each shard; their number never changes
+ * @param admitted for each member, the number of the view that admitted this start, or admitted it
+ *     again after it had lost a store
+ * @param horizon which disks may still be merged
+ * @param loss what may be lost of shared state
+ * @param logsSince the number of the view from which durable logs are in use, or 0
  */
 public record View(
     long number,
@@ -27,7 +37,11 @@ public record View(
     Set<String> leaving,
     Set<String> declared,
     Map<String, Long> unconfirmed,
-    List<Group> groups) {
+    List<Group> groups,
+    Map<String, Long> admitted,
+    Horizon horizon,
+    Loss loss,
+    long logsSince) {
   /** Every view's number fits in so many bits. */
   public static final int NUMBER_BITS = 33;
 
@@ -38,11 +52,130 @@ public record View(
     declared = Collections.unmodifiableSet(new TreeSet<>(declared));
     unconfirmed = Collections.unmodifiableMap(new TreeMap<>(unconfirmed));
     groups = List.copyOf(groups);
+    admitted = Collections.unmodifiableMap(new TreeMap<>(admitted));
+  }
+
+  /** A view without a past, which admits all its members. */
+  public View(
+      long number,
+      Map<String, Member> members,
+      Set<String> leaving,
+      Set<String> declared,
+      Map<String, Long> unconfirmed,
+      List<Group> groups) {
+    this(
+        number,
+        members,
+        leaving,
+        declared,
+        unconfirmed,
+        groups,
+        members.keySet().stream().collect(Collectors.toMap(name -> name, _ -> number)),
+        Horizon.NONE,
+        Loss.NONE,
+        0);
   }
 
   /** A view in which nobody is declared gone or unconfirmed. */
   public View(long number, Map<String, Member> members, Set<String> leaving, List<Group> groups) {
     this(number, members, leaving, Set.of(), Map.of(), groups);
+  }
+
+  /** The view that follows this one. It admits the starts that are new. */
+  public View followedBy(
+      long next,
+      Map<String, Member> members,
+      Set<String> leaving,
+      Set<String> declared,
+      Map<String, Long> unconfirmed,
+      List<Group> groups) {
+    var since = new HashMap<String, Long>();
+    members.forEach(
+        (name, member) -> since.put(name, holds(member.id()) ? admittedIn(name) : next));
+    return new View(
+            next,
+            members,
+            leaving,
+            declared,
+            unconfirmed,
+            groups,
+            admitted,
+            horizon,
+            loss,
+            logsSince)
+        .admitting(since);
+  }
+
+  /** The same, with nobody declared gone or unconfirmed. */
+  public View followedBy(
+      long next, Map<String, Member> members, Set<String> leaving, List<Group> groups) {
+    return followedBy(next, members, leaving, Set.of(), Map.of(), groups);
+  }
+
+  /** A copy that admits a member again, unless a later view than {@code after} has done so. */
+  public View readmitting(NodeId member, long after) {
+    if (!holds(member) || admittedIn(member.name()) > after) {
+      return this;
+    }
+    var since = new HashMap<>(admitted);
+    since.put(member.name(), number);
+    return admitting(since);
+  }
+
+  private View admitting(Map<String, Long> since) {
+    Horizon due =
+        since.equals(admitted)
+            ? horizon
+            : new Horizon(horizon.passed(), horizon.earlier(), number, false, horizon.givenUp());
+    return with(since, due, loss, logsSince);
+  }
+
+  /** A copy with that horizon. */
+  public View with(Horizon other) {
+    return with(admitted, other, loss, logsSince);
+  }
+
+  /** A copy with that record of loss. */
+  public View with(Loss other) {
+    return with(admitted, horizon, other, logsSince);
+  }
+
+  /** A copy in which durable logs are in use. */
+  public View withLogs() {
+    return with(admitted, horizon, loss, logsSince == 0 ? number : logsSince);
+  }
+
+  private View with(Map<String, Long> admitted, Horizon horizon, Loss loss, long logsSince) {
+    return new View(
+        number,
+        members,
+        leaving,
+        declared,
+        unconfirmed,
+        groups,
+        admitted,
+        horizon,
+        loss,
+        logsSince);
+  }
+
+  /** Which starts answer for a shard, and since when. It is worked out at each call. */
+  public Roster roster(int shard) {
+    Group group = group(shard);
+    var seats = new ArrayList<Roster.Seat>();
+    long newest = group.since();
+    for (String name : group.seats()) {
+      long since = Math.max(admittedIn(name), group.taken().get(seats.size()));
+      NodeId node = requireNonNull(members.get(name)).id();
+      seats.add(
+          new Roster.Seat(node, since, declared.contains(name), unconfirmed.containsKey(name)));
+      newest = Math.max(newest, since);
+    }
+    return new Roster(newest, seats, group.formerSize());
+  }
+
+  private long admittedIn(String name) {
+    return requireNonNull(admitted.get(name));
   }
 
   /** The shard of a key: the same on every node, in every view and in every release. */

@@ -1,0 +1,49 @@
+package dev.troupe.cluster.view;
+
+import dev.troupe.process.NodeId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A group's seats, each with the very start that has it. Answers may be counted towards one
+ * majority only if they were given under one roster.
+ *
+ * @param number the view that last changed the group, or admitted one of its seats. It never falls,
+ *     and a shard's rosters of one number have the same starts in the same order
+ * @param formerSize how many seats the group had before its last step
+ */
+public record Roster(long number, List<Seat> seats, int formerSize) {
+  /**
+   * One seat.
+   *
+   * @param since the view in which this start, with the stores that it has now, took this seat
+   * @param declared see {@link View#declared}
+   * @param unconfirmed see {@link View#unconfirmed}
+   */
+  public record Seat(NodeId node, long since, boolean declared, boolean unconfirmed) {}
+
+  /** Makes the seats immutable. */
+  public Roster {
+    seats = List.copyOf(seats);
+  }
+
+  /** The seats that store the shard's data. */
+  public List<Seat> homes() {
+    return seats.subList(0, Math.min(Group.HOMES, seats.size()));
+  }
+
+  /** The least number of seats of which any two sets overlap. */
+  public int majority() {
+    return seats.size() / 2 + 1;
+  }
+
+  /** So many seats overlap every majority, from before the group's last step or after it. */
+  public int mergeQuorum() {
+    return (Math.max(seats.size(), formerSize) + 1) / 2;
+  }
+
+  /** The seat of this very start of a node. */
+  public Optional<Seat> seatOf(NodeId node) {
+    return seats.stream().filter(seat -> seat.node.equals(node)).findFirst();
+  }
+}
