@@ -92,6 +92,16 @@ final class ResourceHold implements Ownership {
   }
 
   @Override
+  public void giveUp() {
+    keeper.site.soon(
+        () -> {
+          if (released == null) {
+            ward.onLost();
+          }
+        });
+  }
+
+  @Override
   public void onUnused() {
     keeper.site.soon(() -> ward.leaveIfUnused());
   }

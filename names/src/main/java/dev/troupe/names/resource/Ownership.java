@@ -20,6 +20,12 @@ public interface Ownership {
    */
   void onReady();
 
+  /**
+   * The resource cannot go on, or cannot be made ready. The name is given up as if its lease had
+   * run out: the process dies with {@code NAME_LOST}, and is started again under a new hold.
+   */
+  void giveUp();
+
   /** {@link Resource#needsName} may have turned false. It is asked again before the name goes. */
   void onUnused();
 }
