@@ -34,6 +34,15 @@ final class Agenda {
   /** How many such callbacks have yet to run. */
   int idleCallbacks;
 
+  /** What the running handler has requested, or else what the process is waiting for. */
+  @Nullable Pause pause;
+
+  /** Why the process ends, while it waits for a pause that its stop hook has requested. */
+  @Nullable Reason endsAfterPause;
+
+  /** The callbacks that the end of a pause has set off so far. */
+  private @Nullable List<Letter> ahead;
+
   private boolean idleArmed;
   private long idleDeadline;
   private @Nullable ProcessTimer idleTimer;
@@ -148,6 +157,35 @@ final class Agenda {
       continuations.reversed().forEach(process::putFirst);
       continuations = null;
     }
+  }
+
+  void endPause() {
+    Pause over = pause;
+    List<Letter> outer = ahead;
+    List<Letter> callbacks = new ArrayList<>(1);
+    pause = null;
+    ahead = callbacks;
+    try {
+      if (over != null) {
+        over.end();
+      }
+    } finally {
+      ahead = outer;
+      callbacks.reversed().forEach(process::putFirst);
+    }
+  }
+
+  void cancelPause() {
+    Pause requested = pause;
+    pause = null;
+    if (requested != null) {
+      requested.cancel();
+    }
+  }
+
+  /** Returns false, and leaves the callback alone, unless a pause is ending. */
+  boolean takesAhead(Letter callback) {
+    return ahead != null && ahead.add(callback);
   }
 
   /** The first reason given stands. */

@@ -31,7 +31,10 @@ final class PendingCallback implements Errand {
   /** From any thread. */
   void post(Errand body) {
     this.body = body;
-    process.post(Letter.notice(this));
+    Letter letter = Letter.notice(this);
+    if (isReply || Turn.ofCaller().process != process || !process.takesAhead(letter)) {
+      process.post(letter);
+    }
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.troupe.process.message.Messages;
 import dev.troupe.process.schedule.Rank;
 import dev.troupe.process.schedule.TaskThread;
 import java.util.List;
+import java.util.concurrent.CompletionStage;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,13 @@ final class Process<M> extends Mortal<M> {
     if (!isAlive()) {
       agenda = null;
     }
-    rest();
+    if (mine.pausedUntil instanceof CompletionStage<?> over) {
+      mine.pausedUntil = null;
+      // It has not rested, so no sender schedules it meanwhile.
+      over.whenComplete((_, _) -> engine.scheduler.submit(this));
+    } else {
+      rest();
+    }
   }
 
   /** Before the process first runs: somebody wants to know how its start goes. */
@@ -101,6 +108,14 @@ final class Process<M> extends Mortal<M> {
       agenda = held;
     }
     return held;
+  }
+
+  @Nullable Pause pause() {
+    return agenda instanceof Agenda held ? held.pause : null;
+  }
+
+  boolean takesAhead(Letter callback) {
+    return agenda instanceof Agenda held && held.takesAhead(callback);
   }
 
   void become(Behavior<M> next) {
@@ -241,8 +256,19 @@ final class Process<M> extends Mortal<M> {
       TaskThread worker, Turn mine, ProcessContext<M> self, @Nullable Letter first) {
     Reason end;
     try {
-      if (!started && mayAct()) {
+      if (pause() != null) {
+        if (!mayAct()) {
+          return null;
+        }
+        agenda().endPause();
+        if (agenda().endsAfterPause instanceof Reason reason) {
+          return partFrom(mine, reason);
+        }
+      } else if (!started && mayAct()) {
         start(self);
+      }
+      if (pauses(mine)) {
+        return null;
       }
       Letter handedOver = first;
       for (mine.begin(); stopReason() == null && mine.goesOn(isBehind()); handedOver = null) {
@@ -259,6 +285,9 @@ final class Process<M> extends Mortal<M> {
         handle(letter, self);
         if (agenda instanceof Agenda held) {
           held.afterHandler(letter);
+          if (pauses(mine)) {
+            return null;
+          }
         }
       }
       reorder();
@@ -273,10 +302,19 @@ final class Process<M> extends Mortal<M> {
       return null;
     }
     end = stop(mine, self, end);
-    if (FullHeap.isCauseOf(end)) {
+    if (end != null && FullHeap.isCauseOf(end)) {
       makeRoomForBurial(end);
     }
     return end;
+  }
+
+  /** Begins the pause that the last handler has requested, if any. The turn must then end. */
+  private boolean pauses(Turn mine) {
+    Pause requested = pause();
+    if (requested != null) {
+      mine.pausedUntil = requested.beginInTurn();
+    }
+    return requested != null;
   }
 
   private void start(ProcessContext<M> self) throws Exception {
@@ -346,8 +384,8 @@ final class Process<M> extends Mortal<M> {
     return agenda instanceof Agenda held ? held.stopReason() : null;
   }
 
-  /** Runs the stop hook, and returns the final reason. */
-  private Reason stop(Turn mine, ProcessContext<M> self, Reason reason) {
+  /** Runs the stop hook, and returns the final reason, or null if a pause comes first. */
+  private @Nullable Reason stop(Turn mine, ProcessContext<M> self, Reason reason) {
     mine.handling = null;
     stoppingInOrder = reason.isOrderly();
     inStopHook = true;
@@ -359,8 +397,16 @@ final class Process<M> extends Mortal<M> {
     } catch (Throwable thrown) {
       end = crashed(mine, thrown);
     }
+    return partFrom(mine, end);
+  }
+
+  private @Nullable Reason partFrom(Turn mine, Reason end) {
     try {
       if (agenda instanceof Agenda held) {
+        if (pauses(mine)) {
+          held.endsAfterPause = end;
+          return null;
+        }
         held.sayFarewell();
       }
       return end;
@@ -372,6 +418,9 @@ final class Process<M> extends Mortal<M> {
   /** Never throws, since a process whose crash cannot be reported must die all the same. */
   private Reason crashed(Turn mine, Throwable thrown) {
     try {
+      if (agenda instanceof Agenda held) {
+        held.cancelPause();
+      }
       if (CallFailedException.isLoss(thrown)) {
         blameAnotherNode();
       }

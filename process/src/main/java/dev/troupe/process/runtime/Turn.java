@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ final class Turn {
 
   /** Whether the process is in a receive, and so waits for mail as an idle one does. */
   boolean receiving;
+
+  /** Set if the turn ends in a {@link Pause}: what the next turn waits for. */
+  @Nullable CompletionStage<?> pausedUntil;
 
   /** Letters handled and fanned out since the turn began. */
   private int effort;

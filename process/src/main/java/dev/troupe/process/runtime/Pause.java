@@ -1,0 +1,54 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.schedule.Wait;
+import java.util.Objects;
+import java.util.concurrent.CompletionStage;
+
+/**
+ * Work that a handler leaves for when it has returned, such as a save, and that its process then
+ * waits for. It holds no thread meanwhile.
+ *
+ * <p>Invariant: between {@link #begin} and {@link #end} the process runs no handler and no stop
+ * hook, and does not end by its own wish. Only a signal cuts the wait short. All three methods run
+ * in a turn of that process.
+ */
+public abstract class Pause {
+  /**
+   * The handler has returned. This is an effect on others, so it must be brief.
+   *
+   * @return completes, on any thread, when the process may go on
+   */
+  protected abstract CompletionStage<?> begin();
+
+  /** The wait is over. Callbacks that this sets off run ahead of the mailbox. */
+  protected abstract void end();
+
+  /** The handler has thrown, so nothing begins. */
+  protected abstract void cancel();
+
+  /** Has the calling process take this pause after its running handler. It can take only one. */
+  protected final void request() {
+    Objects.requireNonNull(Turn.ofCaller().process).agenda().pause = this;
+  }
+
+  /** Takes it at once, by blocking, if the calling process has requested it. */
+  protected final void takeNow() {
+    if (Turn.ofCaller().process instanceof Process<?> process && process.pause() == this) {
+      block(process);
+    }
+  }
+
+  final CompletionStage<?> beginInTurn() {
+    return Engine.act(this::begin);
+  }
+
+  final void block(Process<?> process) {
+    var over = new Wait();
+    var done = beginInTurn().toCompletableFuture();
+    var _ = done.whenComplete((_, _) -> over.open());
+    while (!done.isDone()) {
+      process.engine.await(over, Long.MAX_VALUE / 4);
+    }
+    process.agenda().endPause();
+  }
+}
