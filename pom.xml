@@ -17,6 +17,7 @@
   <!-- A module uses only those above it. -->
   <modules>
     <module>knownbugs</module>
+    <module>suite</module>
     <module>process</module>
     <module>cluster</module>
     <module>state</module>

@@ -3,6 +3,7 @@ package dev.troupe.names.keeping;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
@@ -14,12 +15,13 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Down;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.suite.Deadlines;
+import dev.troupe.suite.Suite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 /** N71. A process monitors a name that its node has not cached, and then ends the holder by pid. */
 class MonitorThenSendTest {
@@ -137,8 +139,12 @@ class MonitorThenSendTest {
 
   /** N80. Each name that keeps a place makes a question, and each answer a look at every send. */
   @Test
-  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @Deadlines
   void thousandsOfMonitorsDoNotHoldUpSendsToThousandsOfBystanders() {
+    assertTimeoutPreemptively(Suite.deadline(ofSeconds(60)), this::sendBesideThousandsOfMonitors);
+  }
+
+  private void sendBesideThousandsOfMonitors() {
     List<Pid<String>> bystanders = new ArrayList<>();
     for (int i = 0; i < 4000; i++) {
       Kept<String> bystander = cluster.node(2).kept("room", "bystander" + i);

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.testing.Testbed;
+import dev.troupe.suite.Cores;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
  * C11. The thread of the names takes a lobby's monitor at the end of each search. It would renew no
  * lease while it stood behind a crowd of virtual threads there.
  */
+@Cores(2)
 class CrowdAtALobbyTest {
   private static final int CROWD = 500;
 

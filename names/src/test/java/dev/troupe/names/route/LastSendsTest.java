@@ -10,6 +10,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.testing.Testbed;
+import dev.troupe.suite.Cores;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** N49. A kept process has died, and its goodbye waits in a lobby for a room that is not found. */
+@Cores(2)
 class LastSendsTest {
   private final Testbed testbed = Testbed.withVirtualTime();
   private final Engine engine = (Engine) testbed.processes();

@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -9,6 +10,8 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
 import dev.troupe.process.Pid;
+import dev.troupe.suite.Deadlines;
+import dev.troupe.suite.Suite;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -22,9 +25,11 @@ import org.junit.jupiter.api.condition.OS;
 
 /** R11: a crowd of handlers that compute and allocate holds up no process that is idle. */
 @EnabledOnOs(OS.LINUX)
+@Deadlines
 class BesideACrowdTest {
-  private static final int CROWD = Math.min(1000, 250 * Runtime.getRuntime().availableProcessors());
+  private static final int CROWD = Math.min(1000, 250 * Suite.cores());
   private static final int WATCHERS = 100;
+  private static final Duration SOON = Suite.deadline(Duration.ofSeconds(10));
 
   record Ping(Pid<String> replyTo) {}
 
@@ -99,8 +104,8 @@ class BesideACrowdTest {
 
     quick.forEach(pid -> pid.send("harmless"));
 
-    var _ = untold.await(10, SECONDS);
-    assertThat(untold.getCount()).as("messages that were not handled after 10 s").isZero();
+    var _ = untold.await(SOON.toMillis(), MILLISECONDS);
+    assertThat(untold.getCount()).as("messages that were not handled after %s", SOON).isZero();
   }
 
   @Test
@@ -111,8 +116,8 @@ class BesideACrowdTest {
 
     waiting.forEach(pid -> pid.send("wait"));
 
-    var _ = untold.await(10, SECONDS);
-    assertThat(untold.getCount()).as("handlers that had not begun after 10 s").isZero();
+    var _ = untold.await(SOON.toMillis(), MILLISECONDS);
+    assertThat(untold.getCount()).as("handlers that had not begun after %s", SOON).isZero();
   }
 
   /** A lane is served from both ends, and these turns are in the middle. */
@@ -134,9 +139,11 @@ class BesideACrowdTest {
   void callsAreAnsweredBesideACrowdThatGathersOneByOne() throws Exception {
     Pid<Ping> bystander = engine.spawn((_, ping) -> ping.replyTo().send("pong"));
     List<Pid<String>> crowd = spawn(CROWD, () -> new Session(false));
+    // The documents say half a second. This is the most that P2 could bear.
+    Duration limit = Suite.deadline(Duration.ofSeconds(5));
     long slowest = 0;
     long end = System.nanoTime() + SECONDS.toNanos(45);
-    for (int next = 0; System.nanoTime() - end < 0 && slowest < SECONDS.toNanos(5); next++) {
+    for (int next = 0; System.nanoTime() - end < 0 && slowest < limit.toNanos(); next++) {
       if (next < CROWD) {
         crowd.get(next).send("poison");
       }
@@ -146,10 +153,9 @@ class BesideACrowdTest {
       slowest = Math.max(slowest, System.nanoTime() - start);
     }
 
-    // The documents say half a second. This is the most that P2 could bear.
     assertThat(Duration.ofNanos(slowest))
         .as("the slowest call, with %d handlers spinning", spinning.get())
-        .isLessThan(Duration.ofSeconds(5));
+        .isLessThan(limit);
   }
 
   private void assertThatMonitorsFire(Supplier<Session> watcher) throws Exception {
@@ -160,8 +166,8 @@ class BesideACrowdTest {
     Thread.sleep(3_000);
     engine.kill(victim);
 
-    var _ = untold.await(10, SECONDS);
-    assertThat(untold.getCount()).as("monitors that have not fired after 10 s").isZero();
+    var _ = untold.await(SOON.toMillis(), MILLISECONDS);
+    assertThat(untold.getCount()).as("monitors that have not fired after %s", SOON).isZero();
   }
 
   private List<Pid<String>> spawn(int count, Supplier<Session> session) {

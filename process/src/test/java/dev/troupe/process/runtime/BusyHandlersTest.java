@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -7,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.suite.Deadlines;
+import dev.troupe.suite.Suite;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,10 +28,12 @@ import org.junit.jupiter.api.condition.OS;
 
 /** A crowd of handlers that compute for long holds up no other process. */
 @EnabledOnOs(OS.LINUX)
+@Deadlines
 class BusyHandlersTest {
-  private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final int CROWD = Math.min(1000, 250 * CORES);
+  private static final int CROWD = Math.min(1000, 250 * Suite.cores());
   private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Duration CALL = Suite.deadline(Duration.ofSeconds(1));
+  private static final Duration SIGNAL = Suite.deadline(Duration.ofSeconds(5));
 
   record Ping(Pid<String> replyTo) {}
 
@@ -53,7 +58,7 @@ class BusyHandlersTest {
     pingUntil(() -> begun.get() == CROWD);
     var down = engine.whenDown(bystander);
     engine.kill(bystander);
-    assertThat(down.get(5, SECONDS)).isEqualTo(Reason.KILLED);
+    assertThat(down.get(SIGNAL.toMillis(), MILLISECONDS)).isEqualTo(Reason.KILLED);
 
     assertThatAllFinish();
     await().atMost(PATIENCE).until(() -> coresOfAllThreads().equals(coresBefore));
@@ -91,8 +96,7 @@ class BusyHandlersTest {
         .pollInSameThread()
         .pollInterval(Duration.ofMillis(10))
         .atMost(PATIENCE)
-        .until(
-            () -> bystander.call(Ping::new, Duration.ofSeconds(1)) != null && done.getAsBoolean());
+        .until(() -> bystander.call(Ping::new, CALL) != null && done.getAsBoolean());
   }
 
   /** So none has been killed for being busy, and none forgotten. */

@@ -3,6 +3,7 @@ package dev.troupe.state.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.suite.Cores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A damaged store opens with all that was synced, or else says that it is damaged. */
+@Cores(2)
 class DamagedFilesTest {
   private static final int COMMITS = 200;
   private static final int O_DSYNC = 0x1000;

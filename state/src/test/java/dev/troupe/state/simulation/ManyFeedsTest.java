@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.state.Kind;
 import dev.troupe.state.Subscription;
+import dev.troupe.suite.Deadlines;
+import dev.troupe.suite.Suite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** S37. Each of many subscribers follows its own entry of one map. */
+@Deadlines
 class ManyFeedsTest {
   private static final int SUBSCRIBERS = 60_000;
 
@@ -35,6 +38,7 @@ class ManyFeedsTest {
     simulation.runUntil(Duration.ofMinutes(2), () -> state.metrics().subscribedValues() == 0);
     simulation.runFor(Duration.ofSeconds(1));
 
-    assertThat(System.nanoTime() - opened).isLessThan(10 * (opened - began));
+    assertThat(Duration.ofNanos(System.nanoTime() - opened))
+        .isLessThan(Suite.deadline(Duration.ofNanos(10 * (opened - began))));
   }
 }

@@ -7,6 +7,7 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Trial;
 import dev.troupe.state.SharedFlag;
 import dev.troupe.state.StateUnavailableException;
+import dev.troupe.suite.Suite;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class StateScenarioTest {
   @Test
   void thePromisesHoldUnderRandomFaults() {
-    int seeds = Math.min(24, 3 * Runtime.getRuntime().availableProcessors());
+    int seeds = Math.min(24, 3 * Suite.cores());
     IntStream.range(0, seeds)
         .parallel()
         .forEach(

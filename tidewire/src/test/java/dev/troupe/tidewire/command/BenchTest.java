@@ -3,6 +3,7 @@ package dev.troupe.tidewire.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.troupe.suite.Cores;
 import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The published workloads, scaled down, on real nodes. A failed test keeps its logs. */
 @Execution(ExecutionMode.CONCURRENT)
+@Cores(12)
 class BenchTest {
   private final Path folder;
 
@@ -63,6 +65,7 @@ class BenchTest {
 
   @Test
   @NeedsPrivateNetwork
+  @Cores(14)
   void aPartitionIsSignalledAndMended() {
     Invocation run = bench("partition");
     assertThat(run.number("/suspensions")).isPositive();

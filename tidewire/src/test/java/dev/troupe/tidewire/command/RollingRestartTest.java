@@ -2,6 +2,7 @@ package dev.troupe.tidewire.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.suite.Cores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each node in turn gets SIGTERM under load, and returns with one more field in every post. */
+@Cores(4)
 class RollingRestartTest {
   private static final int NODES = 4;
   private static final String WORKLOAD =

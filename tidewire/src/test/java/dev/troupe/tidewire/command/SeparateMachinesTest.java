@@ -2,6 +2,7 @@ package dev.troupe.tidewire.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.suite.Cores;
 import dev.troupe.testkit.cluster.JavaCommand;
 import dev.troupe.testkit.cluster.LocalCluster;
 import dev.troupe.testkit.cluster.LocalNode;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
+@Cores(4)
 class SeparateMachinesTest {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final String KILL_AND_DRAIN =

@@ -2,6 +2,7 @@ package dev.troupe.tidewire.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.suite.Cores;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The benchmark through WebSockets, at a load that asks nothing of the machine's speed. */
+@Cores(4)
 class SocketsTest {
   private static final String WORKLOAD =
       """

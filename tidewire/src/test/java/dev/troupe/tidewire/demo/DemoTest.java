@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.suite.Cores;
 import dev.troupe.testkit.cluster.JavaCommand;
 import dev.troupe.testkit.cluster.Jvm;
 import dev.troupe.testkit.cluster.LocalCluster;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** One run of {@code bin/tidewire demo}, from its start to its end. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @SuppressWarnings("NullAway.Init")
+@Cores(4)
 class DemoTest {
   @TempDir static Path folder;
 

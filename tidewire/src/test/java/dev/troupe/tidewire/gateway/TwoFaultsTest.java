@@ -5,6 +5,7 @@ import static dev.troupe.tidewire.gateway.Talker.type;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.suite.Cores;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The times that it takes to notice two faults must not add up. */
+@Cores(4)
 class TwoFaultsTest {
   private static final Duration JUST_BEFORE_IT_IS_NOTICED = Duration.ofMillis(2600);
 

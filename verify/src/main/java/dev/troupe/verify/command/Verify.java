@@ -13,6 +13,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "bin/verify",
     description = "Checks Troupe's promises.",
+    footer = "  deadlines  Runs the tests that limit wall-clock time; it needs a quiet machine.",
     subcommands = {
       Faults.class,
       Simulate.class,

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Violation;
+import dev.troupe.suite.Cores;
+import dev.troupe.suite.Suite;
 import dev.troupe.testkit.cluster.JavaCommand;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -35,8 +37,9 @@ class SimulateTest {
 
   @ParameterizedTest
   @MethodSource("scenarios")
+  @Cores(12)
   void aScenarioHoldsUnderRandomFaults(String name) {
-    int seeds = Math.min(SEEDS, 5 * Runtime.getRuntime().availableProcessors());
+    int seeds = Math.min(SEEDS, 5 * Suite.cores());
     Run run = run(new Simulate(), "--scenario " + name + " --seed 1 --seeds " + seeds);
 
     assertThat(run.status).as(run.output).isZero();
@@ -58,6 +61,7 @@ class SimulateTest {
 
   /** Another JVM has other identity hashes, and another order in each {@code Set.of}. */
   @Test
+  @Cores(4)
   void seedsReplayExactlyInAnotherJvm(@TempDir Path folder) throws Exception {
     String arguments = "--seed 20 --seeds 4 --seconds 60";
     var command = JavaCommand.of(Verify.class, ("sim " + arguments).split(" ")).words();

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.troupe.suite.Cores;
+import dev.troupe.suite.Suite;
 import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import dev.troupe.verify.faults.check.Judgement;
 import dev.troupe.verify.faults.check.Verdict;
@@ -18,6 +20,7 @@ import picocli.CommandLine;
 
 /** A short run of {@code bin/verify faults}. Its verdicts are in this test's output. */
 @NeedsPrivateNetwork
+@Cores(8)
 class FaultRunTest {
   private static final int NODES = 5;
 
@@ -29,10 +32,13 @@ class FaultRunTest {
   /** A small machine divides the whole load further, so there it does not contain the basic one. */
   @Test
   void soItDoesUnderTheBasicLoadWhereThatRunsFaster(@TempDir Path folder) {
-    assumeTrue(
-        Load.bearable(NODES, true, true).slowdown() < Load.bearable(NODES, false, true).slowdown());
+    assumeTrue(slowdown(true) < slowdown(false));
 
     check(folder.resolve("run"), true);
+  }
+
+  private static int slowdown(boolean basic) {
+    return Load.bearable(NODES, basic, true, Suite.cores()).slowdown();
   }
 
   private static void check(Path run, boolean basic) {
@@ -44,6 +50,7 @@ class FaultRunTest {
                 "--seconds=50",
                 "--basic=" + basic,
                 "--mild",
+                "--slowdown=" + slowdown(basic),
                 "--keep=" + run);
 
     assertThat(status).as(() -> violationsIn(run)).isZero();

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.cluster.view.View;
 import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
+import dev.troupe.suite.Cores;
 import dev.troupe.testkit.cluster.LocalNode.Disk;
 import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import dev.troupe.verify.nodes.Console;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Membership in separate JVMs, with TLS, real disks and cuts that drop packets. */
 @NeedsPrivateNetwork
+@Cores(4)
 class RealMembershipTest {
   /** Reports the number and a hash of each view that it sees. */
   static class Watcher implements NodeProgram {

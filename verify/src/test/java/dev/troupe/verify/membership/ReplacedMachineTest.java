@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
 import dev.troupe.state.SharedSet;
+import dev.troupe.suite.Cores;
 import dev.troupe.testkit.cluster.LocalNode;
 import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import dev.troupe.verify.nodes.Console;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A machine is replaced while it runs on beyond a cut, in separate JVMs with real disks. */
 @NeedsPrivateNetwork
+@Cores(4)
 class ReplacedMachineTest {
   static final class Orders implements NodeProgram {
     @Override

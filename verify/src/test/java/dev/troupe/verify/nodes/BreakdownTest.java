@@ -9,6 +9,7 @@ import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
 import dev.troupe.process.Pid;
 import dev.troupe.state.Subscription;
+import dev.troupe.suite.Cores;
 import dev.troupe.testkit.cluster.LocalNode.Disk;
 import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A node that can no longer do its work says so and goes, and the others carry on. */
 @NeedsPrivateNetwork
+@Cores(4)
 class BreakdownTest {
   private static final int FAILED = 70;
 

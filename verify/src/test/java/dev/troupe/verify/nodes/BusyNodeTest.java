@@ -1,7 +1,7 @@
 package dev.troupe.verify.nodes;
 
 import static java.time.Duration.ofSeconds;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -12,6 +12,9 @@ import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Pid;
+import dev.troupe.suite.Cores;
+import dev.troupe.suite.Deadlines;
+import dev.troupe.suite.Suite;
 import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -27,12 +30,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A node of a cluster whose cores are all taken by busy handlers is slow, but not broken. */
 @NeedsPrivateNetwork
+@Cores(8)
+@Deadlines
 class BusyNodeTest {
-  private static final int CORES = Math.min(4, Runtime.getRuntime().availableProcessors());
+  private static final int CORES = Math.min(4, Suite.cores());
   private static final int CROWD = 250 * CORES;
 
   /** Longer than a stream, a lease and a node without turns would last. */
   private static final Duration ALL_SPIN_FOR = ofSeconds(17);
+
+  private static final Duration CALL = Suite.deadline(ofSeconds(1));
+  private static final Duration SIGNAL = Suite.deadline(ofSeconds(5));
 
   record Who(Pid<Pid<?>> reply) {}
 
@@ -58,14 +66,14 @@ class BusyNodeTest {
               });
       node.cluster().subscribe(reporter, event -> event);
       console.on("start", id -> rooms.get(id.getFirst()).start(Placement.on("n0")));
-      console.on("who", id -> rooms.get(id.getFirst()).call(Who::new, ofSeconds(1)));
+      console.on("who", id -> rooms.get(id.getFirst()).call(Who::new, CALL));
       console.on(
           "kill-and-watch",
           id -> {
-            Pid<?> room = rooms.get(id.getFirst()).call(Who::new, ofSeconds(1));
+            Pid<?> room = rooms.get(id.getFirst()).call(Who::new, CALL);
             var down = node.whenDown(room);
             node.kill(room);
-            return down.get(5, SECONDS);
+            return down.get(SIGNAL.toMillis(), MILLISECONDS);
           });
       console.on("spin", count -> spin(node, Integer.parseInt(count.getFirst())));
       console.on("spinning", _ -> spinning.get());

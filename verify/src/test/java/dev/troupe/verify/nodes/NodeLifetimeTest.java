@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.Strategy;
 import dev.troupe.process.supervision.SupervisorSpec;
+import dev.troupe.suite.Cores;
 import dev.troupe.testkit.cluster.LocalNode.Disk;
 import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** How the JVM of a real node starts and ends. */
 @NeedsPrivateNetwork
+@Cores(4)
 class NodeLifetimeTest {
   static final class Mortal implements NodeProgram {
     @Override

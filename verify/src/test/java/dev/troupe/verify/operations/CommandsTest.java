@@ -3,6 +3,7 @@ package dev.troupe.verify.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.suite.Cores;
 import dev.troupe.testkit.cluster.Damage;
 import dev.troupe.testkit.cluster.LocalNode.Disk;
 import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
@@ -28,6 +29,7 @@ import tools.jackson.databind.JsonNode;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @SuppressWarnings("NullAway.Init")
 @NeedsPrivateNetwork
+@Cores(4)
 class CommandsTest {
   private static final int LATE = Order.DEFAULT + 1;
 

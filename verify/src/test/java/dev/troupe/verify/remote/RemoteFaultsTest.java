@@ -5,6 +5,9 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.suite.Cores;
+import dev.troupe.suite.Deadlines;
+import dev.troupe.suite.Suite;
 import dev.troupe.testkit.cluster.Damage;
 import dev.troupe.testkit.cluster.LocalNode;
 import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
@@ -33,9 +36,10 @@ import org.junit.jupiter.api.io.TempDir;
  * through a fault that strikes n1, while bystanders on n0 and n2 must notice nothing.
  */
 @NeedsPrivateNetwork
+@Cores(6)
+@Deadlines
 class RemoteFaultsTest {
-  private static final int CROWD =
-      Runtime.getRuntime().availableProcessors() >= 4 ? 250_000 : 50_000;
+  private static final int CROWD = Suite.cores() >= 4 ? 250_000 : 50_000;
 
   /** About a quarter of a second's worth. */
   private static final int SOME_MESSAGES = 50 * PAIRS;
@@ -161,11 +165,12 @@ class RemoteFaultsTest {
     awaitAtLeast(0, "crowd", "watching", CROWD);
     assertUndisturbed(victims, 0, 1);
     order(0, "pair", "meanwhile", "n2");
+    long limit = Suite.deadline(Duration.ofSeconds(4)).toMillis();
     long diedAt = System.currentTimeMillis();
     try (Damage _ = cluster.network().isolate(n(1))) {
       n(1).kill();
-      assertSignalled(0, "crowd", CROWD, diedAt, 4_000);
-      assertSignalled(0, victims, PAIRS, diedAt, 4_000);
+      assertSignalled(0, "crowd", CROWD, diedAt, limit);
+      assertSignalled(0, victims, PAIRS, diedAt, limit);
       assertUndisturbed("meanwhile", 0, 2);
       System.out.println("Bystanders' longest silence: " + get(0, "meanwhile", "longestSilence"));
     } finally {

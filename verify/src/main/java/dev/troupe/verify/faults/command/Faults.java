@@ -79,7 +79,9 @@ public final class Faults implements Callable<Integer> {
     Path folder =
         keep == null ? Files.createTempDirectory("troupe-faults-") : keep.toAbsolutePath();
     List<Fault> faults = only != null ? only : mild ? Fault.mild() : List.of(Fault.values());
-    Load load = slowdown > 0 ? new Load(slowdown, basic, mild) : Load.bearable(size, basic, mild);
+    int cores = Runtime.getRuntime().availableProcessors();
+    Load load =
+        slowdown > 0 ? new Load(slowdown, basic, mild) : Load.bearable(size, basic, mild, cores);
     var run = new LocalRun(folder, seed, size, Duration.ofSeconds(seconds), faults, load);
     IO.println(
         "Seed %d: %d nodes, %d s of faults, %s, in %s"

@@ -10,13 +10,12 @@ package dev.troupe.verify.faults.load;
  */
 public record Load(int slowdown, boolean basic, boolean mild) {
   /**
-   * What this machine's cores can bear. Undivided it takes a core a node, or 0.8 if basic, and 0.4
-   * more unless it is mild.
+   * What so many cores can bear. Undivided it takes a core a node, or 0.8 if basic, and 0.4 more
+   * unless it is mild.
    */
-  public static Load bearable(int nodes, boolean basic, boolean mild) {
+  public static Load bearable(int nodes, boolean basic, boolean mild, int cores) {
     int fifths = nodes * ((basic ? 4 : 5) + (mild ? 0 : 2));
-    return new Load(
-        Math.ceilDiv(fifths, 5 * Runtime.getRuntime().availableProcessors()), basic, mild);
+    return new Load(Math.ceilDiv(fifths, 5 * cores), basic, mild);
   }
 
   @Override

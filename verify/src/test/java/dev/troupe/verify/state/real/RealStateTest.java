@@ -1,5 +1,6 @@
 package dev.troupe.verify.state.real;
 
+import dev.troupe.suite.Cores;
 import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -7,6 +8,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The checks of {@code bin/verify state} that have no bound on time, under a lighter load. */
 @NeedsPrivateNetwork
+@Cores(4)
 class RealStateTest {
   private static final int RATE = 200;
 

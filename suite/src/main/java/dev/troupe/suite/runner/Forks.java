@@ -1,0 +1,101 @@
+package dev.troupe.suite.runner;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
+
+import dev.troupe.suite.runner.Outcome.Verdict;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Runs a job in a {@link Fork}, and collects its outcomes.
+ *
+ * @param folder takes each job's output and outcomes
+ * @param patience a JVM in which no test ends for this long is taken for hung, and killed
+ */
+record Forks(
+    Confinement confinement, Map<String, String> environment, Path folder, Duration patience) {
+  /** What Surefire gives its JVM: assertions, and the {@code argLine} of the root's pom. */
+  private static final List<String> OPTIONS =
+      List.of("-ea", "-XX:+UseCompactObjectHeaders", "--enable-native-access=ALL-UNNAMED");
+
+  Result run(Job job, List<Integer> cores) throws IOException, InterruptedException {
+    long began = System.nanoTime();
+    Path log = folder.resolve(job.name() + ".log");
+    Path file = Files.writeString(folder.resolve(job.name() + ".tsv"), "");
+    Process jvm = start(job, cores, log, file);
+    boolean hung = !endsInTime(jvm, file);
+    if (hung) {
+      dumpThreads(jvm, log);
+      kill(jvm.toHandle());
+    }
+    int status = jvm.waitFor();
+    var outcomes = new ArrayList<>(Files.readAllLines(file).stream().map(Outcome::parse).toList());
+    if (status != Fork.FINISHED) {
+      String reason =
+          hung
+              ? "hung: no test ended for " + patience.toSeconds() + " s; its threads are in the log"
+              : "its JVM ended early, with status " + status;
+      outcomes.add(new Outcome(Verdict.FAILED, job.name(), reason));
+    } else if (outcomes.isEmpty()) {
+      outcomes.add(new Outcome(Verdict.FAILED, job.name(), "JUnit ran none of its tests"));
+    }
+    return new Result(job, (System.nanoTime() - began) / 1e9, outcomes, log);
+  }
+
+  /** Kills a process and all that it has started. */
+  static void kill(ProcessHandle process) {
+    List<ProcessHandle> descendants = process.descendants().toList();
+    process.destroyForcibly();
+    descendants.forEach(ProcessHandle::destroyForcibly);
+  }
+
+  private Process start(Job job, List<Integer> cores, Path log, Path outcomes) throws IOException {
+    String classPath =
+        job.module().classPath().stream().map(Path::toString).collect(joining(File.pathSeparator));
+    var arguments = new ArrayList<>(OPTIONS);
+    arguments.addAll(List.of("-cp", classPath, Fork.class.getName()));
+    arguments.addAll(List.of(outcomes.toString(), job.className()));
+    arguments.addAll(job.methods());
+    Files.deleteIfExists(log);
+    var builder =
+        new ProcessBuilder(confinement.java(cores, arguments))
+            .directory(job.module().folder().toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log.toFile()));
+    builder.environment().putAll(environment);
+    return builder.start();
+  }
+
+  private boolean endsInTime(Process jvm, Path outcomes) throws IOException, InterruptedException {
+    while (true) {
+      long idle = System.currentTimeMillis() - Files.getLastModifiedTime(outcomes).toMillis();
+      if (idle >= patience.toMillis()) {
+        return false;
+      }
+      if (jvm.waitFor(patience.toMillis() - idle, MILLISECONDS)) {
+        return true;
+      }
+    }
+  }
+
+  private static void dumpThreads(Process jvm, Path log) throws IOException, InterruptedException {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    Process dump =
+        new ProcessBuilder(jcmd, Long.toString(jvm.pid()), "Thread.print")
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log.toFile()))
+            .start();
+    if (!dump.waitFor(30, SECONDS)) {
+      dump.destroyForcibly();
+    }
+  }
+}
