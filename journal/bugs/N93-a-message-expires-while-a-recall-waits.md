@@ -1,5 +1,7 @@
 # N93. A message expires while a recall waits for a slow node
 
+**Mended** by [the design of addressing](../addressing.md). A try that waits for a slow node is called off, so that node delays the move and no sender (`TriesTest#aSlowNodeDelaysTheMoveAndNoOtherSender`, `GoodbyeToAMovingRoomTest#whatFollowsTheGoodbyeArrivesWhileARecallWaits`). The rest of this page tells of the code before that.
+
 **Found by** reading, as what was left of [N82](N82-a-message-behind-last-sends-expires.md). The simulator then showed it.
 
 **How it showed.** A room was moved during a long handler, and a node that sent to it was slow to answer the recall. A user crashed meanwhile, and its next run's join was dropped although the room lived and was in reach.

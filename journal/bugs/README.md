@@ -159,15 +159,15 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N82](N82-a-message-behind-last-sends-expires.md). A message behind an earlier run's last sends expires while its receiver finishes a long handler
 - [N83](N83-a-long-onidle-is-announced-too-late.md). A dead sender's node hears of a long `onIdle` too late
 - [N87](N87-a-receive-misses-a-message-by-a-registered-name.md). In a move, a `receive` misses a message by a name that the process has registered
-- [N88](N88-a-monitor-runs-out-during-a-long-onidle.md). A monitor of a registered name runs out during a long `onIdle` or move (*open*)
+- [N88](N88-a-monitor-runs-out-during-a-long-onidle.md). A monitor of a registered name runs out during a long `onIdle` or move
 - [N90](N90-senders-keep-a-receiving-process-from-moving.md). Senders by a registered name keep a process that receives from moving
 - [N92](N92-queued-last-sends-are-dropped-for-a-receiver-in-reach.md). Last sends that are queued in their sender are dropped although their receiver is in reach
-- [N93](N93-a-message-expires-while-a-recall-waits.md). A message expires while a recall waits for a slow node (*open*)
+- [N93](N93-a-message-expires-while-a-recall-waits.md). A message expires while a recall waits for a slow node
 - [N91](N91-a-joiner-gets-less-than-its-share.md). A node that joins gets less than its share
 - [N94](N94-a-long-backlog-is-cut-off.md). A move kills a process that steadily works off a long backlog
 - [N95](N95-senders-keep-a-busy-process-from-catching-up.md). Waiting senders are let in again and again, so a busy process never finishes
 - [N96](N96-postponed-work-is-cut-off.md). A move drops postponed work that is going on
-- [N97](N97-work-that-needs-answers-by-name-is-cut-off.md). In a move, work that needs answers by name crawls, and is then dropped (*open*)
+- [N97](N97-work-that-needs-answers-by-name-is-cut-off.md). In a move, work that needs answers by name crawls, and is then dropped
 - [N98](N98-work-whose-callee-asks-back-is-cut-off.md). In a move, work whose callee asks back, offers or tracks its answer is dropped
 - [N100](N100-a-successor-waits-for-another-receiver.md). A successor's messages wait for a receiver that they are not for
 - [N101](N101-a-monitor-in-a-move-fires-no-process.md). A monitor that is made in a slow move fires `NO_PROCESS`

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param rebalance hand a share to each node that joins the cluster
  * @param owner is told of each {@link Escalation} on this node; null to only log them
  * @param mailbox null for the node's default
- * @param stopTimeout how long one that is moved or stopped may go without getting further with its
- *     work. It has ten times that in all. After that it stops with {@link Kept#UNFINISHED}, and 5 s
- *     later it is killed.
+ * @param stopTimeout how long the work of one that is moved or stopped may go without shrinking.
+ *     After half of that it gets no more messages by name. After all of it, it stops with {@link
+ *     Kept#UNFINISHED}, and 5 s later it is killed.
  * @param rest how long one that was given up cannot be used. It grows each time, and starts over
  *     once the process has run without a failure for as long as it last rested, and for the period
  *     of its limit.

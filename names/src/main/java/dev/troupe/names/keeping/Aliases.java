@@ -3,13 +3,10 @@ package dev.troupe.names.keeping;
 import dev.troupe.names.directory.Directory;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.site.Asker;
-import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question;
 import dev.troupe.process.NodeId;
-import dev.troupe.process.time.Clock;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,28 +14,17 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The names that kept processes have registered. Their senders are recalled with those of the kept
- * name, and then wait here, so that none sends behind a request to stop. They are let in whenever
- * the others are, and find no holder once the process is dead. They never start it again.
+ * The names that kept processes have registered. A try recalls their senders with those of the kept
+ * name, and they wait here. They are let in whenever the others are, and find no holder once the
+ * try has committed. They never start the process again.
  */
 public final class Aliases {
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(5);
-  private static final long BETWEEN_REPRIEVES = Duration.ofSeconds(1).toNanos();
+  private record Waiter(Asker asker, String name) {}
 
-  /**
-   * A handler that never returns must not keep messages waiting for ever. A stop timeout may be
-   * longer, and a {@link Shutdown} may earn more.
-   */
-  private static final long LAST_REPRIEVE = Duration.ofSeconds(35).toNanos();
-
-  private record Waiter(Asker asker, String name, long since) {}
-
-  private final Site site;
   private final Directory directory;
-  private final Map<Ward, Queue> queues = new HashMap<>();
+  private final Map<Ward, List<Waiter>> waiting = new HashMap<>();
 
-  Aliases(Site site, Directory directory) {
-    this.site = site;
+  Aliases(Directory directory) {
     this.directory = directory;
   }
 
@@ -47,11 +33,11 @@ public final class Aliases {
     Answer answer = directory.confirm(asker.node(), name, caching);
     if (answer != Plain.BUSY || !caching || !(wardOf(name) instanceof Ward ward)) {
       asker.reply(answer);
-    } else if (ward.phase instanceof Passivation passivation && passivation.callOff()) {
-      ward.onNotPassivated(passivation, null);
-      asker.reply(directory.confirm(asker.node(), name, true));
+    } else if (!ward.isTrying()) {
+      asker.reply(Plain.NO); // It keeps the lock until it is dead, but takes no more messages.
     } else {
-      queues.computeIfAbsent(ward, Queue::new).waiters.add(new Waiter(asker, name, site.now()));
+      waiting.computeIfAbsent(ward, _ -> new ArrayList<>(1)).add(new Waiter(asker, name));
+      ward.phase.onSenderWaits();
     }
   }
 
@@ -71,17 +57,29 @@ public final class Aliases {
 
   /** The nodes that wait to send by a name that the ward's process has registered. */
   List<NodeId> waitingFor(Ward ward) {
-    return queues.get(ward) instanceof Queue queue
-        ? queue.waiters.stream().map(waiter -> waiter.asker.node()).toList()
-        : List.of();
+    return waiting.getOrDefault(ward, List.of()).stream().map(it -> it.asker.node()).toList();
   }
 
-  /** Offers them the process, which is leaving. A recall must follow. */
-  void admit(Ward ward) {
-    if (queues.get(ward) instanceof Queue queue) {
-      queue.since = site.now();
-      queue.answer(true);
+  /** Answers them if the ward's try has ended. */
+  void serve(Ward ward) {
+    if (!waiting.isEmpty() && !ward.isTrying()) {
+      take(ward).forEach(waiter -> confirm(waiter.asker, waiter.name, true));
     }
+  }
+
+  /** Offers them the process during a try. A recall must follow. */
+  void admit(Ward ward) {
+    for (Waiter waiter : take(ward)) {
+      if (wardOf(waiter.name) == ward) {
+        waiter.asker.reply(directory.offerWhileLeaving(waiter.asker.node(), waiter.name));
+      } else {
+        confirm(waiter.asker, waiter.name, true);
+      }
+    }
+  }
+
+  private List<Waiter> take(Ward ward) {
+    return waiting.remove(ward) instanceof List<Waiter> waiters ? waiters : List.of();
   }
 
   private List<Resident> aliasesOf(Ward ward) {
@@ -94,62 +92,5 @@ public final class Aliases {
       }
     }
     return aliases;
-  }
-
-  private final class Queue {
-    private final Ward ward;
-    private final List<Waiter> waiters = new ArrayList<>(1);
-    private long since = site.now();
-    private long reprievedAt = since;
-
-    Queue(Ward ward) {
-      this.ward = ward;
-      site.after(BETWEEN_LOOKS, this::look);
-    }
-
-    private void look() {
-      answer(false);
-      if (waiters.isEmpty()) {
-        queues.remove(ward);
-        return;
-      }
-      long now = site.now();
-      if (now - reprievedAt >= BETWEEN_REPRIEVES && hasTime(now - since)) {
-        reprievedAt = now;
-        waiters.forEach(it -> site.tell(it.asker.node(), new Question.Reprieve(it.name, false)));
-      }
-      if (ward.phase instanceof Departure departure && departure.shutdown().takeTurnForMail()) {
-        waitingFor(ward).forEach(ward::onNeededBy); // Its receive may be for one of theirs.
-      }
-      site.after(BETWEEN_LOOKS, this::look);
-    }
-
-    private boolean hasTime(long waited) {
-      return waited < LAST_REPRIEVE
-          || waited - Shutdown.FOR_STOP_HOOK.toNanos()
-              < Clock.nanos(ward.kind.options.stopTimeout())
-          || (ward.phase instanceof Departure departure && departure.shutdown().hasTime());
-    }
-
-    /** One whose search has run out is answered too. Its node has asked anew if it still waits. */
-    private void answer(boolean admitting) {
-      List<Waiter> all = List.copyOf(waiters);
-      waiters.clear();
-      for (Waiter waiter : all) {
-        NodeId node = waiter.asker.node();
-        boolean isOurs = wardOf(waiter.name) == ward;
-        Answer answer =
-            admitting && isOurs
-                ? directory.offerWhileLeaving(node, waiter.name)
-                : directory.confirm(node, waiter.name, true);
-        if (answer != Plain.BUSY) {
-          waiter.asker.reply(answer);
-        } else if (isOurs && site.now() - waiter.since < Directory.PATIENCE.toNanos()) {
-          waiters.add(waiter);
-        } else {
-          waiter.asker.reply(Plain.UNSURE); // A search would take "busy" for "no process".
-        }
-      }
-    }
   }
 }

@@ -57,6 +57,26 @@ final class Departure implements Phase {
     return shutdown;
   }
 
+  @Override
+  public boolean isCommitted() {
+    return shutdown.isCommitted();
+  }
+
+  @Override
+  public boolean isBetweenTries() {
+    return shutdown.isOpen();
+  }
+
+  @Override
+  public void onSenderWaits() {
+    shutdown.onSenderWaits();
+  }
+
+  @Override
+  public void onHurriedBy(NodeId node) {
+    shutdown.onHurriedBy(node);
+  }
+
   /** Whether the process is dead, and only what it has sent or written is still on its way. */
   boolean awaitsTransit() {
     return awaitsTransit;

@@ -80,7 +80,7 @@ public final class Keeper {
     stragglers = new Stragglers(site);
     tokens = new SharedTokens(site);
     latecomers = new Latecomers(site::now);
-    aliases = new Aliases(site, directory);
+    aliases = new Aliases(directory);
     calm = new Calm(site, holder);
     bookkeeper = new Bookkeeper(site, directory, ledger);
     reviewer = new Reviewer(site::now, calm::prevails);
@@ -177,9 +177,9 @@ public final class Keeper {
           summon(name, new Ward.Summons(asker, purpose, live));
       case Question.Hurry(String name) -> {
         if (directory.get(name) instanceof Ward ward) {
-          ward.onNeededBy(asker.node());
+          ward.phase.onHurriedBy(asker.node());
         } else if (aliases.wardOf(name) instanceof Ward ward) {
-          ward.onNeededBy(asker.node());
+          ward.phase.onHurriedBy(asker.node());
         }
       }
       case Question.Dismiss(String name) -> dismiss(name, asker);
@@ -217,13 +217,6 @@ public final class Keeper {
   public void onIdle(String name, Worker worker) {
     if (directory.get(name) instanceof Ward ward && ward.worker() == worker) {
       ward.passivate(null);
-    }
-  }
-
-  /** A process has asked to stop after its passivation had ended, and may have work by now. */
-  public void onLateStop(String name, Worker worker, Reason reason) {
-    if (directory.get(name) instanceof Ward ward && ward.worker() == worker && ward.isRunning()) {
-      ward.retire(reason);
     }
   }
 

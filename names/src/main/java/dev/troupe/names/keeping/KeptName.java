@@ -165,6 +165,23 @@ abstract class KeptName extends Enrolment {
     }
   }
 
+  void answer(Predicate<Summons> which, Answer here) {
+    if (waiting != null) {
+      waiting.removeIf(summons -> which.test(summons) && serve(summons, here));
+      waiting = waiting.isEmpty() ? null : waiting;
+    }
+  }
+
+  private boolean serve(Summons summons, Answer here) {
+    if (summons.purpose() == Purpose.USE) {
+      addCacher(summons.asker().node());
+    } else if (!ensureSaved()) {
+      return false;
+    }
+    summons.asker().reply(here);
+    return true;
+  }
+
   private void decide(Memory memory) {
     remembered = memory == Memory.FADED || memory == Memory.SURE;
     partlyRemembered = memory == Memory.PARTIAL;

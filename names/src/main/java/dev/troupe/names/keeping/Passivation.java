@@ -1,19 +1,22 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.names.site.Timeouts;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.StopRequest;
+import dev.troupe.process.runtime.IdleRequest;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets an idle process stop without losing a message that was sent by name. The senders are
- * recalled first, and only then does the process see whether it is still idle. Anyone who asks for
- * it before that calls the passivation off.
+ * The one try that lets an idle process stop without losing a message that was sent by name. The
+ * senders are recalled first, and only then does the process see whether it is still idle. Anyone
+ * who asks for it before that calls the try off. So does one who has waited for its {@code onIdle}
+ * for {@link Timeouts#TRY}.
  */
 final class Passivation implements Phase {
   private final Ward ward;
   private final Worker worker;
-  private final StopRequest request;
+  private final IdleRequest request;
+  private boolean hasWaitingSender;
 
   /** With no reason {@code ifUnused}, only the process's own {@code onIdle} can stop it. */
   Passivation(Ward ward, Worker worker, @Nullable Reason ifUnused) {
@@ -26,12 +29,38 @@ final class Passivation implements Phase {
     ward.keeper.aliases.recall(ward, () -> worker.afterArrivals(request::submit));
   }
 
-  /** Returns false if the process is deciding just now, or has stopped. */
+  @Override
+  public boolean isCommitted() {
+    return request.isAccepted();
+  }
+
+  /** Returns false if the process is stopping. */
   boolean callOff() {
     return request.withdraw();
   }
 
+  @Override
+  public void onSenderWaits() {
+    if (request.withdrawIfUnseen()) {
+      onAlive(Optional.empty());
+    } else if (!hasWaitingSender) {
+      hasWaitingSender = true;
+      ward.keeper.site.after(Timeouts.TRY, this::onSenderOverdue);
+    }
+  }
+
+  private void onSenderOverdue() {
+    if (callOff()) {
+      onAlive(Optional.empty());
+    } else {
+      ward.keeper.aliases.serve(ward);
+    }
+  }
+
+  /** With a reason, the process has asked to stop, but has work to finish first. */
   private void onAlive(Optional<Reason> stopsLater) {
-    ward.onNotPassivated(this, stopsLater.orElse(null));
+    if (ward.phase == this) {
+      stopsLater.ifPresentOrElse(ward::retire, ward::stay);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.names.lock.Memory;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 
 /** Where a {@link Ward} is in its life. */
@@ -12,6 +13,22 @@ sealed interface Phase
         Passivation,
         Restart,
         Departure {
+  /** Whether a try to stop the process has committed. */
+  default boolean isCommitted() {
+    return false;
+  }
+
+  /** Whether such a try has been called off, and another will follow. */
+  default boolean isBetweenTries() {
+    return false;
+  }
+
+  /** A sender has been held back, by any of the process's names. */
+  default void onSenderWaits() {}
+
+  /** See {@link dev.troupe.names.wire.Question.Hurry}. */
+  default void onHurriedBy(NodeId node) {}
+
   /** The phases that need no state of their own. */
   enum Simple implements Phase {
     CLAIMING,

@@ -3,6 +3,7 @@ package dev.troupe.names.keeping;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.names.Kept;
 import dev.troupe.names.site.Site;
+import dev.troupe.names.site.Timeouts;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.StopRequest;
@@ -13,92 +14,74 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The graceful shutdown of one kept process. Its senders are recalled, so that new messages by name
- * wait for its successor, and it stops once it has finished its work.
+ * The graceful shutdown of one kept process, in tries.
  *
  * <p>Invariant: the process stops for the given reason only if it has handled every message that
- * was sent to it by name, and has run every callback. If {@linkplain Headway its time} runs out
- * first, it stops with {@link Kept#UNFINISHED}, or is killed.
+ * was sent to it by name, and has run every callback. No sender waits for that work for longer than
+ * {@link Timeouts#TRY}.
  *
- * <p>The work may itself depend on a message that is waiting, as when two processes that have asked
- * each other are moved at once. So if the process gets no further, waiting messages are let in, and
- * a new round begins. But those may bring new work, so two times in three it lets in only the
- * senders that are finishing too, or have a reply stuck behind their messages. All are also let in
- * before they would have waited too long. Such a sender need not wait for the process to get stuck:
- * its node asks for a hurry, and it is let in at once.
+ * <p>A try recalls the senders, and commits once all have answered and the process has no work. If
+ * a sender has waited too long before that, the try is called off and all send as usual, until the
+ * process has caught up. The work may depend on a waiting message, as when two processes that have
+ * asked each other move at once. So a sender that asks for a hurry is let in during the try.
  *
- * <p>A process that is behind would never catch up that way. So while it works off its mailbox, or
- * is getting on in overtime, the other senders are turned away, which gives them their time anew.
- * But if its work {@linkplain NeedForMail needs their messages}, all are let in as soon as it is
- * stuck again, and once that is certain, they may go on sending for a moment.
- *
- * <p>Nor may they wait too long for the process's own last sends, which can be for a name that is
- * out of reach. The process then {@linkplain Worker#makeWay makes way}.
+ * <p>If the work makes no {@link Headway} for half the stop timeout, the last try commits although
+ * work is left. After the whole timeout the process stops with {@link Kept#UNFINISHED}, or is
+ * killed.
  */
 final class Shutdown {
-  private static final long FIRST_CHECK = Duration.ofMillis(50).toNanos();
-  private static final long SLOWEST_CHECKS = Duration.ofSeconds(3).toNanos();
-  static final long LONGEST_WAIT = Seeker.PATIENCE.minusSeconds(3).toNanos();
+  private static final long FIRST_LOOK = Duration.ofMillis(50).toNanos();
+  private static final long SLOWEST_LOOKS = Duration.ofMillis(500).toNanos();
+  private static final Duration LOOKS_IN_A_HURRY = Duration.ofMillis(5);
 
-  private static final Duration CHECKS_WHILE_ENDING = Duration.ofMillis(500);
-  private static final Duration CHECKS_WHILE_NEEDED = Duration.ofMillis(5);
-  private static final Duration OPEN_FOR_MAIL = Duration.ofMillis(300);
-  private static final int STALLS_PER_FULL_ADMISSION = 3;
-
-  /** With less than this left of its time, a process may well drop what it is given. */
-  private static final long LAST_STRETCH = Duration.ofSeconds(1).toNanos();
-
-  /** From the end of its time until it is killed. */
-  static final Duration FOR_STOP_HOOK = Duration.ofSeconds(5);
+  private enum State {
+    /** A try waits for the senders' answers. */
+    RECALLING,
+    /** A try waits for the process. */
+    FINISHING,
+    /** A try has been called off. */
+    OPEN,
+    COMMITTED,
+    CANCELLED
+  }
 
   private final Ward ward;
   private final Site site;
   private final Reason reason;
   private final Runnable then;
-  private final NeedForMail needForMail = new NeedForMail();
+  private final Headway headway;
+  private final boolean beganWhileClosing;
   private Runnable whenWaiting = () -> {};
-  private @Nullable Runnable onCalledOff;
+  private @Nullable Runnable onGivenUp;
 
-  private long began;
-  private long allowance;
-  private Headway headway = new Headway(0, 0);
-  private long betweenChecks = FIRST_CHECK;
+  private State state = State.RECALLING;
+  private boolean isRecallOpen;
+  private long timeout;
 
-  /** No sender that is waiting now was waiting then. */
-  private long noneWaitedAt;
+  /** How long the work may stall before the last try. */
+  private long beforeLastTry;
 
-  /** When the waiting senders were last let in or turned away. */
-  private long answeredAt;
+  /** Whether the next recall that is answered commits. */
+  private boolean isLastTryDue;
 
-  /** Whether senders that were not let in may be on their way to ask again. */
-  private boolean turnedAway;
+  /** Whether the present try was begun as the last, and so waits only for the recall. */
+  private boolean isLastTry;
 
-  /** The nodes that have asked it to hurry since the last admission. */
-  private final Set<NodeId> needing = new HashSet<>(0);
+  private long committedAt;
 
-  private long neededSince;
-  private long pauseForMail = FIRST_CHECK;
-
-  /** Counted from {@link #began}. */
-  private long nextTurnForMail;
-
-  /** Null while the senders are being recalled. */
+  /** The latest. It has been withdrawn unless the state is FINISHING or COMMITTED. */
   private @Nullable StopRequest request;
 
-  private int stalls;
-  private int leastWorkLeft = StopRequest.IN_MAILBOX;
-  private boolean recalled;
-  private boolean cancelled;
-  private boolean wasEnding;
+  /** The nodes that have asked for a hurry, and have yet to be let in. */
+  private final Set<NodeId> hurrying = new HashSet<>(0);
 
-  /** It may stop of idleness at any moment, until it has come to a request of this shutdown. */
-  private boolean passivating;
-
+  private long hurriedAt;
+  private long betweenLooks = FIRST_LOOK;
   private Host.@Nullable Scheduled timer;
-  private Host.@Nullable Scheduled neededTimer;
+  private Host.@Nullable Scheduled hurryTimer;
 
-  /** Null until its time has run out. */
-  private Host.@Nullable Scheduled killer;
+  /** Null until a sender has had to wait for the present try. */
+  private Host.@Nullable Scheduled patience;
 
   /** {@code then} runs once the process is dead, and all that was sent by name has arrived. */
   Shutdown(Ward ward, Reason reason, Runnable then) {
@@ -106,289 +89,263 @@ final class Shutdown {
     this.site = ward.keeper.site;
     this.reason = reason;
     this.then = then;
+    headway = new Headway(site.now());
+    beganWhileClosing = ward.keeper.isClosing();
   }
 
-  /** {@code whenWaiting} runs if the process has worked off its mailbox, but cannot stop yet. */
-  void start(Duration timeout, Runnable whenWaiting) {
+  /** {@code whenWaiting} runs, perhaps often, if the process is not about to stop. */
+  void start(Duration stopTimeout, Runnable whenWaiting) {
     this.whenWaiting = whenWaiting;
-    began = site.now();
-    noneWaitedAt = began;
-    answeredAt = began;
-    allowance = Clock.nanos(timeout);
-    headway = new Headway(began, allowance);
-    beginRound();
-  }
-
-  /**
-   * Makes this a shutdown that nobody needs. Instead of holding senders up for long or cutting work
-   * short, it is called off, and {@code onCalledOff} runs. Call it before {@link #start}.
-   */
-  void makeOptional(Runnable onCalledOff) {
-    this.onCalledOff = onCalledOff;
-  }
-
-  /** Says whether the process is acting on a passivation that it was too late to call off. */
-  void setPassivating(boolean passivating) {
-    this.passivating = passivating;
-  }
-
-  boolean isPassivating() {
-    return passivating;
-  }
-
-  /** Whether the process is not yet due to be killed. */
-  boolean hasTime() {
-    return headway.timeLeft(site.now()) + FOR_STOP_HOOK.toNanos() > 0;
-  }
-
-  /** Whether its senders have been recalled, and it has yet to work off its mailbox. */
-  boolean awaitsBacklog() {
-    return request != null && request.workLeft() == StopRequest.IN_MAILBOX;
-  }
-
-  /**
-   * Whether to let senders in because a handler is in a receive. They may bring more such work, so
-   * the pauses double until the process can work off its mailbox in one.
-   */
-  boolean takeTurnForMail() {
-    if (request == null || !request.awaitsMail() || site.now() - began < nextTurnForMail) {
-      return false;
+    timeout = Clock.nanos(stopTimeout);
+    // At random, so that of two processes that need each other, one is still there for the other.
+    beforeLastTry = timeout / 2 - site.random().nextLong(timeout / 10 + 1);
+    if (ward.worker() instanceof Worker worker) {
+      headway.onWork(worker.work(), site.now());
+      lookLater(worker);
     }
-    nextTurnForMail = site.now() - began + pauseForMail;
-    pauseForMail *= 2;
-    return true;
+    beginTry();
+    if (ward.hasWaitingSenders() || !ward.keeper.aliases.waitingFor(ward).isEmpty()) {
+      onSenderWaits();
+    }
+  }
+
+  /**
+   * Makes this a shutdown that nobody needs. It has no last try: it is given up instead, and {@code
+   * onGivenUp} runs. Call it before {@link #start}.
+   */
+  void makeOptional(Runnable onGivenUp) {
+    this.onGivenUp = onGivenUp;
+  }
+
+  /** Makes the first try the last, for a process that stops anyway. Call it before the start. */
+  void skipTries() {
+    isLastTryDue = true;
+  }
+
+  /** Whether senders may use the process as usual. */
+  boolean isOpen() {
+    return state == State.OPEN;
+  }
+
+  /** Whether every recall is answered, and the process will be offered to nobody again. */
+  boolean isCommitted() {
+    return state == State.COMMITTED;
+  }
+
+  void onSenderWaits() {
+    if (patience == null && isTrying()) {
+      long longest = (isLastTry ? Timeouts.LAST_TRY : Timeouts.TRY).toNanos();
+      // At random, so that of two processes that wait for each other, one gives way first.
+      long delay = site.random().nextLong(longest * 3 / 4, longest);
+      patience = site.after(Duration.ofNanos(delay), this::callOffTry);
+    }
+  }
+
+  /** See {@link dev.troupe.names.wire.Question.Hurry}. */
+  void onHurriedBy(NodeId node) {
+    hurriedAt = hurrying.isEmpty() ? site.now() : hurriedAt;
+    hurrying.add(node);
+    if (hurryTimer == null) {
+      letInIfHurried();
+    }
   }
 
   void onDeath() {
-    cancelTimers();
-    if (recalled) {
-      then.run();
+    cancel(timer);
+    isLastTryDue = true;
+    switch (state) {
+      case OPEN -> beginTry();
+      case FINISHING, COMMITTED -> {
+        commit();
+        then.run();
+      }
+      case RECALLING, CANCELLED -> {}
     }
   }
 
   void cancel() {
-    cancelled = true;
-    cancelTimers();
+    state = State.CANCELLED;
+    cancel(timer);
+    endTry();
   }
 
-  /** See {@link dev.troupe.names.wire.Question.Hurry}. */
-  void onNeededBy(NodeId node) {
-    neededSince = needing.isEmpty() ? site.now() : neededSince;
-    needing.add(node);
-    if (neededTimer == null) {
-      checkNeed();
-    }
+  private void beginTry() {
+    isLastTry = isLastTryDue;
+    recall();
   }
 
-  private void beginRound() {
-    recalled = false;
-    request = null;
-    ward.keeper.aliases.recall(ward, this::onRecalled);
-  }
-
-  private void beginRoundUnlessCancelled() {
-    if (!cancelled) {
-      beginRound();
-    }
+  private void recall() {
+    state = State.RECALLING;
+    Runnable onAnswered = isRecallOpen ? () -> {} : this::onRecalled; // It joins an open one.
+    isRecallOpen = true;
+    ward.keeper.aliases.recall(ward, onAnswered);
   }
 
   private void onRecalled() {
-    recalled = true;
-    Worker worker = ward.worker();
-    if (cancelled) {
-      return;
-    }
-    if (worker == null) {
+    isRecallOpen = false;
+    if (state == State.OPEN) {
+      beginTry(); // The last one failed for a slow node, which says nothing of the work.
+    } else if (state == State.RECALLING && ward.worker() instanceof Worker worker) {
+      askToStop(worker);
+    } else if (state == State.RECALLING) {
+      commit();
       then.run();
-      return;
     }
-    StopRequest asked = worker.stopWhenFinished(reason);
+  }
+
+  private void askToStop(Worker worker) {
+    state = State.FINISHING;
+    StopRequest asked = worker.stopWhenFinished(reason, this::onFinished);
     request = asked;
-    // A message that is being decoded counts as work in the mailbox, and has the same time.
+    if (isLastTryDue) {
+      commit();
+    }
+    // A message that is being decoded counts as work in the mailbox.
     worker.afterArrivals(
         () -> {
-          if (request == asked && !cancelled) {
+          if (request == asked && state != State.CANCELLED) {
             asked.submit();
           }
         });
-    if (timer == null) {
-      checkLater(worker);
+  }
+
+  private void onFinished(StopRequest finished) {
+    if (finished == request && state == State.FINISHING) {
+      commit();
+    } else if (finished == request && state == State.OPEN && !isRecallOpen) {
+      beginTry();
     }
   }
 
-  /** At random times, so that of two processes that wait for each other, one gives way first. */
-  private void checkLater(Worker worker) {
-    long longest = request == null || needForMail.isOnTrial() ? FIRST_CHECK : betweenChecks;
-    long delay = site.random().nextLong(longest / 2, longest);
-    long left = Math.max(FIRST_CHECK, headway.timeLeft(site.now()));
-    timer = site.after(Duration.ofNanos(Math.min(delay, left)), () -> check(worker));
+  private void commit() {
+    if (state != State.COMMITTED) {
+      state = State.COMMITTED;
+      committedAt = site.now();
+      endTry();
+      ward.keeper.aliases.serve(ward);
+    }
   }
 
-  private void check(Worker worker) {
-    if (!hasWaitingSenders() && !turnedAway) {
-      noneWaitedAt = site.now();
-    }
-    if (request == null) {
-      checkLater(worker);
-      return;
-    }
-    if (!ward.keeper.isClosing()) { // A node that closes does not wait for more.
-      headway.look(request, site.now(), needForMail.isLikely());
-    }
-    if (onCalledOff != null
-        && (headway.isInOvertime(site.now()) || isOverdueAfter(SLOWEST_CHECKS))
-        && !ward.keeper.isClosing()
-        && withdraw()) {
-      request.callOff();
-      cancel();
-      onCalledOff.run();
-      return;
-    }
-    if (headway.timeLeft(site.now()) <= 0) {
-      if (reason.equals(Kept.MOVED)) {
-        worker.blameTheMove();
-      }
-      worker.stopAfterBacklog(Kept.UNFINISHED);
-      killer = site.after(FOR_STOP_HOOK, () -> cutOff(worker));
-    }
-    if (killer != null || !worker.isAlive()) {
-      checkEnding(worker);
-      return;
-    }
-    if (needForMail.look(request.workDone())) {
-      checkLater(worker);
-      return;
-    }
-    if (needForMail.isRenewed()) {
-      betweenChecks = FIRST_CHECK;
-    }
-    int workLeft = request.workLeft();
-    boolean waiting = workLeft != StopRequest.IN_MAILBOX;
-    boolean stalled = waiting && workLeft >= leastWorkLeft;
-    leastWorkLeft = Math.min(leastWorkLeft, workLeft);
-    if (stalled || !waiting) {
-      betweenChecks = Math.min(SLOWEST_CHECKS, 2 * betweenChecks);
-    }
-    if (waiting) {
+  private void callOffTry() {
+    if (withdraw()) {
+      state = State.OPEN;
+      endTry();
       whenWaiting.run();
-    }
-    boolean isBehind = (!waiting && !request.awaitsMail()) || isCatchingUp();
-    boolean overdue =
-        isOverdueAfter(betweenChecks)
-            && (!isBehind || site.now() + betweenChecks - answeredAt > LONGEST_WAIT);
-    if ((stalled || overdue) && !leavesSendersToSuccessor() && hasWaitingSenders() && withdraw()) {
-      leastWorkLeft = StopRequest.IN_MAILBOX;
-      timer = null;
-      answeredAt = site.now();
-      boolean all =
-          !isBehind
-              && (++stalls % STALLS_PER_FULL_ADMISSION == 0 || overdue || needForMail.isLikely());
-      if (all && stalled) {
-        needForMail.beginTrial();
-      }
-      admit(all, !isCatchingUp());
-    } else {
-      checkLater(worker);
+      ward.serve();
     }
   }
 
-  /**
-   * A process that has no work left lets nobody in, since its successor is about to. But it does if
-   * that is slow to come: a recall may wait for a lost node, and a handler may be long.
-   */
-  private void checkNeed() {
-    neededTimer = null;
-    if (needing.isEmpty() || killer != null || cancelled || ward.worker() == null) {
-      return;
-    }
-    boolean hasWork = request != null && request.workLeft() != StopRequest.IN_MAILBOX;
-    if ((hasWork || site.now() - neededSince > FIRST_CHECK)
-        && isNeededByAWaitingSender()
+  private void endTry() {
+    cancel(patience);
+    patience = null;
+    hurrying.clear();
+  }
+
+  /** A process that may have no work left lets nobody in at first, since its successor is near. */
+  private void letInIfHurried() {
+    hurryTimer = null;
+    if (hurrying.isEmpty() || !isTrying() || isLastTry) {
+      hurrying.clear();
+    } else if ((isWaitingForWork() || site.now() - hurriedAt > Timeouts.HURRY.toNanos())
+        && isAnyHurrierWaiting()
         && withdraw()) {
-      admit(false, true);
+      hurrying.clear();
+      ward.admitHurriedSenders();
+      recall();
     } else {
-      neededTimer = site.after(CHECKS_WHILE_NEEDED, this::checkNeed);
+      hurryTimer = site.after(LOOKS_IN_A_HURRY, this::letInIfHurried);
     }
   }
 
-  private boolean hasWaitingSenders() {
-    return ward.hasWaitingSenders() || !ward.keeper.aliases.waitingFor(ward).isEmpty();
+  private boolean isAnyHurrierWaiting() {
+    return ward.waitingSenders().stream().anyMatch(sender -> hurrying.contains(sender.node()))
+        || ward.keeper.aliases.waitingFor(ward).stream().anyMatch(hurrying::contains);
   }
 
-  private boolean isNeededByAWaitingSender() {
-    return ward.waitingSenders().stream().anyMatch(sender -> needing.contains(sender.node()))
-        || ward.keeper.aliases.waitingFor(ward).stream().anyMatch(needing::contains);
+  /** Whether it has worked off its mailbox in this try, and has callbacks or postponed messages. */
+  private boolean isWaitingForWork() {
+    return (state == State.FINISHING || state == State.COMMITTED)
+        && request != null
+        && request.workLeft() < StopRequest.IN_MAILBOX;
+  }
+
+  private boolean isTrying() {
+    return state == State.RECALLING || state == State.FINISHING;
   }
 
   /** Returns true if the process is sure to handle messages that are let in now. */
   private boolean withdraw() {
-    passivating &= request == null || request.workLeft() == StopRequest.IN_MAILBOX;
-    return !passivating && (request == null || request.withdraw());
+    return state == State.RECALLING
+        || (state == State.FINISHING && request != null && request.withdraw());
   }
 
-  private boolean isCatchingUp() {
-    return !needForMail.isLikely()
-        && headway.isInOvertime(site.now())
-        && headway.isGettingOn(site.now());
+  private void lookLater(Worker worker) {
+    timer = site.after(Duration.ofNanos(betweenLooks), () -> look(worker));
+    betweenLooks = Math.min(2 * betweenLooks, Math.clamp(timeout / 20, FIRST_LOOK, SLOWEST_LOOKS));
   }
 
-  private void admit(boolean all, boolean byAliases) {
-    needing.clear();
-    turnedAway = !all;
-    noneWaitedAt = all ? site.now() : noneWaitedAt;
-    ward.admitWaitingSenders(all);
-    if (byAliases) {
-      ward.keeper.aliases.admit(ward);
+  private void look(Worker worker) {
+    long now = site.now();
+    boolean isClosing = ward.keeper.isClosing();
+    if (!isClosing) { // A node that closes does not wait for more.
+      headway.onWork(worker.work(), now);
+      if (state == State.COMMITTED && request != null) {
+        headway.onOwed(request.workLeft(), now);
+      }
     }
-    if (request == null) {
-      ward.keeper.aliases.recall(ward, () -> {}); // The open recall waits for these too.
-    } else if (all && needForMail.isCertain()) {
-      recalled = false;
-      request = null;
-      site.after(OPEN_FOR_MAIL, this::beginRoundUnlessCancelled);
-    } else {
-      beginRound();
+    if (isWaitingForWork()) {
+      whenWaiting.run();
+    }
+    long stalled = headway.stalledFor(now);
+    if (state == State.COMMITTED && stalled >= timeout && now - committedAt >= timeout / 2) {
+      cutShort(worker);
+      return;
+    }
+    lookLater(worker);
+    if (!isLastTryDue && (stalled >= beforeLastTry || isClosing != beganWhileClosing)) {
+      onLastTryDue(isClosing ? null : onGivenUp);
     }
   }
 
-  /** A process that is dead and has not been reported so is waiting for its last sends. */
-  private void checkEnding(Worker worker) {
-    if (!ward.hasWaitingSenders() && wasEnding) {
-      noneWaitedAt = site.now();
-    } else if (wasEnding && isOverdueAfter(0)) {
-      worker.makeWay();
+  private void onLastTryDue(@Nullable Runnable instead) {
+    if (instead != null && (state == State.OPEN || withdraw())) {
+      if (request != null) {
+        request.callOff();
+      }
+      cancel();
+      instead.run();
+      return;
     }
-    wasEnding = !worker.isAlive();
-    timer = site.after(CHECKS_WHILE_ENDING, () -> checkEnding(worker));
+    isLastTryDue = true;
+    if (state == State.FINISHING) {
+      commit();
+    } else if (state == State.OPEN && !isRecallOpen) {
+      beginTry();
+    }
+  }
+
+  private void cutShort(Worker worker) {
+    if (reason.equals(Kept.MOVED)) {
+      worker.blameTheMove();
+    }
+    worker.stopAfterBacklog(Kept.UNFINISHED);
+    timer = site.after(Timeouts.STOP_HOOK, () -> kill(worker));
   }
 
   /** One that has ended just in time is not killed, and its last sends have the usual chance. */
-  private void cutOff(Worker worker) {
+  private void kill(Worker worker) {
     if (worker.isAlive()) {
       worker.evict(Reason.KILLED);
     } else if (worker.hasFreshLastSends()) {
-      killer = site.after(CHECKS_WHILE_ENDING, () -> cutOff(worker));
+      timer = site.after(Duration.ofNanos(SLOWEST_LOOKS), () -> kill(worker));
     } else {
       worker.makeWay();
     }
   }
 
-  /** Whether its time is nearly up, and the senders can wait until it is. */
-  private boolean leavesSendersToSuccessor() {
-    long left = headway.timeLeft(site.now());
-    return left < Math.min(LAST_STRETCH, allowance / 10) && !isOverdueAfter(left + FIRST_CHECK);
-  }
-
-  private boolean isOverdueAfter(long delay) {
-    return site.now() + delay - noneWaitedAt > LONGEST_WAIT;
-  }
-
-  private void cancelTimers() {
-    if (killer != null) {
-      killer.cancel();
-    }
-    if (timer != null) {
-      timer.cancel();
+  private static void cancel(Host.@Nullable Scheduled scheduled) {
+    if (scheduled != null) {
+      scheduled.cancel();
     }
   }
 }

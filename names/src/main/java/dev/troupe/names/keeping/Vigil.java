@@ -2,6 +2,7 @@ package dev.troupe.names.keeping;
 
 import dev.troupe.names.site.Asker;
 import dev.troupe.names.site.Site;
+import dev.troupe.names.site.Timeouts;
 import dev.troupe.names.wire.Question;
 import dev.troupe.process.time.Clock;
 import java.time.Duration;
@@ -15,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * earn no such reprieve, since a message must then still have its fate within 15 s.
  *
  * <p>Nor may they wait too long for the last sends of a process that is dead, which can be for a
- * name that is out of reach. Those are then dropped, as in a {@link Shutdown}. Last sends that wait
- * for a slow receiver are not, and earn a reprieve for as long as they wait. So do those of a
- * process that was slow to end, until they have had a time of their own.
+ * name that is out of reach. Those are then dropped. Last sends that wait for a slow receiver are
+ * not, and earn a reprieve for as long as they wait. So do those of a process that was slow to end,
+ * until they have had a time of their own.
  */
 final class Vigil {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
@@ -25,16 +26,7 @@ final class Vigil {
   /** Senders may have waited 7 s when the hook begins, so one of under 2 s ends in time. */
   private static final int LOOKS_AT_A_HOOK = 5;
 
-  /**
-   * A passivation waits 3 s for callbacks, which a fault can delay. After that a handler blocks.
-   */
-  private static final int LOOKS_AT_IDLENESS = 7;
-
-  /** A dead sender's node must hear of it within 3.5 s, or it drops the last sends. */
-  private static final int LOOKS_AT_IDLENESS_IN_DOUBT = 5;
-
-  /** Senders are let in within 7 s, but a message behind an earlier run's may have only 3 s. */
-  private static final int LOOKS_AT_A_BACKLOG = 4;
+  private static final long LONGEST_WAIT = Seeker.PATIENCE.minusSeconds(3).toNanos();
 
   /** No fault holds a write or a message up for over 5 s, so after that it is slow to decode. */
   private static final int LOOKS_AT_TRANSIT = 11;
@@ -51,8 +43,6 @@ final class Vigil {
   private long since;
   private boolean wasDead;
   private int looksAtHook;
-  private int looksAtIdleness;
-  private int looksAtBacklog;
   private int looksAtTransit;
 
   Vigil(Ward ward) {
@@ -83,50 +73,34 @@ final class Vigil {
     follow(senders);
     long waited = site.now() - since;
     looksAtHook = ward.worker() instanceof Worker it && it.isInStopHook() ? looksAtHook + 1 : 0;
-    looksAtIdleness = isActingOnIdleness() ? looksAtIdleness + 1 : 0;
-    looksAtBacklog = isWorkingOffBacklog() ? looksAtBacklog + 1 : 0;
     looksAtTransit = awaitsTransit() ? looksAtTransit + 1 : 0;
     boolean isPaced = ward.worker() instanceof Worker it && it.hasPacedLastSends();
     boolean awaitsRoom = isPaced || (awaitsTransit() && hasPacedPredecessor());
-    boolean isSlow =
-        looksAtHook >= LOOKS_AT_A_HOOK
-            || looksAtIdleness >= LOOKS_AT_IDLENESS
-            || looksAtBacklog >= LOOKS_AT_A_BACKLOG
-            || looksAtTransit >= LOOKS_AT_TRANSIT;
+    boolean isSlow = looksAtHook >= LOOKS_AT_A_HOOK || looksAtTransit >= LOOKS_AT_TRANSIT;
     boolean hasTime =
-        waited - Shutdown.FOR_STOP_HOOK.toNanos() < Clock.nanos(ward.kind.options.stopTimeout());
+        waited - Timeouts.STOP_HOOK.toNanos() < Clock.nanos(ward.kind.options.stopTimeout());
     boolean isFresh = ward.worker() instanceof Worker it && it.hasFreshLastSends();
-    boolean hasDiedLate = isFresh && waited >= Shutdown.LONGEST_WAIT;
-    boolean isEarned = awaitsRoom || ((isSlow || hasDiedLate) && hasTime);
-    boolean mayBeSlow =
-        looksAtIdleness >= LOOKS_AT_IDLENESS_IN_DOUBT
-            || looksAtTransit >= LOOKS_AT_TRANSIT_IN_DOUBT;
+    boolean hasDiedLate = isFresh && waited >= LONGEST_WAIT;
+    boolean isEarned = awaitsRoom || isInLastTry() || ((isSlow || hasDiedLate) && hasTime);
+    boolean mayBeSlow = looksAtTransit >= LOOKS_AT_TRANSIT_IN_DOUBT;
     boolean mayBeEarned = (isFresh || mayBeSlow) && hasTime;
     if ((isEarned || mayBeEarned) && ward.keeper.directory.holds(ward)) {
       var reprieve = new Question.Reprieve(ward.name(), !isEarned);
       senders.stream().map(Asker::node).distinct().forEach(node -> site.tell(node, reprieve));
     }
-    if (ward.worker() instanceof Worker last && !(ward.phase instanceof Departure)) {
-      if (wasDead && waited >= Shutdown.LONGEST_WAIT) {
+    if (ward.worker() instanceof Worker last) {
+      if (wasDead && waited >= LONGEST_WAIT) {
         last.makeWay();
       }
       wasDead = !last.isAlive();
     }
   }
 
-  /** Senders wait for a passivation only if they came too late to call it off. */
-  private boolean isActingOnIdleness() {
-    boolean isPassivating =
-        ward.phase instanceof Passivation
-            || (ward.phase instanceof Departure departure && departure.shutdown().isPassivating());
-    return isPassivating && ward.worker() instanceof Worker it && it.isAlive();
-  }
-
-  private boolean isWorkingOffBacklog() {
-    return ward.phase instanceof Departure departure
-        && departure.shutdown().awaitsBacklog()
+  private boolean isInLastTry() {
+    return ward.isCommitted()
         && ward.worker() instanceof Worker it
-        && it.isAlive();
+        && it.isAlive()
+        && !it.isInStopHook();
   }
 
   private boolean hasPacedPredecessor() {

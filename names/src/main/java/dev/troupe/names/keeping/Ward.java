@@ -17,7 +17,6 @@ import dev.troupe.process.WorkClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One kept process on this node. It keeps the name while the process is restarted. */
@@ -48,6 +47,19 @@ final class Ward extends KeptName {
     return phase instanceof Departure
         || phase instanceof Passivation
         || (worker != null && !worker.isAlive());
+  }
+
+  /** Whether the process will be offered to no sender again, and every recall is answered. */
+  boolean isCommitted() {
+    return phase.isCommitted();
+  }
+
+  /** Whether senders are held back for a try that may yet be called off. */
+  boolean isTrying() {
+    return (phase instanceof Departure || phase instanceof Passivation)
+        && !isCommitted()
+        && !takesMessages()
+        && mayBeOffered();
   }
 
   /** Whether a process is on its way to run, and has not got through its start yet. */
@@ -127,10 +139,11 @@ final class Ward extends KeptName {
     } else if (phase instanceof Dormant) {
       phase = Simple.VERIFYING;
       inquire(summons);
-    } else if (phase instanceof Passivation passivation && passivation.callOff()) {
-      phase = Simple.RUNNING;
+    } else if (phase instanceof Passivation passivation) {
+      passivation.onSenderWaits();
     } else if (phase instanceof Departure departure && summons.purpose() == Purpose.USE) {
       departure.onWantedBy(summons.asker());
+      departure.onSenderWaits();
     }
     serve();
     if (!hasVigil && isEnding() && hasWaitingSenders()) {
@@ -170,7 +183,11 @@ final class Ward extends KeptName {
 
   @Override
   protected boolean takesMessages() {
-    return phase == Simple.RUNNING;
+    return phase == Simple.RUNNING || (phase.isBetweenTries() && mayBeOffered());
+  }
+
+  private boolean mayBeOffered() {
+    return worker != null && worker.isAlive() && !worker.isInStopHook();
   }
 
   /** After a {@code loss} it has not ended by itself, even if the reason is an orderly one. */
@@ -227,8 +244,7 @@ final class Ward extends KeptName {
         .shutdown()
         .makeOptional(
             () -> {
-              phase = Simple.RUNNING;
-              serve();
+              stay();
               then.accept(false);
             });
     depart(departure, kind.options.stopTimeout(), whenWaiting);
@@ -264,32 +280,17 @@ final class Ward extends KeptName {
     }
   }
 
-  /** With a reason, the process has asked to stop, but has work to finish first. */
-  void onNotPassivated(Passivation passivation, @Nullable Reason stopsLater) {
-    if (phase instanceof Departure departure) {
-      departure.shutdown().setPassivating(false);
-    }
-    if (phase != passivation) {
-      return;
-    }
-    if (stopsLater != null) {
-      retire(stopsLater);
-    } else {
-      phase = Simple.RUNNING;
-      serve();
-    }
+  /** The process goes on, although it was to stop. */
+  void stay() {
+    phase = Simple.RUNNING;
+    serve();
   }
 
-  void onNeededBy(NodeId node) {
-    if (phase instanceof Departure departure) {
-      departure.shutdown().onNeededBy(node);
-    }
-  }
-
-  /** Offers a process that is leaving to the waiting senders: {@code all}, or those it may need. */
-  void admitWaitingSenders(boolean all) {
-    if (whereabouts() instanceof Answer.Here here) {
-      answer(it -> it.purpose() == Purpose.USE, all ? here : new Answer.Leaving(here.process()));
+  /** Offers the process, during a try, to the senders that it may need. A recall must follow. */
+  void admitHurriedSenders() {
+    if (mayBeOffered() && whereabouts() instanceof Answer.Here(long process)) {
+      answer(it -> it.purpose() == Purpose.USE, new Answer.Leaving(process));
+      keeper.aliases.admit(this);
     }
   }
 
@@ -391,7 +392,7 @@ final class Ward extends KeptName {
 
   private void depart(Departure departure, Duration timeout, Runnable whenWaiting) {
     if (phase instanceof Passivation passivation && !passivation.callOff()) {
-      departure.shutdown().setPassivating(true);
+      departure.shutdown().skipTries();
     }
     leaveFailure();
     phase = departure;
@@ -468,32 +469,17 @@ final class Ward extends KeptName {
     if (worker != null) {
       worker = null;
       kind.running.decrementAndGet();
+      keeper.aliases.serve(this);
     }
   }
 
   /** Answers those who need wait no longer. */
-  private void serve() {
+  void serve() {
+    keeper.aliases.serve(this);
     if (phase instanceof Failed(Reason reason, _)) {
       answerAll(new Answer.GivenUp(reason));
     } else if (waiting != null && takesMessages() && whereabouts() instanceof Answer.Here here) {
-      answer(_ -> true, here);
+      answer(it -> phase == Simple.RUNNING || it.purpose() == Purpose.USE, here);
     }
-  }
-
-  private void answer(Predicate<Summons> which, Answer here) {
-    if (waiting != null) {
-      waiting.removeIf(summons -> which.test(summons) && serve(summons, here));
-      waiting = waiting.isEmpty() ? null : waiting;
-    }
-  }
-
-  private boolean serve(Summons summons, Answer here) {
-    if (summons.purpose() == Purpose.USE) {
-      addCacher(summons.asker().node());
-    } else if (!ensureSaved()) {
-      return false;
-    }
-    summons.asker().reply(here);
-    return true;
   }
 }

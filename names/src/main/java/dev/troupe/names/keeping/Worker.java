@@ -6,6 +6,7 @@ import dev.troupe.names.lock.Hold;
 import dev.troupe.names.resource.Resource;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.IdleRequest;
 import dev.troupe.process.runtime.StopRequest;
 import dev.troupe.process.supervision.RestartBudget;
 import java.util.List;
@@ -91,14 +92,20 @@ public interface Worker extends Occupant {
   /** Has it stop itself once it has handled what is in its mailbox, whatever work that leaves. */
   void stopAfterBacklog(Reason reason);
 
-  /** See {@link dev.troupe.process.runtime.Engine#stopWhenFinished}. */
-  StopRequest stopWhenFinished(Reason reason);
+  /** See {@link dev.troupe.process.runtime.Stops#workOf}. */
+  int work();
 
   /**
-   * See {@link dev.troupe.process.runtime.Engine#stopIfIdle}. {@code ifAlive} runs as a step of the
+   * See {@link dev.troupe.process.runtime.Stops#whenFinished}. {@code whenFinished} runs as a step
+   * of the protocol.
+   */
+  StopRequest stopWhenFinished(Reason reason, Consumer<StopRequest> whenFinished);
+
+  /**
+   * See {@link dev.troupe.process.runtime.Stops#ifIdle}. {@code ifAlive} runs as a step of the
    * protocol.
    */
-  StopRequest stopIfIdle(@Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive);
+  IdleRequest stopIfIdle(@Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive);
 
   /** How often in a row this has been asked with no activity in between, counting from 1. */
   int countIdleness();

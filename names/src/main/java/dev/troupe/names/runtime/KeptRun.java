@@ -17,7 +17,9 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.IdleRequest;
 import dev.troupe.process.runtime.StopRequest;
+import dev.troupe.process.runtime.Stops;
 import dev.troupe.process.schedule.Fields;
 import dev.troupe.process.supervision.RestartBudget;
 import dev.troupe.state.author.Author;
@@ -244,14 +246,20 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   }
 
   @Override
-  public StopRequest stopWhenFinished(Reason reason) {
-    return desk.engine.stopWhenFinished(pid(), reason);
+  public int work() {
+    return new Stops(desk.engine).workOf(pid());
   }
 
   @Override
-  public StopRequest stopIfIdle(@Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive) {
-    return desk.engine.stopIfIdle(
-        pid(), ifUnused, stopsLater -> desk.post(() -> ifAlive.accept(stopsLater)));
+  public StopRequest stopWhenFinished(Reason reason, Consumer<StopRequest> whenFinished) {
+    return new Stops(desk.engine)
+        .whenFinished(pid(), reason, request -> desk.post(() -> whenFinished.accept(request)));
+  }
+
+  @Override
+  public IdleRequest stopIfIdle(@Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive) {
+    return new Stops(desk.engine)
+        .ifIdle(pid(), ifUnused, stopsLater -> desk.post(() -> ifAlive.accept(stopsLater)));
   }
 
   @Override
@@ -263,12 +271,6 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   @Override
   public boolean deferIdle() {
     desk.post(() -> desk.protocol.keeper.onIdle(name, this));
-    return true;
-  }
-
-  @Override
-  public boolean deferStop(Reason reason) {
-    desk.post(() -> desk.protocol.keeper.onLateStop(name, this, reason));
     return true;
   }
 

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
@@ -57,17 +56,21 @@ class AliasesTest {
   }
 
   @Test
-  void aMessageComesBackIfItIsSentDuringAnOnIdleThatStops() {
-    start();
-    Pid<String> sender = senderOn(0);
-    sender.send("rest, then stop");
-    cluster.simulation().runFor(ofMillis(1500));
-    sender.send("hello");
-    cluster.simulation().runFor(ofSeconds(20));
+  void aMessageComesBackIfItIsSentDuringABriefOnIdleThatStops() {
+    restSeconds = 1;
+    sendDuringAnOnIdleThatStops();
 
     assertThat(heard).containsExactly("rest, then stop");
     assertThat(undelivered).isOne();
     assertThat(cluster.await(room.whereIs())).isEmpty();
+  }
+
+  @Test
+  void itCallsOffTheStopOfALongOne() {
+    sendDuringAnOnIdleThatStops();
+
+    assertThat(heard).containsExactly("rest, then stop", "hello");
+    assertThat(undelivered).isZero();
   }
 
   @Test
@@ -133,7 +136,7 @@ class AliasesTest {
     "toil, 0, false",
     "toil, 1, false",
     "plod, 0, true",
-    "linger, 0, true",
+    "plod, 0, false",
     "linger, 0, false"
   })
   void aMonitorThatIsMadeInASlowMoveTellsOfThatMove(String work, int node, boolean byAlias) {
@@ -151,35 +154,44 @@ class AliasesTest {
   }
 
   @Test
-  @KnownBug("N88")
-  void soDoesOneOfTheKeptNameWhileTheProcessWaitsForCallbacks() {
-    aMonitorThatIsMadeInASlowMoveTellsOfThatMove("plod", 0, false);
+  void aRegisteredNameHasNoHolderOnceTheMoveHasCommitted() {
+    start();
+    room.send("linger");
+    cluster.simulation().runFor(ofMillis(100));
+    var _ = room.moveTo("n2");
+    cluster.simulation().runFor(ofMillis(300));
+    var down = cluster.node(0).processes().whenDown(alias(0));
+    senderOn(0).send("hello");
+    cluster.simulation().runFor(ofSeconds(1));
+
+    assertThat(down).isCompletedWithValue(Reason.NO_PROCESS);
+    assertThat(undelivered).isOne();
+    assertThat(cluster.await(alias(0).whereIs())).as("it has the lock until it dies").isPresent();
   }
 
   /** N107. The backlog takes four of the kind's stop timeouts. */
   @Test
-  void messagesAndMonitorsOutwaitAMoveThatHasEarnedMoreTime() {
+  void messagesAreHandledOrComeBackInAMoveThatHasEarnedMoreTime() {
     start();
     for (int i = 0; i < 20; i++) {
       room.send("toil");
     }
     cluster.simulation().runFor(ofMillis(100));
     var _ = room.moveTo("n2");
+    var down = cluster.node(0).processes().whenDown(alias(0));
     Pid<String> sender = senderOn(0);
     for (int second = 0; second < 200; second++) {
       sender.send("hello");
       cluster.simulation().runFor(ofSeconds(1));
     }
-    var down = cluster.node(0).processes().whenDown(alias(0));
-    cluster.simulation().runFor(ofSeconds(10));
 
-    assertThat(undelivered).isZero();
     assertThat(cluster.await(down)).isEqualTo(Kept.MOVED);
+    assertThat(undelivered + heard.stream().filter("hello"::equals).count()).isEqualTo(200);
   }
 
   /** N107. */
   @Test
-  void theyDoNotOutwaitAHandlerThatNeverReturns() {
+  void aMonitorTellsOfThoseThatDieWithAHandlerThatNeverReturns() {
     restSeconds = 3600;
     start();
     Pid<String> sender = senderOn(0);
@@ -187,10 +199,11 @@ class AliasesTest {
     cluster.simulation().runFor(ofMillis(1500));
     var _ = room.moveTo("n2");
     cluster.simulation().runFor(ofMillis(500));
+    var down = cluster.node(0).processes().whenDown(alias(0));
     sender.send("hello");
     cluster.simulation().runFor(ofSeconds(80));
 
-    assertThat(undelivered + heard.stream().filter("hello"::equals).count()).isOne();
+    assertThat(down).isCompletedWithValue(Reason.KILLED);
   }
 
   @Test
@@ -221,7 +234,7 @@ class AliasesTest {
     assertThat(moved).isCompleted();
   }
 
-  /** N87. */
+  /** N87. The try delays the message by up to a second. */
   @Test
   void aMessageThatAReceiveWaitsForIsLetIn() {
     start();
@@ -273,6 +286,15 @@ class AliasesTest {
 
     assertThat(heard).containsExactly("ask", "note", "answered");
     cluster.await(moved);
+  }
+
+  private void sendDuringAnOnIdleThatStops() {
+    start();
+    Pid<String> sender = senderOn(0);
+    sender.send("rest, then stop");
+    cluster.simulation().runFor(ofMillis(1500));
+    sender.send("hello");
+    cluster.simulation().runFor(ofSeconds(20));
   }
 
   private void start() {
@@ -346,7 +368,7 @@ class AliasesTest {
       switch (word) {
         case "rest", "rest, then stop" -> self.idleTimeout(ofSeconds(1));
         case "await" -> self.onComplete(released, _ -> heard.add("released"));
-        case "receive" -> heard.add(self.receive(ofSeconds(2)).orElse("nothing"));
+        case "receive" -> heard.add(self.receive(ofSeconds(3)).orElse("nothing"));
         case "poll" -> {
           var _ = self.receive("never"::equals, ofMillis(100));
           pollers.getFirst().send("poll");

@@ -5,7 +5,6 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -113,7 +112,6 @@ class FinishingWorkTest {
 
   /** Without the move it would be idle for a quarter of the time. */
   @Test
-  @KnownBug("N97")
   void soIsWorkWithSlowAnswersBesideAStreamOfJobs() {
     send(10, Way.ANSWER_BY_NAME, 1000, 0);
     send(150, Way.ANSWER_BY_NAME, 1000, 1300);
@@ -122,7 +120,6 @@ class FinishingWorkTest {
   }
 
   @Test
-  @KnownBug("N97")
   void soIsWorkThatSavesEachAnswer() {
     saveMillis = 100;
     send(100, Way.ANSWER_BY_NAME, 10, 0);
@@ -145,15 +142,14 @@ class FinishingWorkTest {
   }
 
   @Test
-  void workThatGoesOnForEverEndsAfterTenStopTimeouts() {
-    send(1000, Way.IN_TURN, 1000, 0);
+  void workThatShrinksHasAllTheTimeThatItNeeds() {
+    send(400, Way.IN_TURN, 1000, 0);
     cluster.simulation().runFor(ofMillis(50));
     var _ = cluster.node(1).drain();
+    cluster.simulation().runUntil(ofMinutes(8), down::isDone);
 
-    cluster.simulation().runFor(ofSeconds(295)); // The node's clock drifts.
-    assertThat(down).isNotDone();
-    cluster.simulation().runFor(ofSeconds(10));
-    assertThat(down).isCompletedWithValue(Kept.UNFINISHED);
+    assertThat(down).isCompletedWithValue(Kept.MOVED);
+    assertThat(done).hasSize(400);
   }
 
   @Test

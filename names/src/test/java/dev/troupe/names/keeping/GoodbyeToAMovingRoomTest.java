@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -173,16 +172,9 @@ class GoodbyeToAMovingRoomTest {
     }
   }
 
-  @ParameterizedTest
-  @KnownBug("N93")
-  @CsvSource({"0, 12000", "2500, 11000", "4000, 9000"})
-  void soItDoesIfARecallWaitsForLong(int slowFrom, int slowFor) {
-    whatFollowsTheGoodbyeArrivesWhileARecallWaits(slowFrom, slowFor);
-  }
-
   /** N93. Another node that sends to the room is slow to answer when it is recalled. */
   @ParameterizedTest
-  @CsvSource("4000, 5000")
+  @CsvSource({"4000, 5000", "0, 12000", "2500, 11000", "4000, 9000"})
   void whatFollowsTheGoodbyeArrivesWhileARecallWaits(int slowFrom, int slowFor) {
     cluster.await(kept("room").start(Placement.on("n2")));
     cluster.await(kept("user").start(Placement.on("n1")));

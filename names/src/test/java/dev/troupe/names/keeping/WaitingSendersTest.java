@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Named;
 import dev.troupe.names.Placement;
@@ -36,7 +37,8 @@ class WaitingSendersTest {
           7,
           node -> {
             node.cluster().register(Ping.class);
-            node.names().keepAlive("echo", _ -> new Echo(node));
+            var patient = KeepAliveOptions.DEFAULT.withStopTimeout(ofSeconds(70));
+            node.names().keepAlive("echo", _ -> new Echo(node), patient);
           });
 
   @ParameterizedTest

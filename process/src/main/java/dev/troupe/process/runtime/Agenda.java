@@ -3,7 +3,6 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.Reason;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +21,8 @@ final class Agenda {
 
   private @Nullable RemainingWork remainingWork;
 
-  /** Why the process has asked to stop for idleness while it was finishing anyway. */
-  private @Nullable Reason deferredStop;
+  /** Whether a stop for idleness was called off because the process was finishing anyway. */
+  private boolean owesIdle;
 
   /** Whether it has accepted that request. The process's lock guards this: see {@link Stay}. */
   boolean isActingOnRequest;
@@ -92,19 +91,14 @@ final class Agenda {
       remainingWork = null;
       pendingStop = null;
     }
-    if (deferredStop instanceof Reason reason && !process.deferStop(reason)) {
-      stop(reason, null);
+    if (owesIdle) {
+      owesIdle = false;
+      idleAgain();
     }
-    deferredStop = null;
   }
 
   boolean isFinishing() {
     return remainingWork != null;
-  }
-
-  /** From any thread. See {@link StopRequest#workDone}. */
-  int workDone() {
-    return remainingWork instanceof RemainingWork work ? work.done() : 0;
   }
 
   /** See {@link RemainingWork#holdsBack}. */
@@ -137,12 +131,11 @@ final class Agenda {
   }
 
   void afterHandler(Letter letter) {
-    PendingStop request = pendingStop;
     if (inIdleWork) {
       inIdleWork = false;
-      deferIdleStop();
+      checkIdleStop();
     }
-    if (request != null) {
+    if (pendingStop instanceof PendingStop request) {
       onHandled(letter);
       request.review();
     }
@@ -198,16 +191,6 @@ final class Agenda {
     }
   }
 
-  /** Takes back an orderly stop that would drop work, and returns its reason. */
-  Optional<Reason> putOffStop() {
-    Reason reason = stopReason;
-    if (reason == null || !reason.isOrderly() || !hasWork()) {
-      return Optional.empty();
-    }
-    stopReason = null;
-    return Optional.of(reason);
-  }
-
   @Nullable Reason stopReason() {
     return stopReason;
   }
@@ -248,14 +231,21 @@ final class Agenda {
     process.idle();
   }
 
-  /** A stop for idleness must lose nothing, also if it comes during a move or after a slow save. */
-  private void deferIdleStop() {
-    if (stopReason instanceof Reason reason
-        && reason.isOrderly()
-        && !(pendingStop instanceof IdleStop)
-        && (pendingStop instanceof GracefulStop || process.deferStop(reason))) {
-      deferredStop = reason;
+  /** A stop for idleness must lose nothing, so it stands only while messages are held back. */
+  private void checkIdleStop() {
+    if (stopReason instanceof Reason reason && reason.isOrderly() && process.stopsOnRequest()) {
       stopReason = null;
+      if (pendingStop instanceof GracefulStop) {
+        owesIdle = true;
+      } else if (!(pendingStop instanceof IdleStop request && request.stop(reason))) {
+        idleAgain();
+      }
+    }
+  }
+
+  private void idleAgain() {
+    if (!idleArmed) {
+      idleAfter(0);
     }
   }
 

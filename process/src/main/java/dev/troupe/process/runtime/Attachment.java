@@ -20,7 +20,7 @@ public interface Attachment {
     return null;
   }
 
-  /** Whether this may stop the process by a {@link StopRequest}, which must lose it no message. */
+  /** Whether the process may stop for idleness only during an {@link IdleRequest}. */
   default boolean requestsStops() {
     return false;
   }
@@ -33,19 +33,9 @@ public interface Attachment {
   /**
    * Runs on the process's thread when its idle timeout has passed.
    *
-   * @return true to have {@code onIdle} wait for a {@link StopRequest}, which must then follow
+   * @return true to have {@code onIdle} wait for a request to stop, which must then follow
    */
   default boolean deferIdle() {
-    return false;
-  }
-
-  /**
-   * Runs on the process's thread when a callback that {@code onIdle} began stops it, after the
-   * {@link StopRequest} has ceased to wait for that.
-   *
-   * @return true to have the stop wait for another request, which must then follow
-   */
-  default boolean deferStop(Reason reason) {
     return false;
   }
 

@@ -64,8 +64,8 @@ record Attachments(List<Attachment> all) implements Attachment {
   }
 
   @Override
-  public boolean deferStop(Reason reason) {
-    return all.stream().anyMatch(attachment -> attachment.deferStop(reason));
+  public boolean requestsStops() {
+    return all.stream().anyMatch(Attachment::requestsStops);
   }
 
   @Override

@@ -23,7 +23,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -377,31 +376,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     }
   }
 
-  /**
-   * A request that a local process stop once it has handled what is in its mailbox, also what it
-   * postpones, and has run all its callbacks.
-   */
-  public StopRequest stopWhenFinished(Pid<?> local, Reason reason) {
-    Process<?> process = process(local);
-    return process != null ? new GracefulStop(process, reason) : StopRequest.OF_THE_DEAD;
-  }
-
-  /**
-   * A request that a local process run its {@linkplain Attachment#deferIdle deferred} {@code
-   * onIdle}, if that is still due.
-   *
-   * @param ifUnused if not null, it stops for this reason unless it has work, or has had any since
-   *     this call
-   * @param ifAlive runs on the process's thread if it acts on the request but does not stop. It is
-   *     given a reason if {@code onIdle} asked for a stop that would have dropped work.
-   */
-  public StopRequest stopIfIdle(
-      Pid<?> local, @Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive) {
-    Process<?> process = process(local);
-    return process != null ? new IdleStop(process, ifUnused, ifAlive) : StopRequest.OF_THE_DEAD;
-  }
-
-  /** Whether a local process has come to a {@link #stopWhenFinished} request. It may be stale. */
+  /** Whether a local process has come to a {@link StopRequest}. It may be stale. */
   public boolean isFinishing(Pid<?> local) {
     Process<?> process = process(local);
     return process != null && process.isFinishing();

@@ -1,24 +1,44 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Reason;
+import java.util.function.Consumer;
 
 /**
  * Stops a process at the first moment, between two handlers, at which it has handled every message
  * that was ahead of this request, and has no {@link RemainingWork}.
  */
-final class GracefulStop extends PendingStop {
-  private final Reason reason;
-  private volatile boolean calledOff;
+final class GracefulStop extends PendingStop implements StopRequest {
+  private static final int NOT_REACHED = -1;
 
-  GracefulStop(Process<?> process, Reason reason) {
+  private final Reason reason;
+  private final Consumer<StopRequest> whenFinished;
+  private final int ahead;
+  private final int handledBefore;
+  private volatile int workLeft = NOT_REACHED;
+  private volatile boolean calledOff;
+  private boolean hasFinished;
+
+  /** See {@link Stops#whenFinished}. */
+  GracefulStop(Process<?> process, Reason reason, Consumer<StopRequest> whenFinished) {
     super(process);
     this.reason = reason;
+    this.whenFinished = whenFinished;
+    handledBefore = process.handled();
+    ahead = process.work();
   }
 
   @Override
   public void callOff() {
     calledOff = true;
     submit();
+  }
+
+  @Override
+  public long workLeft() {
+    int left = workLeft;
+    return left != NOT_REACHED
+        ? left
+        : IN_MAILBOX + Math.max(0, ahead - (process.handled() - handledBefore));
   }
 
   @Override
@@ -37,9 +57,14 @@ final class GracefulStop extends PendingStop {
     workLeft = work.count();
     if (workLeft == 0 && excludeStays() && accept()) {
       process.agenda().stop(reason, null);
-    } else {
-      allowStays();
-      work.startTimer();
+      whenFinished.accept(this);
+      return;
+    }
+    allowStays();
+    work.startTimer();
+    if (!hasFinished && isWithdrawn() && workLeft == 0 && process.backlog() == 0) {
+      hasFinished = true;
+      whenFinished.accept(this);
     }
   }
 }

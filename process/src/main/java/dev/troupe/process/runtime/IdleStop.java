@@ -1,25 +1,20 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Reason;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a process that is still idle its chance to stop, at a time when no message is on its way.
- * If its idle timeout is due, {@code onIdle} runs, and decides.
+ * If its idle timeout is due, {@code onIdle} runs, and it or one of its callbacks decides.
  */
-final class IdleStop extends PendingStop {
-  /** For an {@code onIdle} that first saves its state, and stops in the callback. */
-  private static final long FOR_CALLBACKS = Duration.ofSeconds(3).toNanos();
-
+final class IdleStop extends PendingStop implements IdleRequest {
   private final @Nullable Reason ifUnused;
   private final Consumer<Optional<Reason>> ifAlive;
   private final int handledBefore;
-  private @Nullable ProcessTimer timeout;
 
-  /** See {@link Engine#stopIfIdle}. */
+  /** See {@link Stops#ifIdle}. */
   IdleStop(Process<?> process, @Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive) {
     super(process);
     this.ifUnused = ifUnused;
@@ -28,12 +23,9 @@ final class IdleStop extends PendingStop {
   }
 
   @Override
-  public void callOff() {} // A withdrawal leaves nothing behind.
-
-  @Override
   void onReached() throws Exception {
     Agenda agenda = process.agenda();
-    if (!accept()) {
+    if (!see()) {
       agenda.retryIdle();
       return;
     }
@@ -44,30 +36,34 @@ final class IdleStop extends PendingStop {
     if (agenda.isIdleDue()) {
       agenda.runIdle();
     }
-    if (ifUnused != null && process.handled() == handledBefore && !agenda.hasWork()) {
+    boolean isUnused = process.handled() == handledBefore && !agenda.hasWork();
+    if (ifUnused != null && isUnused && accept()) {
       agenda.stop(ifUnused, null);
     }
   }
 
+  /** The process wants to stop for idleness. Returns false if the request has been withdrawn. */
+  boolean stop(Reason reason) {
+    if (!process.agenda().hasWork() && accept()) {
+      process.agenda().stop(reason, null);
+      return true;
+    }
+    boolean isInTime = !isWithdrawn();
+    conclude(isInTime ? Optional.of(reason) : Optional.empty());
+    return isInTime;
+  }
+
   @Override
   void review() {
-    if (process.agenda().stopReason() != null || process.agenda().idleCallbacks == 0) {
-      conclude();
-    } else if (timeout == null) {
-      timeout = ProcessTimer.once(process, FOR_CALLBACKS, (Errand) this::conclude);
+    Agenda agenda = process.agenda();
+    if (agenda.stopReason() == null && (agenda.idleCallbacks == 0 || isWithdrawn())) {
+      conclude(Optional.empty());
     }
   }
 
-  private void conclude() {
-    if (timeout != null) {
-      timeout.cancel();
-    }
-    Agenda agenda = process.agenda();
-    agenda.forget(this);
-    Optional<Reason> putOff = agenda.putOffStop();
-    if (agenda.stopReason() == null) {
-      allowStays();
-      ifAlive.accept(putOff);
-    }
+  private void conclude(Optional<Reason> stopsLater) {
+    process.agenda().forget(this);
+    allowStays();
+    ifAlive.accept(stopsLater);
   }
 }

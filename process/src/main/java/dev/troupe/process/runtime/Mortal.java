@@ -142,9 +142,9 @@ abstract class Mortal<M> extends Mailbox<M> {
     return held != null && held.deferIdle();
   }
 
-  final boolean deferStop(Reason reason) {
+  final boolean stopsOnRequest() {
     Attachment held = attached;
-    return held != null && held.deferStop(reason);
+    return held != null && held.requestsStops();
   }
 
   final List<Attachment> attachments() {

@@ -2,18 +2,18 @@ package dev.troupe.process.runtime;
 
 import java.util.concurrent.atomic.AtomicReference;
 
-/** A {@link StopRequest} as the process sees it: a notice in its mailbox, which is no activity. */
-abstract sealed class PendingStop implements StopRequest permits GracefulStop, IdleStop {
+/** A request to stop as the process sees it: a notice in its mailbox, which is no activity. */
+abstract sealed class PendingStop permits GracefulStop, IdleStop {
   private enum State {
-    OPEN,
+    UNSEEN,
+    SEEN,
     ACCEPTED,
     WITHDRAWN
   }
 
   final Process<?> process;
-  volatile int workLeft = IN_MAILBOX;
 
-  private final AtomicReference<State> state = new AtomicReference<>(State.OPEN);
+  private final AtomicReference<State> state = new AtomicReference<>(State.UNSEEN);
 
   PendingStop(Process<?> process) {
     this.process = process;
@@ -25,35 +25,25 @@ abstract sealed class PendingStop implements StopRequest permits GracefulStop, I
   /** A handler has returned, and this is the request that the process is working towards. */
   abstract void review();
 
-  @Override
   public final void submit() {
     process.post(Letter.notice(this));
   }
 
-  @Override
   public final boolean withdraw() {
-    return !process.isInStopHook()
-        && state.compareAndExchange(State.OPEN, State.WITHDRAWN) != State.ACCEPTED;
+    return !process.isInStopHook() && settle(State.WITHDRAWN);
   }
 
-  @Override
-  public final int workLeft() {
-    return workLeft;
+  public final boolean withdrawIfUnseen() {
+    return !process.isInStopHook() && state.compareAndSet(State.UNSEEN, State.WITHDRAWN);
   }
 
-  @Override
-  public final boolean awaitsMail() {
-    return process.turn() instanceof Turn running && running.receiving;
+  public final boolean isAccepted() {
+    return state.get() == State.ACCEPTED;
   }
 
-  @Override
-  public final int handled() {
-    return process.handled();
-  }
-
-  @Override
-  public final int workDone() {
-    return process.workDone();
+  /** Returns false if the request has been withdrawn. */
+  final boolean see() {
+    return state.compareAndSet(State.UNSEEN, State.SEEN);
   }
 
   final boolean isWithdrawn() {
@@ -78,6 +68,12 @@ abstract sealed class PendingStop implements StopRequest permits GracefulStop, I
 
   /** Returns false if the request has been withdrawn. Otherwise it no longer can be. */
   final boolean accept() {
-    return state.compareAndSet(State.OPEN, State.ACCEPTED);
+    return settle(State.ACCEPTED);
+  }
+
+  /** The first outcome stands. Returns whether that is this one. */
+  private boolean settle(State outcome) {
+    return state.updateAndGet(old -> old == State.UNSEEN || old == State.SEEN ? outcome : old)
+        == outcome;
   }
 }

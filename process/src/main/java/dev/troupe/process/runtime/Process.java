@@ -149,9 +149,9 @@ final class Process<M> extends Mortal<M> {
     return agenda instanceof Agenda held && held.isFinishing();
   }
 
-  /** From any thread, which may get an old value. */
-  int workDone() {
-    return agenda instanceof Agenda held ? held.workDone() : 0;
+  /** Its messages, postponed ones included, and its callbacks. Other threads may see old values. */
+  int work() {
+    return backlog() + pendingCallbacks;
   }
 
   /** From any thread. */

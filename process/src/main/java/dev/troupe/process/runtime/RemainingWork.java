@@ -34,25 +34,14 @@ final class RemainingWork {
   private @Nullable ProcessTimer timer;
   private boolean holding;
   private boolean hadCallback;
-  private int lastCount;
-  private int done;
 
   RemainingWork(Process<?> process, List<Letter> postponed) {
     this.process = process;
     owed.addAll(postponed);
   }
 
-  /** Call it after each handler. */
   int count() {
-    int count = owed.size() + process.pendingCallbacks;
-    done += count < lastCount ? 1 : 0;
-    lastCount = count;
-    return count;
-  }
-
-  /** How often the count has fallen. */
-  int done() {
-    return done;
+    return owed.size() + process.pendingCallbacks;
   }
 
   void startTimer() {

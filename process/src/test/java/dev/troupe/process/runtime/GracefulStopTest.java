@@ -140,7 +140,7 @@ class GracefulStopTest {
   }
 
   private StopRequest requestStop() {
-    StopRequest request = engine.stopWhenFinished(worker, Reason.SHUTDOWN);
+    StopRequest request = new Stops(engine).whenFinished(worker, Reason.SHUTDOWN, _ -> {});
     request.submit();
     testbed.settle();
     return request;

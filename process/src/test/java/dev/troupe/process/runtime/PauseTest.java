@@ -72,7 +72,7 @@ class PauseTest {
   @Test
   void aRequestToStopWaitsForTheCallback() {
     send("save");
-    engine.stopWhenFinished(saver, Reason.SHUTDOWN).submit();
+    new Stops(engine).whenFinished(saver, Reason.SHUTDOWN, _ -> {}).submit();
     testbed.advance(ofSeconds(5));
 
     finishSave();

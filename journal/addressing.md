@@ -1,0 +1,47 @@
+# Addressing: one pid for each message, while its sender lives
+
+## The problem
+Of the 88 bugs of `names`, 62 were one family, and twelve of those were open. At least 15 pages name an earlier fix as their cause, and the cures of N11 and N93 had to be undone.
+
+| Cause | Bugs | Open |
+| --- | --- | --- |
+| Sends outlive their sender | 22 | N2, N11, N44, N52, N54 |
+| A move holds senders back for as long as the work takes | 21 | N88, N93, N94, N97 |
+| What has piled up must be paced | 10 | N65 |
+| Other effects overtake a waiting send | 9 | N71, N76 |
+
+The second row was the root. A send could wait minutes for a moving process, so its sender's end could not wait for it, and so came last sends, fetches and couriers.
+
+## The invariant
+**A message is given to one pid, once, while its sender lives, and finding that pid waits at most a second for application code.** From there it is a message by pid. The rules are in [the guide](../docs/names.md).
+
+| Turned down | Why |
+| --- | --- |
+| Suspend every sender until its look-up ends | Look-ups become serial (2 s against 0.2 s in N76), and one dead node freezes a router |
+| One stable address for all runs | Links, monitors and calls would move with the process, and a pid would come to mean another process |
+| Send again, or let the mailbox travel | Either brings back last sends, or a second path whose order must be kept |
+
+## Tries
+A move used to shut senders out until it was done, and guessed whom to let in and when (`NeedForMail`, doubling checks, reprieves for the waiting). Now it shuts them out for a second at most, and tries again when the process has caught up. That alone closed N88, N93 and N97.
+
+The process itself says when it has caught up. A first trial looked every 5 ms, which misses short idle moments and costs 200 looks a second for each process in a drain.
+
+Where the code differs from the first design:
+
+| Design | Built | Why |
+| --- | --- | --- |
+| The next try waits until the process has no work | One that was called off for a slow *node* is repeated as soon as that has answered | The work was not the cause, and a process whose callbacks overlap would wait for the last try |
+| The last try is like the others | A sender waits up to 2 s for its recall | Never calling it off lets a stalled node expire messages again (N93). With 1 s, two nodes that answer in over a second put a move off for good |
+| Progress is a new low of the work | After the commit, also a new low of what is ahead of the request to stop | Under a faster stream by pid the mailbox never shrinks, and a backlog by name would be cut off |
+| Registered names end at the commit | They take no messages from then on, but the lock is kept until the death | After a last try the process still works, and may rely on being the only holder |
+| A late `stop()` of `onIdle` was put off until the next recall | It is called off, and `onIdle` runs again | A message that is let in after the save would otherwise be lost with the process's memory |
+
+**Costs.** An overloaded process moves 12 to 15 s later. After a last try, messages wait for the successor until the old run ends: for a process with a callback that never ends that is 15 s in which calls time out, where they were let in every 7 s. Cheap messages that pile up behind long handlers look like overload, so they bring the last try on: in `AliasesTest` 173 of 200 messages by a registered name then come back.
+
+### Tests that followed the behaviour
+| Test | Change |
+| --- | --- |
+| `TurnedAwayTest` | Went with its mechanism: nobody is turned away for longer than a try. Its story, a message that has waited through a cut and then meets a move, is in `TriesTest` |
+| `FinishingWorkTest`, the five minutes | Work that shrinks is finished. Work that goes on without shrinking ends after 30 s (`TriesTest`) |
+| `AliasesTest` | A `receive` waits 3 s and not 2. A long `onIdle` has its stop called off, and a brief one not. In a stop hook and after a last try, a registered name has no holder. A message for a hung process dies with it, which a monitor tells |
+| `WaitingSendersTest` | The stop timeout is 70 s, so that its 30 s of loading end before the last try |
