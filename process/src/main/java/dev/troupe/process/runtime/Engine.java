@@ -119,10 +119,10 @@ public final class Engine implements Processes, Executor, AutoCloseable {
 
   /**
    * False if a process, on any node, was certainly not spawned with an attachment of this {@link
-   * Labelled#label}. For other labels than its own, it is false 31 times in 32.
+   * Labelled#label}. For other labels than its own, it is true once in a million.
    */
   public static boolean mayBeBornAs(Pid<?> pid, String label) {
-    return ProcessTable.mayBeBornAs(AnyPid.of(pid).number(), label);
+    return ProcessTable.markIn(AnyPid.of(pid).number()) == ProcessTable.markOf(label);
   }
 
   /**

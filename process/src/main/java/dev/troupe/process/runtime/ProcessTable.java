@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A number is a stripe, a slot in that stripe, and how often the slot has been used before. So
  * slots are used again, and numbers never. Number 0 is nobody's.
  *
- * <p>Half of the stripes are for processes that are born with a label, and the label picks one. So
- * any node can tell from a number alone that a process was not born with a given label.
+ * <p>Half of the stripes are for processes that are born with a label. Their numbers hold 20 bits
+ * of its hash: five pick the stripe, and the rest lie below the count of uses. So any node can tell
+ * from a number alone that a process was not born with a given label.
  */
 final class ProcessTable {
   private static final int STRIPE_BITS = 6;
@@ -21,6 +22,11 @@ final class ProcessTable {
   private static final int LABELLED = 1 << (STRIPE_BITS - 1);
   private static final int CHUNK_BITS = 10;
   private static final long NEXT_USE = 1L << (STRIPE_BITS + SLOT_BITS);
+  private static final int HASH_BITS = 20;
+  private static final long NEXT_LABELLED_USE = NEXT_USE << (HASH_BITS - (STRIPE_BITS - 1));
+
+  /** The bits of a number that its label decides. */
+  private static final long MARK = (NEXT_LABELLED_USE - NEXT_USE) | (2 * LABELLED - 1);
 
   private final Stripe[] stripes = new Stripe[1 << STRIPE_BITS];
   private final TaskScheduler scheduler;
@@ -32,15 +38,23 @@ final class ProcessTable {
 
   /** Gives {@code pid} its number. */
   void add(LocalPid<?> pid) {
-    stripeOf(scheduler.stripeOfCaller() & (LABELLED - 1)).add(pid);
+    stripeOf(scheduler.stripeOfCaller() & (LABELLED - 1)).add(pid, 0);
   }
 
   void add(LocalPid<?> pid, String label) {
-    stripes[stripeFor(label)].add(pid);
+    long mark = markOf(label);
+    stripeOf(mark).add(pid, mark);
   }
 
-  static boolean mayBeBornAs(long number, String label) {
-    return (number & (2 * LABELLED - 1)) == stripeFor(label);
+  /** What the numbers of all processes that are born with this label have in common. */
+  static long markOf(String label) {
+    long hash = (label.hashCode() * 0x9E37_79B9_7F4A_7C15L) >>> (Long.SIZE - HASH_BITS);
+    return hash / LABELLED * NEXT_USE | LABELLED | hash % LABELLED;
+  }
+
+  /** The mark of the label that a process was born with, or 0 if it had none. */
+  static long markIn(long number) {
+    return number > 0 && (number & LABELLED) != 0 ? number & MARK : 0;
   }
 
   void remove(LocalPid<?> pid) {
@@ -72,10 +86,6 @@ final class ProcessTable {
     return stripes[(int) number & (stripes.length - 1)];
   }
 
-  private static int stripeFor(String label) {
-    return LABELLED | (label.hashCode() & (LABELLED - 1));
-  }
-
   private static int slotOf(long number) {
     return (int) ((number & (NEXT_USE - 1)) >>> STRIPE_BITS);
   }
@@ -98,8 +108,8 @@ final class ProcessTable {
       this.index = index;
     }
 
-    synchronized void add(LocalPid<?> pid) {
-      pid.number = freeCount > 0 ? freeNumbers[--freeCount] : freshNumber();
+    synchronized void add(LocalPid<?> pid, long mark) {
+      pid.number = (freeCount > 0 ? freeNumbers[--freeCount] : freshNumber()) | mark;
       set(slotOf(pid.number), pid);
       size++;
     }
@@ -107,11 +117,13 @@ final class ProcessTable {
     synchronized void remove(long number) {
       set(slotOf(number), null);
       size--;
-      if (number + NEXT_USE > 0) {
+      long next =
+          index < LABELLED ? number + NEXT_USE : ((number & ~MARK) + NEXT_LABELLED_USE) | index;
+      if (next > 0) {
         if (freeCount == freeNumbers.length) {
           freeNumbers = Arrays.copyOf(freeNumbers, freeCount * 2);
         }
-        freeNumbers[freeCount++] = number + NEXT_USE;
+        freeNumbers[freeCount++] = next;
       }
     }
 
