@@ -22,6 +22,7 @@
     <module>cluster</module>
     <module>state</module>
     <module>names</module>
+    <module>log</module>
     <module>topics</module>
     <module>node</module>
     <module>testkit</module>

@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.troupe</groupId>
+      <artifactId>log</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.troupe</groupId>
       <artifactId>topics</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -42,6 +42,12 @@
     </dependency>
     <dependency>
       <groupId>dev.troupe</groupId>
+      <artifactId>log</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>dev.troupe</groupId>
       <artifactId>topics</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

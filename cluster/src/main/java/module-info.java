@@ -22,6 +22,7 @@ open module dev.troupe.cluster {
       dev.troupe.names,
       dev.troupe.node;
   exports dev.troupe.cluster.codec to
+      dev.troupe.log,
       dev.troupe.topics,
       dev.troupe.state,
       dev.troupe.names,
@@ -29,6 +30,7 @@ open module dev.troupe.cluster {
   exports dev.troupe.cluster.membership to
       dev.troupe.node;
   exports dev.troupe.cluster.protocol to
+      dev.troupe.log,
       dev.troupe.topics,
       dev.troupe.state,
       dev.troupe.names,

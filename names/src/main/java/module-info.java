@@ -9,6 +9,7 @@ open module dev.troupe.names {
 
   exports dev.troupe.names;
   exports dev.troupe.names.resource to
+      dev.troupe.log,
       dev.troupe.topics,
       dev.troupe.node;
   exports dev.troupe.names.runtime to

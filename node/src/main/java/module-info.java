@@ -5,6 +5,7 @@ open module dev.troupe.node {
   requires transitive dev.troupe.cluster;
   requires transitive dev.troupe.state;
   requires transitive dev.troupe.names;
+  requires transitive dev.troupe.log;
   requires transitive dev.troupe.topics;
   requires transitive micrometer.core;
   requires info.picocli;

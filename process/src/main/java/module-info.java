@@ -18,12 +18,14 @@ module dev.troupe.process {
       dev.troupe.names,
       dev.troupe.node;
   exports dev.troupe.process.runtime to
+      dev.troupe.log,
       dev.troupe.topics,
       dev.troupe.cluster,
       dev.troupe.state,
       dev.troupe.names,
       dev.troupe.node;
   exports dev.troupe.process.schedule to
+      dev.troupe.log,
       dev.troupe.topics,
       dev.troupe.cluster,
       dev.troupe.state,

@@ -9,6 +9,8 @@ open module dev.troupe.state {
   exports dev.troupe.state;
   exports dev.troupe.state.author to
       dev.troupe.names;
+  exports dev.troupe.state.disk to
+      dev.troupe.log;
   exports dev.troupe.state.service to
       dev.troupe.node;
 }

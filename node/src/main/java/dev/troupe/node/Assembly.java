@@ -2,6 +2,7 @@ package dev.troupe.node;
 
 import dev.troupe.cluster.NodeEvent;
 import dev.troupe.cluster.host.ThreadHosts;
+import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.protocol.Loop;
 import dev.troupe.cluster.remote.RemoteProcesses;
 import dev.troupe.cluster.security.Pem;
@@ -9,6 +10,7 @@ import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.transport.Transport;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
+import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.admin.Commands;
 import dev.troupe.node.admin.Endpoint;
@@ -46,6 +48,7 @@ final class Assembly {
   final RemoteProcesses remote;
   final StateService state;
   final NamesService names;
+  final LogService log;
   final TopicsService topics;
   final Admission admission;
   final Roots roots;
@@ -90,6 +93,18 @@ final class Assembly {
     names =
         lifetime.own(
             new NamesService(hosts, engine, remote::pidOf, keepsNothing ? null : state.ownState()));
+    log =
+        lifetime.own(
+            new LogService(
+                hosts,
+                LogService.storageIn(folder.resolve("logs")),
+                settings.copies(),
+                remote.codec(),
+                engine,
+                names,
+                () -> membership().useLogs(),
+                () -> membership().renewSeats(),
+                System::currentTimeMillis));
     topics =
         lifetime.own(
             new TopicsService(
@@ -236,7 +251,7 @@ final class Assembly {
   }
 
   private CompletableFuture<?> whenServing() {
-    return CompletableFuture.allOf(names.whenServing(), state.whenReady());
+    return CompletableFuture.allOf(names.whenServing(), state.whenReady(), log.whenReady());
   }
 
   /**
@@ -257,7 +272,11 @@ final class Assembly {
   }
 
   private long settledView() {
-    return Math.min(state.settledView(), names.settledView());
+    return Math.min(log.settledView(), Math.min(state.settledView(), names.settledView()));
+  }
+
+  private Membership membership() {
+    return admission.membership;
   }
 
   private @Nullable View view() {

@@ -1,6 +1,7 @@
 package dev.troupe.node;
 
 import dev.troupe.cluster.Cluster;
+import dev.troupe.log.Persistence;
 import dev.troupe.names.Names;
 import dev.troupe.node.picture.Portrait;
 import dev.troupe.process.Processes;
@@ -31,7 +32,7 @@ import java.util.function.Supplier;
  * cluster has removed it. It then logs why and stops; see {@link NodeBuilder#onFailure}. A node
  * keeps the JVM alive until it is closed. On SIGTERM it drains and closes.
  */
-public interface Node extends Processes, Names, PubSub, AutoCloseable {
+public interface Node extends Processes, Names, Persistence, PubSub, AutoCloseable {
   /** Starts a node on its own, which opens no port and keeps nothing when it stops. */
   static Node start() {
     return builder().start();

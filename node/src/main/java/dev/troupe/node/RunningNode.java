@@ -1,6 +1,7 @@
 package dev.troupe.node;
 
 import dev.troupe.cluster.Cluster;
+import dev.troupe.log.Saved;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
@@ -169,6 +170,16 @@ final class RunningNode implements Node {
   public <M> Kept<M> singleton(
       String name, Supplier<? extends Behavior<M>> factory, KeepAliveOptions options) {
     return parts.names.singleton(name, factory, options);
+  }
+
+  @Override
+  public <M, S> KeepAlive<M> keepSaved(
+      String kind,
+      Class<S> type,
+      S initial,
+      Function<Saved<S>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options) {
+    return parts.log.keepSaved(kind, type, initial, factory, options);
   }
 
   @Override

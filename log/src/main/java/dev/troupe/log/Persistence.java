@@ -1,0 +1,32 @@
+package dev.troupe.log;
+
+import dev.troupe.names.KeepAlive;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Names;
+import dev.troupe.process.Behavior;
+import java.util.function.Function;
+
+/** Declares kept processes that have a {@linkplain Saved saved state}. Thread-safe. */
+public interface Persistence {
+  /**
+   * Like {@link Names#keepAlive}, for processes that remember. A process that is stopped keeps its
+   * state. One whose state this version cannot read crashes at its start with a {@link
+   * SavedStateException}, and the state is left as it is.
+   *
+   * @param initial the state of an id that has saved none
+   * @param factory runs inside each new process, once its state is loaded
+   * @throws IllegalArgumentException if {@code type} can never be encoded
+   */
+  <M, S> KeepAlive<M> keepSaved(
+      String kind,
+      Class<S> type,
+      S initial,
+      Function<Saved<S>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options);
+
+  /** The same, with the default options. */
+  default <M, S> KeepAlive<M> keepSaved(
+      String kind, Class<S> type, S initial, Function<Saved<S>, ? extends Behavior<M>> factory) {
+    return keepSaved(kind, type, initial, factory, KeepAliveOptions.DEFAULT);
+  }
+}

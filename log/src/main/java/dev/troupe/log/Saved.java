@@ -1,0 +1,53 @@
+package dev.troupe.log;
+
+import dev.troupe.process.Reason;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The state of one kept process, which outlives its crashes, its moves, its node and a restart of
+ * the whole cluster. It is loaded before the behaviour is made. Only that process may save.
+ *
+ * <p>What a handler saves is written when the handler returns, and not at all if it throws. The
+ * process then handles nothing more until the save is on three disks, so no later handler can
+ * reveal state that might be lost. The handler that saves can: let it reply in a callback.
+ *
+ * {@snippet :
+ * self.onComplete(balance.save(balance.get() + sum), caller::send);
+ * }
+ *
+ * <p>If the save is not confirmed within 5 s, the process dies with {@link Reason#NAME_LOST}. Its
+ * successor then starts with either the old state or the new one, and that choice stands.
+ *
+ * @param <S> any type that a message may have
+ */
+public interface Saved<S> {
+  /** The most bytes that an encoded state may take. */
+  int MAX_BYTES = 1 << 20;
+
+  /** The id of the process. */
+  String id();
+
+  /** The state as it was last saved, by this handler too, or else the kind's initial one. */
+  S get();
+
+  /**
+   * Replaces the state. Fields and enum constants that only another version of the application
+   * knows are carried over.
+   *
+   * @return completes with {@code next} once that is on three disks. Its callbacks run before the
+   *     next message. A handler that joins it has the save written at once. It fails only if the
+   *     handler has thrown or the process has died
+   * @throws SavedStateException if the state is too large, or has no place for what only another
+   *     version knows. Nothing has changed then
+   * @throws IllegalStateException if the caller is not the process
+   */
+  CompletableFuture<S> save(S next);
+
+  /** Like {@link #save}, but drops whatever only another version knows. */
+  CompletableFuture<S> overwrite(S next);
+
+  /**
+   * Deletes the state, so that it is the kind's initial one again. Otherwise like {@link #save}.
+   */
+  CompletableFuture<S> clear();
+}

@@ -1,0 +1,117 @@
+package dev.troupe.log.holder;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Roster;
+import dev.troupe.cluster.view.Shards;
+import dev.troupe.log.seat.Seats;
+import dev.troupe.log.wire.Ballot;
+import dev.troupe.log.wire.LogMessage;
+import dev.troupe.log.wire.LogMessage.Answer;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.PriorityQueue;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@linkplain OpenLog open logs} of one node share: ballots, links and one timer. */
+public final class Holder {
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(5);
+  private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long MOST_PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
+
+  final Links links;
+  final int copies;
+  private final Host<LogMessage> host;
+  private final Seats seats;
+  private final LongSupplier wallMillis;
+  private final long proposer;
+  private final PriorityQueue<Round> rounds =
+      new PriorityQueue<>((one, other) -> Long.signum(one.lookAt - other.lookAt));
+  private long lastRound;
+  private long usualNanos;
+  private boolean isLookDue;
+
+  /** A commit is acknowledged only on at least so many {@code copies}. */
+  public Holder(Host<LogMessage> host, Seats seats, int copies, LongSupplier wallMillis) {
+    this.host = host;
+    this.seats = seats;
+    this.copies = copies;
+    this.wallMillis = wallMillis;
+    links = new Links(host);
+    proposer = host.random().nextLong();
+  }
+
+  public void onView() {
+    rounds.forEach(Round::drive);
+  }
+
+  public void onPeerUp(NodeId peer) {
+    links.onPeerUp(peer);
+  }
+
+  public void onPeerDown(NodeId peer) {
+    links.onPeerDown(peer);
+  }
+
+  public void onAnswer(NodeId from, Answer answer) {
+    links.onAnswer(from, answer);
+  }
+
+  long now() {
+    return host.nanoTime();
+  }
+
+  int shardOf(String name) {
+    return Shards.of(name, seats.shards());
+  }
+
+  /** Null until the cluster uses logs. */
+  @Nullable Roster rosterOf(String name) {
+    return seats.shards() == 0 ? null : seats.roster(shardOf(name));
+  }
+
+  Ballot nextBallot() {
+    lastRound = Math.max(lastRound + 1, wallMillis.getAsLong() * 1000);
+    return new Ballot(lastRound, proposer);
+  }
+
+  void onSeen(Ballot promised) {
+    lastRound = Math.max(lastRound, promised.round());
+  }
+
+  /** Patience follows the usual time, or a busy cluster would ask all seats for everything. */
+  void start(Round round) {
+    round.lookAt =
+        round.began + Math.min(LEAST_PATIENCE_NANOS + 2 * usualNanos, MOST_PATIENCE_NANOS);
+    rounds.add(round);
+    round.drive();
+    lookLater();
+  }
+
+  void onAgreed(Round round) {
+    usualNanos += (Math.min(now() - round.began, MOST_PATIENCE_NANOS) - usualNanos) / 16;
+  }
+
+  private void lookLater() {
+    if (!isLookDue && !rounds.isEmpty()) {
+      isLookDue = true;
+      host.schedule(BETWEEN_LOOKS, this::look);
+    }
+  }
+
+  private void look() {
+    long now = now();
+    while (rounds.peek() instanceof Round round && (round.isOver() || now - round.lookAt >= 0)) {
+      rounds.remove();
+      if (!round.isOver()) {
+        round.giveUpIfOverdue(now);
+      }
+      if (!round.isOver()) {
+        round.onLate(now);
+        rounds.add(round);
+      }
+    }
+    isLookDue = false;
+    lookLater();
+  }
+}

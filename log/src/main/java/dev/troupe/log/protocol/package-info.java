@@ -1,0 +1,2 @@
+/** The log's protocol on one node: its seats and its holders, put together. */
+package dev.troupe.log.protocol;

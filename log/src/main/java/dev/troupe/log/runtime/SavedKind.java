@@ -1,0 +1,91 @@
+package dev.troupe.log.runtime;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.DecodeException;
+import dev.troupe.log.Saved;
+import dev.troupe.log.SavedStateException;
+import dev.troupe.names.resource.Ownership;
+import dev.troupe.names.resource.Resource;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One kind of process with a saved state: it opens their logs, and encodes what they save. */
+final class SavedKind<S> implements Resource.Factory<HeldLog> {
+  final S initial;
+  private final Site site;
+  private final String kind;
+  private final Codec codec;
+  private final Class<S> type;
+
+  SavedKind(Site site, String kind, Codec codec, Class<S> type, S initial) {
+    if (type.isPrimitive()) {
+      throw new IllegalArgumentException("A saved state cannot be a " + type + "; name its box");
+    }
+    this.site = site;
+    this.kind = kind;
+    this.codec = codec.register(type);
+    this.type = type;
+    this.initial = type.cast(Objects.requireNonNull(initial, "initial"));
+    var _ = codec.encode(initial);
+  }
+
+  @Override
+  public HeldLog onHeld(Ownership ownership, @Nullable NodeId previous) {
+    var log = new HeldLog(site, kind, ownership);
+    log.open();
+    return log;
+  }
+
+  @Override
+  public boolean isDrained() {
+    return true;
+  }
+
+  S decode(String id, Bytes stored) {
+    try {
+      return stored.length() == 0 ? initial : codec.decodeStored(stored.toArray(), type);
+    } catch (DecodeException unreadable) {
+      throw problem(
+          id,
+          "cannot be read as a %s, and is left as it is. Run a version that can read it"
+              .formatted(type.getName()),
+          unreadable);
+    }
+  }
+
+  Bytes encode(S state) {
+    return Bytes.copyOf(codec.encode(type.cast(Objects.requireNonNull(state, "state"))));
+  }
+
+  /** {@code written}, with all that only another version knows of {@code stored}. */
+  Bytes carryOver(String id, Bytes stored, Bytes written) {
+    try {
+      return codec.withUnknownPartsOf(List.of(stored), written);
+    } catch (DecodeException noPlace) {
+      throw problem(
+          id,
+          "has parts that this save would erase, and is left as it is. To erase them, overwrite it",
+          noPlace);
+    }
+  }
+
+  Bytes checkSize(String id, Bytes state) {
+    if (state.length() > Saved.MAX_BYTES) {
+      throw problem(
+          id,
+          "would take %d bytes, and may take %d. It is left as it is; spread it over more ids"
+              .formatted(state.length(), Saved.MAX_BYTES),
+          null);
+    }
+    return state;
+  }
+
+  SavedStateException problem(String id, String what, @Nullable Throwable cause) {
+    String detail = cause == null ? "" : " (" + cause.getMessage() + ")";
+    return new SavedStateException(
+        "The saved state of %s '%s' %s%s".formatted(kind, id, what, detail), cause);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.troupe.log.runtime;
+
+import dev.troupe.log.protocol.LogProtocol;
+import dev.troupe.process.runtime.Engine;
+import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What all logs on one node share. Thread-safe. */
+final class Site {
+  private static final Logger LOG = LoggerFactory.getLogger(LogService.class);
+  private static final long BETWEEN_WARNINGS = Duration.ofSeconds(10).toNanos();
+
+  final Engine engine;
+  final LogProtocol protocol;
+  final LongAdder saves = new LongAdder();
+  final LongAdder failures = new LongAdder();
+  private long nextWarning;
+
+  Site(Engine engine, LogProtocol protocol) {
+    this.engine = engine;
+    this.protocol = protocol;
+    nextWarning = engine.nanoTime();
+  }
+
+  /** Runs a step of the protocol. Each log has at most a few waiting. */
+  void post(Runnable step) {
+    protocol.intake.add(step);
+  }
+
+  /** In a step of the protocol. Logs fail in crowds, so few are told of. */
+  void onFailure(String name, String why) {
+    failures.increment();
+    long now = engine.nanoTime();
+    if (now - nextWarning >= 0) {
+      nextWarning = now + BETWEEN_WARNINGS;
+      LOG.warn(
+          "Gave up '{}', since its saved state cannot be loaded or written: {}. It will be started again. That has happened {} times on this node",
+          name,
+          why,
+          failures.sum());
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.troupe.log.seat;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.log.store.Store;
+import dev.troupe.log.wire.Digest;
+import dev.troupe.process.Bytes;
+import java.time.Duration;
+import java.util.BitSet;
+
+/**
+ * Deletes what this node has of the shards that it does not sit in. Nobody reads that: a seat is
+ * dropped only once the others have merged. It waits all the same, since a seat that comes back
+ * then has little to copy.
+ */
+public final class FormerSeats {
+  private static final Duration BETWEEN_LOOKS = Duration.ofMinutes(5);
+
+  private final Host<?> host;
+  private final Seats seats;
+  private final Store store;
+
+  /** The shards that it has not sat in since the last look. */
+  private final BitSet unseated = new BitSet();
+
+  private final BitSet empty = new BitSet();
+
+  public FormerSeats(Host<?> host, Seats seats, Store store) {
+    this.host = host;
+    this.seats = seats;
+    this.store = store;
+  }
+
+  public void start() {
+    host.schedule(BETWEEN_LOOKS, this::deleteNext);
+  }
+
+  public void onView() {
+    for (int shard = 0; shard < seats.shards(); shard++) {
+      if (seats.sitsIn(shard)) {
+        unseated.clear(shard);
+        empty.clear(shard);
+      }
+    }
+  }
+
+  private void deleteNext() {
+    int shard = unseated.stream().filter(it -> !empty.get(it)).findFirst().orElse(-1);
+    if (shard >= 0) {
+      delete(shard, Bytes.EMPTY);
+    } else {
+      unseated.set(0, seats.shards());
+      onView();
+      start();
+    }
+  }
+
+  private void delete(int shard, Bytes after) {
+    store.submit(
+        entries -> {
+          Page<Digest> page = Page.ofDigests(entries, shard, after);
+          page.items().forEach(digest -> entries.delete(shard, digest.name()));
+          return page.through();
+        },
+        through -> {
+          if (unseated.get(shard) && through.isPresent()) {
+            delete(shard, through.get());
+          } else {
+            empty.set(shard, unseated.get(shard));
+            deleteNext();
+          }
+        },
+        this::start);
+  }
+}

@@ -1,0 +1,126 @@
+package dev.troupe.log.seat;
+
+import dev.troupe.cluster.view.Roster;
+import dev.troupe.log.wire.Digest;
+import dev.troupe.log.wire.LogMessage.Compared;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * One attempt of one seat to take the highest promise and head of each name in a shard. It first
+ * asks all other seats whether they vote. Once enough have answered, it compares itself with each
+ * of those, a page at a time.
+ *
+ * <p><b>Invariant:</b> it ends only when it has all that was ever agreed to by a majority under an
+ * earlier roster. Half of the group, rounded up, meets every majority, but only a seat that votes
+ * is known to have kept what it agreed to. Without so many it needs every seat.
+ */
+final class Merge {
+  final int shard;
+  final Roster roster;
+  private final Merges merges;
+  private final Set<NodeId> answered = new LinkedHashSet<>();
+  private final Set<NodeId> voters = new LinkedHashSet<>();
+  private final Deque<NodeId> sources = new ArrayDeque<>();
+  private boolean hasChosen;
+
+  Merge(Merges merges, int shard, Roster roster) {
+    this.merges = merges;
+    this.shard = shard;
+    this.roster = roster;
+  }
+
+  /** Asks the seats that have not said that they vote. An empty range tries their disks too. */
+  void survey() {
+    onStanding(merges.self, merges.seats.votes(shard));
+    for (Roster.Seat seat : roster.seats()) {
+      NodeId node = seat.node();
+      if (!hasChosen && !voters.contains(node) && !node.equals(merges.self)) {
+        var nothing = new Page<Digest>(List.of(), Optional.of(Bytes.EMPTY));
+        merges.compare(
+            this, node, Bytes.EMPTY, nothing, answer -> onStanding(node, answer.votes()));
+      }
+    }
+  }
+
+  /** Whether it knows whom to merge from. */
+  boolean hasChosen() {
+    return hasChosen;
+  }
+
+  /** The seats that it has not heard from. */
+  Stream<NodeId> awaited() {
+    return roster.seats().stream()
+        .filter(seat -> !seat.declared() && !answered.contains(seat.node()))
+        .map(Roster.Seat::node);
+  }
+
+  /** A request has been declined, or will not be answered. */
+  void onSilence(NodeId node) {
+    if (node.equals(merges.self) || sources.contains(node)) {
+      merges.onFailed(this);
+    }
+  }
+
+  /** It is this merge's turn to use the disks. */
+  void copy() {
+    if (sources.isEmpty()) {
+      merges.onDone(this);
+    } else {
+      copyAbove(Bytes.EMPTY);
+    }
+  }
+
+  private void onStanding(NodeId node, boolean votes) {
+    if (hasChosen) {
+      return;
+    }
+    answered.add(node);
+    if (votes) {
+      voters.add(node);
+    }
+    if (voters.size() >= roster.mergeQuorum()) {
+      choose(voters);
+    } else if (awaited().findAny().isEmpty()) {
+      choose(answered);
+    }
+  }
+
+  private void choose(Set<NodeId> enough) {
+    hasChosen = true;
+    sources.addAll(enough);
+    sources.remove(merges.self);
+    merges.onChosen(this);
+  }
+
+  private void copyAbove(Bytes after) {
+    merges.onDisk(
+        this,
+        entries -> Page.ofDigests(entries, shard, after),
+        known -> merges.compare(this, sources.element(), after, known, this::onCompared));
+  }
+
+  private void onCompared(Compared answer) {
+    merges.onDisk(
+        this,
+        entries -> {
+          answer.newer().forEach(it -> entries.put(shard, entries.get(shard, it.name()).merge(it)));
+          return answer.through();
+        },
+        through -> {
+          if (through.isPresent()) {
+            copyAbove(through.get());
+          } else {
+            sources.remove();
+            copy();
+          }
+        });
+  }
+}

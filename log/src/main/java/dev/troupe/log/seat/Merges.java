@@ -1,0 +1,234 @@
+package dev.troupe.log.seat;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.view.Roster;
+import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.Store;
+import dev.troupe.log.wire.Digest;
+import dev.troupe.log.wire.LogMessage;
+import dev.troupe.log.wire.LogMessage.Compare;
+import dev.troupe.log.wire.LogMessage.Compared;
+import dev.troupe.log.wire.LogMessage.Declined;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the {@link Merge} of each seat that owes one, a few at a time, and answers other nodes'. */
+public final class Merges {
+  private static final int COPYING_AT_ONCE = 16;
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private record Question(long id, Merge merge, NodeId to, long asked, Consumer<Compared> then) {}
+
+  private record Addressee(int shard, NodeId node) {}
+
+  final NodeId self;
+  final Seats seats;
+  private final Host<LogMessage> host;
+  private final Store store;
+  private final Runnable onProgress;
+  private final Map<Integer, Merge> running = new TreeMap<>();
+  private final Set<Merge> queued = new LinkedHashSet<>();
+  private final Set<Merge> copying = new LinkedHashSet<>();
+  private final Map<Long, Question> open = new LinkedHashMap<>();
+
+  /** Each merge has at most one question open to each seat. */
+  private final Map<Addressee, Question> openTo = new HashMap<>();
+
+  private long lastId;
+  private boolean isLookDue;
+
+  /** {@code onProgress} runs now and then while any merge is owed, and after the last. */
+  public Merges(Host<LogMessage> host, Seats seats, Store store, Runnable onProgress) {
+    this.host = host;
+    this.seats = seats;
+    this.store = store;
+    this.onProgress = onProgress;
+    self = host.self().id();
+  }
+
+  /** Call it whenever the seats have changed. */
+  public void review() {
+    for (Merge merge : List.copyOf(running.values())) {
+      if (!seats.serves(merge.shard, merge.roster.number())) {
+        end(merge);
+      }
+    }
+    long now = host.nanoTime();
+    giveUp(question -> now - question.asked() > PATIENCE_NANOS);
+    boolean owesAny = false;
+    for (int shard = 0; shard < seats.shards(); shard++) {
+      Roster roster = seats.roster(shard);
+      owesAny |= seats.owesMerge(shard);
+      if (seats.owesMerge(shard) && seats.serves(shard, roster.number())) {
+        Merge merge = running.get(shard);
+        // A roster of the same number may have more seats declared.
+        if (merge == null || (!merge.hasChosen() && !merge.roster.equals(roster))) {
+          merge = new Merge(this, shard, roster);
+          running.put(shard, merge);
+        }
+        merge.survey();
+      }
+    }
+    copyMore();
+    if (owesAny && !isLookDue) {
+      isLookDue = true;
+      host.schedule(BETWEEN_LOOKS, this::look);
+    }
+    onProgress.run();
+  }
+
+  /** How many of this node's seats do not vote. */
+  public int withoutVote() {
+    return (int) shardsWithoutVote().count();
+  }
+
+  /** Whether each of those waits for a seat that has not answered. */
+  public boolean areAllWaiting() {
+    return shardsWithoutVote()
+        .allMatch(shard -> !(running.get(shard) instanceof Merge it && it.hasChosen()));
+  }
+
+  /** The names of the nodes without which some merge cannot go on. */
+  public List<String> awaited() {
+    return running.values().stream()
+        .filter(merge -> !merge.hasChosen())
+        .flatMap(Merge::awaited)
+        .map(NodeId::name)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  public void onCompare(NodeId from, Compare request) {
+    Runnable decline = () -> host.send(from, Lane.BULK, new Declined(request.id()));
+    if (!seats.serves(request.shard(), request.roster())) {
+      decline.run();
+      return;
+    }
+    boolean votes = seats.votes(request.shard());
+    store.submit(
+        entries -> Page.ofNewer(entries, request),
+        page ->
+            host.send(
+                from, Lane.BULK, new Compared(request.id(), page.items(), page.through(), votes)),
+        decline);
+  }
+
+  public void onCompared(Compared answer) {
+    if (take(answer.id()) instanceof Question question && isRunning(question.merge())) {
+      question.then().accept(answer);
+    }
+  }
+
+  public void onDeclined(Declined answer) {
+    if (take(answer.id()) instanceof Question question) {
+      question.merge().onSilence(question.to());
+    }
+  }
+
+  public void onPeerDown(NodeId peer) {
+    giveUp(question -> question.to().equals(peer));
+  }
+
+  void compare(Merge merge, NodeId to, Bytes after, Page<Digest> known, Consumer<Compared> then) {
+    var addressee = new Addressee(merge.shard, to);
+    if (openTo.get(addressee) instanceof Question earlier) {
+      if (earlier.merge() == merge && !merge.hasChosen()) {
+        return;
+      }
+      take(earlier.id());
+    }
+    var question = new Question(++lastId, merge, to, host.nanoTime(), then);
+    var request =
+        new Compare(
+            lastId, merge.shard, merge.roster.number(), after, known.through(), known.items());
+    if (host.send(to, Lane.BULK, request)) {
+      open.put(lastId, question);
+      openTo.put(addressee, question);
+    } else {
+      merge.onSilence(to);
+    }
+  }
+
+  <T> void onDisk(Merge merge, Function<Entries, T> work, Consumer<T> then) {
+    store.submit(
+        work,
+        result -> {
+          if (isRunning(merge)) {
+            then.accept(result);
+          }
+        },
+        () -> merge.onSilence(self));
+  }
+
+  void onChosen(Merge merge) {
+    queued.add(merge);
+    host.execute(this::copyMore);
+  }
+
+  void onDone(Merge merge) {
+    seats.onMerged(merge.shard, merge.roster.number());
+    end(merge);
+    host.execute(running.isEmpty() ? onProgress : this::copyMore);
+  }
+
+  /** The next look begins another. */
+  void onFailed(Merge merge) {
+    end(merge);
+  }
+
+  private void look() {
+    isLookDue = false;
+    review();
+  }
+
+  private void copyMore() {
+    while (copying.size() < COPYING_AT_ONCE && !queued.isEmpty()) {
+      Merge next = queued.iterator().next();
+      queued.remove(next);
+      copying.add(next);
+      next.copy();
+    }
+  }
+
+  private void giveUp(Predicate<Question> which) {
+    open.values().stream().filter(which).toList().forEach(it -> onDeclined(new Declined(it.id())));
+  }
+
+  private @Nullable Question take(long id) {
+    Question question = open.remove(id);
+    if (question != null) {
+      openTo.remove(new Addressee(question.merge().shard, question.to()));
+    }
+    return question;
+  }
+
+  private boolean isRunning(Merge merge) {
+    return running.get(merge.shard) == merge;
+  }
+
+  private void end(Merge merge) {
+    running.remove(merge.shard, merge);
+    queued.remove(merge);
+    copying.remove(merge);
+  }
+
+  private IntStream shardsWithoutVote() {
+    return IntStream.range(0, seats.shards()).filter(it -> seats.sitsIn(it) && !seats.votes(it));
+  }
+}

@@ -1,0 +1,74 @@
+package dev.troupe.log.seat;
+
+import dev.troupe.log.store.Entries;
+import dev.troupe.log.wire.Digest;
+import dev.troupe.log.wire.Entry;
+import dev.troupe.log.wire.LogMessage.Compare;
+import dev.troupe.process.Bytes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Some of a shard's entries, which took a bounded effort to read.
+ *
+ * @param through the last name that was looked at, or none if the shard has no more
+ */
+record Page<T>(List<T> items, Optional<Bytes> through) {
+  private static final int MOST_ENTRIES = 1024;
+  private static final int MOST_BYTES = 512 << 10;
+
+  /** What this disk has above a name. */
+  static Page<Digest> ofDigests(Entries entries, int shard, Bytes after) {
+    List<Digest> digests = new ArrayList<>();
+    var through = scan(entries, shard, after, Optional.empty(), it -> digests.add(it.digest()));
+    return new Page<>(digests, through);
+  }
+
+  /** What this disk has and the asker lacks. */
+  static Page<Entry> ofNewer(Entries entries, Compare request) {
+    Map<Bytes, Digest> known = new HashMap<>();
+    request.known().forEach(digest -> known.put(digest.name(), digest));
+    List<Entry> newer = new ArrayList<>();
+    Consumer<Entry> visitor =
+        entry -> {
+          Digest theirs = known.get(entry.name());
+          if (theirs == null || entry.digest().addsTo(theirs)) {
+            newer.add(entry);
+          }
+        };
+    return new Page<>(
+        newer, scan(entries, request.shard(), request.after(), request.through(), visitor));
+  }
+
+  private static Optional<Bytes> scan(
+      Entries entries, int shard, Bytes after, Optional<Bytes> through, Consumer<Entry> visitor) {
+    var progress =
+        new Object() {
+          Bytes last = after;
+          int count;
+          long bytes;
+          boolean isCut;
+        };
+    entries.scan(
+        shard,
+        after,
+        entry -> {
+          if (through.isPresent() && entry.name().compareTo(through.get()) > 0) {
+            return false;
+          }
+          progress.isCut = progress.count >= MOST_ENTRIES || progress.bytes >= MOST_BYTES;
+          if (!progress.isCut) {
+            visitor.accept(entry);
+            progress.last = entry.name();
+            progress.count++;
+            progress.bytes += entry.weight();
+          }
+          return !progress.isCut;
+        });
+    return progress.isCut ? Optional.of(progress.last) : through;
+  }
+}

@@ -1,0 +1,22 @@
+package dev.troupe.log.wire;
+
+/**
+ * One attempt to open a log. No two attempts have the same ballot, and a higher one fences off all
+ * lower ones.
+ *
+ * @param round about the time of day in microseconds, so that a first attempt is seldom too low.
+ *     Safety does not depend on that
+ * @param proposer drawn at random by each start of a node
+ */
+public record Ballot(long round, long proposer) {
+  /** Below every ballot that is used. */
+  public static final Ballot NONE = new Ballot(0, 0);
+
+  public boolean isAbove(Ballot other) {
+    return round != other.round ? round > other.round : proposer > other.proposer;
+  }
+
+  public Ballot max(Ballot other) {
+    return other.isAbove(this) ? other : this;
+  }
+}

@@ -1,0 +1,41 @@
+package dev.troupe.log.wire;
+
+import dev.troupe.process.Bytes;
+import java.util.List;
+import java.util.Optional;
+
+/** All that the log's protocol sends. Every request is answered, unless its stream ends. */
+public sealed interface LogMessage {
+  /** {@code roster} is the number of the roster under which the answer will be counted. */
+  record Request(long id, int shard, long roster, Operation operation) {}
+
+  record Answer(long id, Verdict verdict) {}
+
+  /** What has gathered for one seat, of any names and shards. */
+  record Requests(List<Request> all) implements LogMessage {}
+
+  record Answers(List<Answer> all) implements LogMessage {}
+
+  /**
+   * A merging seat asks for what it lacks of a range of names.
+   *
+   * @param after the range begins above this name. No name is empty
+   * @param through its last name, or none if it goes on to the end of the shard
+   * @param known what the asker has in that range, in order
+   */
+  record Compare(
+      long id, int shard, long roster, Bytes after, Optional<Bytes> through, List<Digest> known)
+      implements LogMessage {}
+
+  /**
+   * The answer to a {@link Compare}.
+   *
+   * @param through how far it has got, or none if to the end of the shard
+   * @param votes whether the answering seat has merged itself
+   */
+  record Compared(long id, List<Entry> newer, Optional<Bytes> through, boolean votes)
+      implements LogMessage {}
+
+  /** A {@link Compare} is refused, for now. */
+  record Declined(long id) implements LogMessage {}
+}

@@ -1,0 +1,28 @@
+package dev.troupe.log.wire;
+
+import dev.troupe.process.Bytes;
+
+/** What a holder asks of one seat. Each may be repeated. */
+public sealed interface Operation {
+  /** The kind and the id, as the seats store them. */
+  Bytes name();
+
+  /** About how many bytes it takes on the wire. */
+  int weight();
+
+  /** Refuse all lower ballots from now on, and return the head. */
+  record Promise(Bytes name, Ballot ballot) implements Operation {
+    @Override
+    public int weight() {
+      return Entry.OVERHEAD_BYTES + name.length();
+    }
+  }
+
+  /** Store this head, unless a higher ballot was promised. */
+  record Commit(Bytes name, Head head) implements Operation {
+    @Override
+    public int weight() {
+      return Entry.OVERHEAD_BYTES + name.length() + head.state().length();
+    }
+  }
+}

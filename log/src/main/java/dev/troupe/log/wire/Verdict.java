@@ -1,0 +1,24 @@
+package dev.troupe.log.wire;
+
+/** A seat's answer to an {@link Operation}. What it agrees to is synced by then. */
+public sealed interface Verdict {
+  /** About how many bytes it takes on the wire. */
+  default int weight() {
+    return Entry.OVERHEAD_BYTES;
+  }
+
+  record Promised(Head head) implements Verdict {
+    @Override
+    public int weight() {
+      return Entry.OVERHEAD_BYTES + head.state().length();
+    }
+  }
+
+  record Stored() implements Verdict {}
+
+  /** It has promised a higher ballot. */
+  record Outbid(Ballot promise) implements Verdict {}
+
+  /** It has another roster, has yet to merge, or cannot use its disk. It may have acted anyway. */
+  record NotNow() implements Verdict {}
+}
