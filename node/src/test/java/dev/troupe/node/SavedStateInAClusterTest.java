@@ -7,6 +7,7 @@ import dev.troupe.log.Saved;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Pid;
+import dev.troupe.suite.Cores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Saved state on three real nodes. */
+@Cores(3)
 class SavedStateInAClusterTest {
   private static final Duration PATIENCE = ofMinutes(2);
   private static final int IDS = 200;

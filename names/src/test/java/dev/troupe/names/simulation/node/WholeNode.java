@@ -16,6 +16,7 @@ import dev.troupe.state.service.StateService;
 import dev.troupe.state.simulation.SimulatedStorage;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** One start of a simulated node, as an application sees it. Its parts are those of a real one. */
 public final class WholeNode {
@@ -23,6 +24,7 @@ public final class WholeNode {
   private final SimulatedProcesses processes;
   final StateService state;
   private final NamesService names;
+  private LongSupplier settledAbove = () -> Long.MAX_VALUE;
   private long servingSince = Long.MAX_VALUE;
 
   WholeNode(Simulation simulation, SimulatedNode node) {
@@ -130,8 +132,13 @@ public final class WholeNode {
     return names.stopKept(Duration.ofSeconds(5));
   }
 
+  /** Makes the steps of groups wait for a protocol of a higher module too. */
+  public void settlesWith(LongSupplier settledView) {
+    settledAbove = settledView;
+  }
+
   long settledView() {
-    return Math.min(state.settledView(), names.settledView());
+    return Math.min(settledAbove.getAsLong(), Math.min(state.settledView(), names.settledView()));
   }
 
   @Override
