@@ -20,6 +20,10 @@
  * and a late signature is the same as a prompt or a lost one.
  * The groups here are never too many changes apart; SignatureStoriesTest plays that case.
  *
+ * With -DHAND_OVER, node 0 may release the name to node 1, for which its replicas reserve it. A
+ * reservation may end at any time. With -DPREVIOUS too, the hand-over is signed. A third invariant:
+ * if node 1 finds that it was handed the name, nobody has won since that hand-over.
+ *
  * With -DSLOW_ANSWERS the group never changes; without, answers arrive at once. Both together
  * would take too long for every build. Each -DWITHOUT_... removes one rule, and must break the
  * invariant.
@@ -27,6 +31,8 @@
 #define REPLICAS 4
 #define VIEWS 3
 #define NOBODY 2
+#define RESERVED 3
+#define HEIR 1
 
 #ifdef NAMESAKE
 #define GROUP(v) (v == 0 -> 7 : 11)
@@ -77,12 +83,13 @@ byte outdated[2];        /* leases last renewed before their replica got its pre
 #define UNSIGNED 0
 #define SIGNATURE(h, v) (1 + (h) * VIEWS + (v))
 #define SIGNER(s) (((s) - 1) / VIEWS)
+#define HANDED 2         /* as a signer, and in `last`: node 0, in a hand-over */
 #define SIGNED_IN(s) (((s) - 1) % VIEWS)
 
 byte signature[REPLICAS];
 byte inherited;          /* replicas whose signature is older than the claim that has their grant */
 byte won;                /* holders whose present claim has won */
-byte last = NOBODY;      /* the truth */
+byte last = 3;           /* the truth; at first no signer */
 #endif
 
 hidden byte i, j, seats;
@@ -139,11 +146,11 @@ inline endGrant(r) {
 
 /* Signatures.previous. A seat that still has its grant still has what it answered. */
 inline win(h) {
-  for (i : SIGNATURE(0, 0) .. SIGNATURE(1, VIEWS - 1)) {
+  for (i : SIGNATURE(0, 0) .. SIGNATURE(HANDED, VIEWS - 1)) {
     seats = 0;
     for (j : 0 .. REPLICAS - 1) { seats = seats | (signature[j] == i -> BIT(j) : 0) }
     seats = seats & granted[h] & RUNNING(h, view[h]) & GROUP(view[h]);
-    assert(!IS_PROOF(seats, i, view[h]) || SIGNER(i) == last)
+    assert(!IS_PROOF(seats, i, view[h]) || SIGNER(i) == last || (SIGNER(i) == 0 && last == HANDED))
   }
   add(won, h); last = h
 }
@@ -166,7 +173,8 @@ end:
   do
   /* Grants.claim. */
   :: d_step {
-       owner[r] == NOBODY && !HAS(waking, r) && IS_CONFIRMED(r) && HAS(GROUP(view[h]), r) ->
+       (owner[r] == NOBODY || (owner[r] == RESERVED && h == HEIR)) &&
+       !HAS(waking, r) && IS_CONFIRMED(r) && HAS(GROUP(view[h]), r) ->
        owner[r] = h;
 #ifdef PREVIOUS
        inherited = inherited | (signature[r] == UNSIGNED -> 0 : BIT(r));
@@ -177,6 +185,10 @@ end:
        add(granted[h], r)
 #endif
      }
+
+#ifdef HAND_OVER
+  :: d_step { h == HEIR && owner[r] == RESERVED -> owner[r] = NOBODY }
+#endif
 
   /* Shard.count. */
   :: d_step { HAS(travelling[h], r) -> remove(travelling[h], r); add(granted[h], r) }
@@ -232,6 +244,28 @@ end:
        travelling[h] = 0;
 #endif
      }
+
+#ifdef HAND_OVER
+  /* Shard.handOver and Grants.reserveForHeir. */
+  :: d_step {
+#ifdef PREVIOUS
+       h != HEIR && MAY_SIGN(h) ->
+       for (j : 0 .. REPLICAS - 1) {
+         if
+         :: owner[j] == h && HAS(granted[h] & GROUP(view[h]), j) ->
+            signature[j] = SIGNATURE(HANDED, view[h]); remove(inherited, j); owner[j] = RESERVED
+         :: owner[j] == h && !HAS(granted[h] & GROUP(view[h]), j) -> endGrant(j); owner[j] = NOBODY
+         :: else
+         fi
+       }
+       remove(won, h); last = HANDED;
+#else
+       h != HEIR && IS_VALID(h) ->
+       for (j : 0 .. REPLICAS - 1) { owner[j] = (owner[j] == h -> RESERVED : owner[j]) }
+#endif
+       granted[h] = 0; travelling[h] = 0
+     }
+#endif
 
   /* Views may be skipped. */
   :: d_step { view[h] < newest -> adopt(h, newest); renew() }

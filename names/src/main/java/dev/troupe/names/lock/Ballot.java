@@ -1,7 +1,6 @@
 package dev.troupe.names.lock;
 
 import dev.troupe.names.wire.Signature;
-import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +45,7 @@ final class Ballot {
   }
 
   /** See {@link Signatures#previous}. */
-  @Nullable NodeId previous(Hold hold, long now) {
+  @Nullable Signature previous(Hold hold, long now) {
     return signatures == null ? null : signatures.previous(hold, hold.shard.bench(), now);
   }
 

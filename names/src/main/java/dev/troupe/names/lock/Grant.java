@@ -2,6 +2,7 @@ package dev.troupe.names.lock;
 
 import dev.troupe.names.lock.Tenant.Standing;
 import dev.troupe.names.wire.Signature;
+import dev.troupe.process.NodeId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,11 @@ record Grant(
     return newSignature == null
         ? unsigned()
         : new Grant(tenant, before, standing, newSignature, isInherited);
+  }
+
+  /** The node to which the signer has handed the name over, if any. */
+  @Nullable NodeId heir() {
+    return signature == null ? null : signature.heir();
   }
 
   /** The one object that stands for all grants that differ from this only in their signature. */

@@ -146,9 +146,17 @@ public final class Grants {
             grant.standing() == Standing.SURE ? grant : grant.with(Standing.FADED, Standing.FADED));
   }
 
-  /** Leaves the grant as if it had been the first that this replica made of the name. */
+  /**
+   * Leaves the grant as if it had been the first that this replica made of the name. A stop has
+   * then come between a hand-over and its heir, even if this claim is withdrawn.
+   */
   Plain disaffirm(Tenant holder, Spelling name) {
-    return change(holder, name, grant -> grant.with(Standing.NONE, Standing.DOUBTFUL));
+    return change(
+        holder,
+        name,
+        grant ->
+            (grant.heir() == null ? grant : grant.unsigned())
+                .with(Standing.NONE, Standing.DOUBTFUL));
   }
 
   Plain sign(Tenant holder, Spelling name, Signature signature) {
@@ -158,6 +166,24 @@ public final class Grants {
   boolean isGrantedTo(Tenant tenant, Spelling name) {
     Grant grant = table.get(name);
     return grant != null && grant.tenant() == tenant;
+  }
+
+  /**
+   * If the holder has signed its grant over to an heir, grants the name to that node under a lease
+   * that is never renewed. Nobody counts on this grant, so all it does is refuse other nodes.
+   */
+  boolean reserveForHeir(Tenant holder, Spelling name, long now) {
+    Grant grant = table.get(name);
+    if (grant == null
+        || grant.tenant() != holder
+        || grant.inherited()
+        || !(grant.heir() instanceof NodeId heir)) {
+      return false;
+    }
+    var reservation = new Tenant(heir, 0, now + Terms.AT_REPLICA);
+    table.put(
+        name, reservation.grant(grant.standing(), grant.standing()).with(grant.signature(), false));
+    return true;
   }
 
   /** Returns whether this left an orphan. */

@@ -52,6 +52,8 @@ public final class Hold {
   /** It was found invalid, and its owner is about to be told. */
   boolean lost;
 
+  boolean handedOver;
+
   Hold(Owner owner, Shard shard) {
     this.owner = owner;
     this.shard = shard;
@@ -60,6 +62,14 @@ public final class Hold {
   /** Whether no other node can hold the name at {@code now}, by the site's clock. Thread-safe. */
   public boolean isValid(long now) {
     return now < backing.until();
+  }
+
+  /**
+   * Whether it has won, and it is certain that the hold just before it was {@linkplain
+   * Holder#handOver handed over} to this node.
+   */
+  public boolean wasHandedOver() {
+    return handedOver;
   }
 
   /** From now on {@code next} is told about this hold, and speaks for it. */

@@ -3,6 +3,7 @@ package dev.troupe.names.lock;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.NamesMessage;
 import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.wire.Signature;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -70,6 +71,15 @@ public final class Holder {
   public void release(Hold hold, Parting parting) {
     undecided.remove(hold);
     hold.shard.release(hold, parting);
+  }
+
+  /**
+   * Gives up a hold that was won, and has the replicas reserve the name for {@code heir} for one
+   * lease. {@code then} runs once a majority has done so, or cannot. A claim that the heir made
+   * earlier could be refused, and would undo the reservation when it is withdrawn.
+   */
+  public void handOver(Hold hold, NodeId heir, Runnable then) {
+    hold.shard.handOver(hold, heir, then);
   }
 
   /** Gives up a hold, and tells whether a majority has forgotten the name. */
@@ -181,7 +191,9 @@ public final class Holder {
       boundValidityBy(hold);
       Bench bench = hold.shard.bench();
       Memory memory = ballot.memory(bench);
-      hold.owner.onWon(memory, ballot.previous(hold, now));
+      Signature previous = ballot.previous(hold, now);
+      hold.handedOver = previous != null && site.self().equals(previous.heir());
+      hold.owner.onWon(memory, previous == null ? null : previous.holder());
       hold.shard.sign(hold);
       if (memory == Memory.SURE) {
         hold.shard.affirm(hold, ballot.sure(bench));

@@ -185,7 +185,9 @@ public final class Replica {
   /** Tells whether the tenant had the grant. */
   private Plain release(Tenant tenant, int shard, Spelling name, Parting parting, long now) {
     boolean had = grants(shard).isGrantedTo(tenant, name);
-    if (grants(shard).release(tenant, name, parting, now)) {
+    if (parting == Parting.ABANDON && grants(shard).reserveForHeir(tenant, name, now)) {
+      site.afterAbout(Terms.AT_REPLICA, () -> listener.onAbandoned(shard)); // If no heir comes.
+    } else if (grants(shard).release(tenant, name, parting, now)) {
       listener.onAbandoned(shard);
     }
     return had ? Plain.YES : Plain.NO;

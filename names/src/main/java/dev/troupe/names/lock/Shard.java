@@ -7,6 +7,7 @@ import dev.troupe.names.wire.Pleas.Verb;
 import dev.troupe.names.wire.Question.Parting;
 import dev.troupe.names.wire.Signature;
 import dev.troupe.names.wire.Spelling;
+import dev.troupe.process.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -135,6 +136,13 @@ final class Shard {
     seats.forEach(seat -> plead(seat, Verb.releasing(parting), name, null));
   }
 
+  /** See {@link Holder#handOver}. */
+  void handOver(Hold hold, NodeId heir, Runnable then) {
+    hold.backing.seats.forEach(seat -> sign(hold, seat, heir));
+    remove(hold);
+    poll(hold, Verb.ABANDON, true, _ -> then.run());
+  }
+
   /** Forgets a name, and tells whether it was held until a majority had done so. */
   void forget(Hold hold, Consumer<Boolean> then) {
     boolean valid = hold.isValid(site.now());
@@ -254,9 +262,15 @@ final class Shard {
   }
 
   private void sign(Hold hold, Seat seat) {
-    if (hold.owner.signs() && seat.votes() && seat.isInUse() && hold.isValid(site.now())) {
+    if (hold.owner.signs()) {
+      sign(hold, seat, null);
+    }
+  }
+
+  private void sign(Hold hold, Seat seat, @Nullable NodeId heir) {
+    if (seat.votes() && seat.isInUse() && hold.isValid(site.now())) {
       var signature =
-          new Signature(site.self(), bench.since(), bench.majority(), bench.view().number());
+          new Signature(site.self(), bench.since(), bench.majority(), bench.view().number(), heir);
       seat.docket.sign(number, nameOf(hold), signature);
     }
   }

@@ -1,9 +1,9 @@
 package dev.troupe.names.lock;
 
 import dev.troupe.names.wire.Signature;
-import dev.troupe.process.NodeId;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +29,13 @@ final class Signatures {
     bySeat.put(seat, signature);
   }
 
-  /** The node that held the name last, if that is certain. */
-  @Nullable NodeId previous(Hold hold, Bench bench, long now) {
+  /** The signature of the node that held the name last, if that is certain. */
+  @Nullable Signature previous(Hold hold, Bench bench, long now) {
     for (Signature signature : bySeat.values()) {
       int needed = Math.max(signature.majority(), bench.majority());
       if (bench.since() - signature.view() <= MOST_VIEWS_APART
           && countSeats(signature, hold, now) >= needed) {
-        return signature.holder();
+        return signature;
       }
     }
     return null;
@@ -48,6 +48,7 @@ final class Signatures {
       Signature signature = bySeat.get(seat);
       if (signature != null
           && signature.holder().equals(wanted.holder())
+          && Objects.equals(signature.heir(), wanted.heir())
           && signature.group() == wanted.group()
           && seat.votes()
           && now < seat.lease.until()) {

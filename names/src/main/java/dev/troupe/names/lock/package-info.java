@@ -20,5 +20,9 @@
  *       settled, until a majority of the other seats have settled a view without that start ({@code
  *       Replica}, and {@code Replacements} in membership).
  * </ol>
+ *
+ * <p>In a hand-over the holder signs its grants over to an heir and releases them. The replicas
+ * then refuse other nodes for one lease, and the signatures prove to the heir that no hold has come
+ * in between ({@code Signatures}). The heir's claim is like any other.
  */
 package dev.troupe.names.lock;

@@ -1,6 +1,7 @@
 package dev.troupe.names.wire;
 
 import dev.troupe.process.NodeId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A holder's word to a replica that it has won a name, and still held it after that replica's
@@ -9,5 +10,7 @@ import dev.troupe.process.NodeId;
  * @param group the {@code since} of the group in which the replica had its seat
  * @param majority of that group
  * @param view the number of the holder's view when it signed
+ * @param heir the node to which it is handing the name over, if any
  */
-public record Signature(NodeId holder, long group, int majority, long view) {}
+public record Signature(
+    NodeId holder, long group, int majority, long view, @Nullable NodeId heir) {}

@@ -24,7 +24,7 @@ class NamesModelTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "-DSLOW_ANSWERS", "-DNAMESAKE"})
+  @ValueSource(strings = {"", "-DSLOW_ANSWERS -DHAND_OVER", "-DNAMESAKE"})
   void noStateHasTwoHolders(String variant) throws Exception {
     assertThat(search(variant))
         .contains("errors: 0")
@@ -49,8 +49,8 @@ class NamesModelTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "-DSLOW_ANSWERS"})
-  void noWinnerIsToldOfAWrongPreviousHolder(String variant) throws Exception {
-    noStateHasTwoHolders("-DPREVIOUS " + variant);
+  void noWinnerIsToldOfAWrongPreviousHolderOrHandOver(String variant) throws Exception {
+    noStateHasTwoHolders("-DPREVIOUS -DHAND_OVER " + variant);
   }
 
   @ParameterizedTest
@@ -72,8 +72,8 @@ class NamesModelTest {
       Files.copy(model, folder.resolve("names.pml"));
     }
     String command =
-        "spin %s -a names.pml && gcc -O1 -w -DSAFETY -DNOREDUCE -o pan pan.c && exec ./pan -n -w23"
-            .formatted(variant);
+        "spin %s -a names.pml && gcc -O1 -w -DSAFETY -DNOREDUCE -o pan pan.c".formatted(variant)
+            + " && exec ./pan -n -w23 -m100000";
     Path output = folder.resolve("output");
     Process search =
         new ProcessBuilder("sh", "-c", command)
