@@ -24,7 +24,7 @@ All nodes are told, and not just the heir, since after a stop, a passivation or 
 Nothing is dropped for this. `StragglersTest#butNotIfItIsOnlyCutOffFromTheSuccessor`, `#norIfThatCutHealsAgain` and `#aNodeThatWasCutOffBeforeHearsOfThemFromTheOthers` failed without it. It has not been run on real nodes.
 At first the passing on had 500 ms of its own. Beside a silent node, a courier then came too late for `CourierTest#itPassesThemOnIfItIsStoppedInItsTurn`, so both now share that time.
 
-**What is left.** A successor can still overtake if no node is in reach of both runs' nodes, as when one of them is cut off from all, and that heals while the sends still wait. `StragglersTest#theyKeepTheirPlaceIfTheirNodeIsCutOffFromAllForAWhile` is expected to fail.
+**What was left.** A successor could still overtake if no node is in reach of both runs' nodes, as when one of them is cut off from all, and that heals while the sends still wait.
 No cure can keep both the messages and their order there. To the successor's side such a cut is the same as a death, after which the successor's messages must be delivered, so the older ones can only come late or never.
 They could be dropped, by the old node once it has lost its streams, or by a receiver that has heard from a newer run. The first loses last sends in cuts that would have reordered nothing, and the second needs the sender's name and run on every message. Neither was built.
 Nor is a place kept by a node that takes over 500 ms to read of it, or that was cut off beforehand from those four too, or beyond 131,072 places for all other nodes together, which is 1,100 waiting names among 120 nodes.
@@ -35,3 +35,6 @@ While a member is away, that is one more round trip to four nodes. When a node w
 The names have three more questions and one more answer, within version 5 of the wire. Not measured.
 
 **Review.** On three separate nodes, 30 users moved while their rooms were down, and the link between the old node and the new one was then cut. All 30 rooms got `leave` before `join`, and 28 before the third fix. With the old node killed instead, all 30 got their `join`. Each was run once, and the passing on was not tried.
+
+**The last fix.** All of the above took for granted that a message cannot leave while its receiver is between two runs. Now it goes to [the mailbox of the receiver's successor](../the-successors-mailbox.md), so it has arrived
+before its sender's name is released, and there is no place to keep. The story in which the old node is cut off from all passes, and in those where it dies the goodbye is no longer lost.

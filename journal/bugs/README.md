@@ -125,7 +125,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N41](N41-a-move-drops-messages-for-a-slow-receiver.md). A move or a passivation drops the messages that wait for a slow receiver
 - [N42](N42-offers-overflow-a-holder-that-is-leaving.md). Offers by name overflow a holder that is moved with their sender
 - [N43](N43-a-sender-that-is-turned-away-misses-its-turn.md). A move drops the messages of a sender that was turned away
-- [N44](N44-a-successor-overtakes-a-message-for-a-moving-receiver.md). A successor overtakes its predecessor's message for a receiver that is moving too (*open*)
+- [N44](N44-a-successor-overtakes-a-message-for-a-moving-receiver.md). A successor overtakes its predecessor's message for a receiver that is moving too
 - [N45](N45-a-closing-node-drops-last-words.md). A closing node drops the last words of supervised processes, and signals no loss
 - [N46](N46-a-fetch-puts-messages-behind-a-stop.md). A fetch of last words puts other senders' messages behind a stop
 - [N47](N47-fetches-together-pass-the-nodes-budget.md). The last sends of many producers together pass their receivers' budget

@@ -78,6 +78,14 @@ public final class Directory {
     }
   }
 
+  /** Admits the heir of a name. Its claim begins when the task that this returns is run. */
+  public Runnable admitLater(Resident resident) {
+    residents.put(resident.name(), resident);
+    var candidacy = new Candidacy(this, resident, awaitedClaims);
+    resident.candidacy = candidacy;
+    return candidacy::enqueue;
+  }
+
   /** Puts the resident's claim ahead of those that nobody is waiting for. */
   public void hurry(Resident resident) {
     if (resident.candidacy != null) {
@@ -108,6 +116,14 @@ public final class Directory {
       holder.release(resident.hold, parting);
       resident.hold = null;
     }
+  }
+
+  /** Removes a resident that holds its name. See {@link Holder#handOver}. */
+  public void handOver(Resident resident, NodeId heir, Runnable then) {
+    Hold hold = resident.hold();
+    resident.hold = null;
+    remove(resident, Parting.ABANDON);
+    holder.handOver(hold, heir, then);
   }
 
   /**

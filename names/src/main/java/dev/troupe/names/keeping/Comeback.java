@@ -15,7 +15,9 @@ record Comeback(Ward ward, Worker dead) {
   void consider(Reason reason) {
     boolean mayBeCycle =
         ward.waitingSenders().stream().map(Asker::node).anyMatch(dead::lastSendsMayWaitFor);
-    if (!holdsTheNameUp() || (dead.hasQueuedLastSends() && !mayBeCycle)) {
+    if (!holdsTheNameUp()
+        || ward.succession instanceof HandOver
+        || (dead.hasQueuedLastSends() && !mayBeCycle)) {
       return;
     }
     boolean loss = dead.diedOfLoss(reason);
@@ -23,7 +25,8 @@ record Comeback(Ward ward, Worker dead) {
     if (ward.isRunning() && (!reason.isOrderly() || loss)) {
       ward.keeper.predecessors.add(ward.name(), dead);
       ward.onDeath(reason, loss);
-    } else if (phase instanceof Passivation && ward.hasWaitingSenders()) {
+    } else if (ward.succession != null
+        || (phase instanceof Passivation && ward.hasWaitingSenders())) {
       runAgain();
     } else if (!(phase instanceof Departure departure) || departure.mayGiveWay(mayBeCycle)) {
       // A sender that has given up must not undo a stop.
@@ -48,7 +51,9 @@ record Comeback(Ward ward, Worker dead) {
 
   private void runAgain() {
     Keeper keeper = ward.keeper;
-    if (keeper.isClosing() || !keeper.directory.holds(ward)) {
+    if (keeper.isClosing()
+        || ward.succession instanceof HandOver
+        || !keeper.directory.holds(ward)) {
       return;
     }
     if (ward.worker() == dead) {

@@ -36,6 +36,7 @@ final class Departure implements Phase {
   private @Nullable NodeId heir;
   private @Nullable NameRelease release;
   private boolean awaitsTransit;
+  private boolean releasing;
   private boolean over;
 
   Departure(
@@ -96,6 +97,20 @@ final class Departure implements Phase {
     }
   }
 
+  /** Whether its name is being given up, so that it is too late for a successor. */
+  boolean isReleasing() {
+    return releasing;
+  }
+
+  /** The node for a successor that takes mail, or null for this one. */
+  @Nullable NodeId chooseHeir() {
+    if (heir != null && keeper.market.hosts(heir, ward.kind.name)) {
+      return heir;
+    }
+    boolean mustLeave = keeper.isClosing() || (heir != null && keeper.isDraining());
+    return mustLeave ? keeper.market.heir(ward.name()) : null;
+  }
+
   /** The name has been lost. */
   void abort() {
     over = true;
@@ -131,8 +146,13 @@ final class Departure implements Phase {
     if (over) {
       return;
     }
+    if (ward.succession instanceof Succession succession) {
+      makeWayFor(succession);
+      return;
+    }
+    releasing = true;
     if (heir != null) {
-      handOver(heir);
+      moveTo(heir);
       return;
     }
     var release = new NameRelease(keeper, ward, ward::forget);
@@ -149,11 +169,28 @@ final class Departure implements Phase {
     ward.waitingSenders().forEach(release::onWantedBy);
   }
 
+  /** A stop is then done, and the use that follows it needs the same starts. */
+  private void makeWayFor(Succession succession) {
+    switch (succession) {
+      case Successor _ -> {
+        over = true;
+        ward.phase = Phase.Simple.RUNNING;
+        ward.begin();
+        then.accept(ending == Ending.STOP);
+      }
+      case HandOver handOver when !handOver.isReady() -> handOver.whenSettled(this::release);
+      case HandOver handOver -> {
+        ward.leave(handOver, heir == null ? new Release.Lost() : new Release.Moved(handOver.heir));
+        then.accept(ending == Ending.STOP || handOver.heir.equals(heir));
+      }
+    }
+  }
+
   /**
    * The summons goes after the release, or the heir would find the name taken. It is live, since a
    * planned move must not be felt.
    */
-  private void handOver(NodeId node) {
+  private void moveTo(NodeId node) {
     ward.leave(Parting.ABANDON, new Answer.Elsewhere(node), new Release.Moved(node));
     var summon = new Question.Summon(ward.name(), Purpose.REVIVE, true);
     keeper.site.soon(() -> keeper.site.tell(node, summon));

@@ -57,11 +57,13 @@ public final class Keeper {
   final Backlog restarts;
   final Backlog givingUp;
   final Mover mover;
+  final Successions successions;
   private final Map<String, Kind> kinds = new LinkedHashMap<>();
   private List<Load> offered = List.of();
   private long nextOffer;
   private boolean draining;
   private boolean closing;
+  private long closesBy;
   private boolean isLeaving;
 
   /** Whether it drains only because the view has it as leaving, which can be taken back. */
@@ -88,6 +90,7 @@ public final class Keeper {
     restarts = Backlog.recovery(site, RESTARTS_AT_ONCE, workers);
     givingUp = Backlog.recovery(site, GIVEN_UP_AT_ONCE, workers);
     mover = new Mover(this);
+    successions = new Successions(this);
   }
 
   public void declare(Kind kind) {
@@ -127,6 +130,7 @@ public final class Keeper {
    */
   public void stopAll(Duration timeout) {
     closing = true;
+    closesBy = site.now() + timeout.toNanos();
     stopHosting();
     wards().forEach(ward -> site.soon(() -> closeIfRunning(ward, timeout)));
   }
@@ -168,6 +172,7 @@ public final class Keeper {
   public boolean hasStoppedAll() {
     return closingWards == 0
         && writes.haveAllEnded()
+        && successions.haveAllEnded()
         && kinds.values().stream().allMatch(kind -> kind.running() == 0);
   }
 
@@ -184,6 +189,9 @@ public final class Keeper {
       }
       case Question.Dismiss(String name) -> dismiss(name, asker);
       case Question.Move(String name, String heir) -> move(name, heir, asker);
+      case Question.Expect(String name) ->
+          successions.onExpect(asker, name, kinds.get(Keys.kind(name)));
+      case Question.AwaitName(String name) -> successions.onAwaitName(asker, name);
       case Question.IsCalm(long view) -> asker.reply(calm.isSeenHere(view) ? Plain.YES : Plain.NO);
       case Question.AwaitStarts _ -> bookkeeper.afterStarts(() -> asker.reply(Plain.YES));
       case Question.KeepPlace keep -> stragglers.onKeep(asker, keep);
@@ -278,6 +286,15 @@ public final class Keeper {
 
   boolean isClosing() {
     return closing;
+  }
+
+  boolean isDraining() {
+    return draining;
+  }
+
+  /** A successor has started while this node closes. It has what is left of the node's time. */
+  void closeSoon(Ward ward) {
+    site.soon(() -> closeIfRunning(ward, Duration.ofNanos(Math.max(0, closesBy - site.now()))));
   }
 
   Collection<Kind> kinds() {

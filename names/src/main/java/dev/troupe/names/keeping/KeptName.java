@@ -13,8 +13,10 @@ import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question.Parting;
 import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.Reason;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -26,11 +28,11 @@ import org.jspecify.annotations.Nullable;
  * object.
  *
  * <p>Having won the name, it runs the process only for one of three reasons: a majority is sure of
- * it; somebody is found, after the win, to be waiting for it still; or the ledger has a start that
- * is newer than any stop. The ledger is eventually consistent, so it is believed only in a calm
- * cluster, if a majority remembers the same, or if all that is missing for both is one member. With
- * none of these reasons it gives up the name, or is {@link Dormant} if the name's resource needs
- * it.
+ * it; somebody is found, after the win or by the last holder, to be waiting for it still; or the
+ * ledger has a start that is newer than any stop. The ledger is eventually consistent, so it is
+ * believed only in a calm cluster, if a majority remembers the same, or if all that is missing for
+ * both is one member. With none of these reasons it gives up the name, or is {@link Dormant} if the
+ * name's resource needs it.
  */
 abstract class KeptName extends Enrolment {
   /** Somebody who waits to hear that the process runs, or that the name has its resource. */
@@ -42,6 +44,7 @@ abstract class KeptName extends Enrolment {
   Phase phase = Simple.CLAIMING;
   @Nullable List<Summons> waiting;
   @Nullable ResourceHold resourceHold;
+  @Nullable Succession succession;
   private boolean remembered;
   private boolean partlyRemembered;
 
@@ -55,6 +58,9 @@ abstract class KeptName extends Enrolment {
 
   /** Runs a process that is kept already. */
   abstract void run();
+
+  /** See {@link Successions#watch}. */
+  abstract void watch(Summons summons);
 
   /** This has left the directory. Everyone who waits gets the answer. */
   abstract void onGone(Answer answer);
@@ -71,6 +77,9 @@ abstract class KeptName extends Enrolment {
 
   @Override
   protected void onHeld(Memory memory, @Nullable NodeId previous) {
+    if (!hold().wasHandedOver()) {
+      keeper.successions.abandon(this, Reason.NO_CONNECTION);
+    }
     if (memory == Memory.SURE) {
       onRemembered();
     }
@@ -80,6 +89,7 @@ abstract class KeptName extends Enrolment {
       answerLocators();
       if (!ready) {
         phase = new Preparing(memory);
+        Objects.requireNonNullElse(waiting, List.<Summons>of()).forEach(this::watch);
         return;
       }
     }
@@ -130,6 +140,10 @@ abstract class KeptName extends Enrolment {
     return !waitingSenders().isEmpty();
   }
 
+  boolean isAwaitedBy(Summons summons) {
+    return waiting != null && waiting.contains(summons);
+  }
+
   List<Asker> waitingSenders() {
     return waiting == null
         ? List.of()
@@ -147,6 +161,16 @@ abstract class KeptName extends Enrolment {
 
   void leave(Parting parting, Answer answer) {
     leave(parting, answer, new Release.Lost());
+  }
+
+  /** Gives the name to the node on which its successor waits. */
+  void leave(HandOver handOver, Release why) {
+    succession = null;
+    if (resourceHold != null) {
+      resourceHold.release(why);
+    }
+    keeper.directory.handOver(this, handOver.heir, handOver::complete);
+    onGone(new Answer.Elsewhere(handOver.heir));
   }
 
   Release unused() {
@@ -173,10 +197,11 @@ abstract class KeptName extends Enrolment {
   }
 
   private boolean serve(Summons summons, Answer here) {
-    if (summons.purpose() == Purpose.USE) {
-      addCacher(summons.asker().node());
-    } else if (!ensureSaved()) {
+    if (summons.purpose() != Purpose.USE && !ensureSaved()) {
       return false;
+    }
+    if (summons.purpose() == Purpose.USE && !(here instanceof Answer.Elsewhere)) {
+      addCacher(summons.asker().node());
     }
     summons.asker().reply(here);
     return true;
@@ -191,7 +216,9 @@ abstract class KeptName extends Enrolment {
       return;
     }
     phase = Simple.VERIFYING;
-    if (waiting == null) {
+    if (succession != null) {
+      begin();
+    } else if (waiting == null) {
       consultLedger(() -> {});
     } else {
       waiting.forEach(this::inquire);

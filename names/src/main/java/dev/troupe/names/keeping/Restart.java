@@ -40,7 +40,7 @@ final class Restart implements Phase, Backlog.Job {
 
   private void onDue() {
     due = true;
-    if (ward.hasWaitingSenders()) {
+    if (ward.hasWaitingSenders() || ward.succession != null) {
       hurry();
     } else if (repeated) {
       // In a long line it would fail too seldom to pass its limit, and loop for ever.

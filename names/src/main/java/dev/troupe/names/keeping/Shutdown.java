@@ -303,7 +303,7 @@ final class Shutdown {
     }
     lookLater(worker);
     if (!isLastTryDue && (stalled >= beforeLastTry || isClosing != beganWhileClosing)) {
-      onLastTryDue(isClosing ? null : onGivenUp);
+      onLastTryDue(isClosing || ward.succession != null ? null : onGivenUp);
     }
   }
 

@@ -72,6 +72,16 @@ final class Ward extends KeptName {
         || (worker != null && !worker.hasStarted());
   }
 
+  /** Whether no activation takes mail, and it is up to application code when the next one will. */
+  boolean isBetweenActivations() {
+    if (worker != null) {
+      return worker.isAlive() && (worker.isInStopHook() || isCommitted());
+    }
+    return phase instanceof Restart
+        || phase instanceof Phase.Preparing
+        || (phase instanceof Departure departure && !departure.isReleasing());
+  }
+
   boolean isGivenUp() {
     return phase instanceof Failed;
   }
@@ -94,7 +104,7 @@ final class Ward extends KeptName {
 
   @Override
   boolean mayLeave() {
-    return isRunning()
+    return (isRunning() && succession == null)
         || phase instanceof Restart
         || phase instanceof Failed
         || phase instanceof Dormant;
@@ -146,15 +156,25 @@ final class Ward extends KeptName {
       departure.onSenderWaits();
     }
     serve();
+    if (phase != Simple.CLAIMING && phase != Simple.VERIFYING && isAwaitedBy(summons)) {
+      watch(summons);
+    }
     if (!hasVigil && isEnding() && hasWaitingSenders()) {
       new Vigil(this).start();
     }
   }
 
   @Override
+  void watch(Summons summons) {
+    keeper.successions.watch(this, summons);
+  }
+
+  @Override
   protected void addCacher(NodeId node) {
     super.addCacher(node);
-    prove();
+    if (succession == null) {
+      prove();
+    }
   }
 
   @Override
@@ -183,11 +203,11 @@ final class Ward extends KeptName {
 
   @Override
   protected boolean takesMessages() {
-    return phase == Simple.RUNNING || (phase.isBetweenTries() && mayBeOffered());
+    return (phase == Simple.RUNNING || phase.isBetweenTries()) && mayBeOffered();
   }
 
   private boolean mayBeOffered() {
-    return worker != null && worker.isAlive() && !worker.isInStopHook();
+    return worker != null && worker.isAlive() && !worker.isInStopHook() && succession == null;
   }
 
   /** After a {@code loss} it has not ended by itself, even if the reason is an orderly one. */
@@ -199,8 +219,10 @@ final class Ward extends KeptName {
       departure.onDeath(ended && !reason.equals(Kept.MOVED));
       return;
     }
-    takeCachers();
-    if (ended) {
+    forgetCachers();
+    if (ended && succession != null) {
+      begin();
+    } else if (ended) {
       retire();
     } else if (isRunning()) {
       restart(reason, loss);
@@ -217,7 +239,7 @@ final class Ward extends KeptName {
       return;
     }
     dropWorker();
-    takeCachers();
+    forgetCachers();
     if (phase instanceof Departure departure) {
       departure.abort();
     }
@@ -305,6 +327,7 @@ final class Ward extends KeptName {
     long rest = restarts().giveUp(now, keeper.site.random());
     var failed = new Failed(Answer.GivenUp.shorten(reason), now + rest);
     phase = failed;
+    keeper.successions.abandon(this, new Answer.GivenUp(failed.reason()).toReason());
     kind.onGivenUp(Keys.id(name()), reason);
     if (kind.options.revives()) {
       keeper.site.after(Duration.ofNanos(rest), () -> reviveAfter(failed));
@@ -325,7 +348,7 @@ final class Ward extends KeptName {
   /** It has ended and is wanted again, before it could give up its name. */
   void runAgain() {
     dropWorker();
-    takeCachers();
+    forgetCachers();
     begin();
   }
 
@@ -360,6 +383,7 @@ final class Ward extends KeptName {
 
   @Override
   void onGone(Answer answer) {
+    keeper.successions.abandon(this, Reason.NO_CONNECTION);
     leaveFailure();
     phase = Simple.GONE;
     resourceHold = null;
@@ -391,6 +415,13 @@ final class Ward extends KeptName {
   }
 
   private void depart(Departure departure, Duration timeout, Runnable whenWaiting) {
+    if (phase instanceof Restart && succession != null) {
+      run(); // It has mail, which is work to finish.
+      if (isGone()) {
+        departure.abort();
+        return;
+      }
+    }
     if (phase instanceof Passivation passivation && !passivation.callOff()) {
       departure.shutdown().skipTries();
     }
@@ -445,24 +476,42 @@ final class Ward extends KeptName {
   @Override
   void run() {
     // This node may have been paused since it decided to.
-    if (!keeper.directory.holds(this) || keeper.isClosing()) {
+    if (!keeper.directory.holds(this) || (keeper.isClosing() && succession == null)) {
       onLost();
       return;
     }
+    assert worker == null : name() + " has two activations";
+    Successor successor = keeper.successions.take(this);
     phase = Simple.RUNNING;
     if (restarts != null) {
       restarts.onStart(keeper.site.now());
     }
     Resource resource = resourceHold == null ? null : resourceHold.resource();
     // A live message wakes the process at once, whichever class its start has.
-    boolean awaited = startsLive || (waiting != null && waiting.stream().anyMatch(Summons::live));
+    boolean awaited =
+        startsLive
+            || successor != null
+            || (waiting != null && waiting.stream().anyMatch(Summons::live));
     startsLive = false;
+    Successor next = successor != null ? successor : new Successor(this);
     worker =
-        (awaited ? WorkClass.LIVE : WorkClass.RECOVERY)
-            .call(() -> kind.factory.spawn(name(), hold(), resource));
+        (awaited ? WorkClass.LIVE : WorkClass.RECOVERY).call(() -> next.start(hold(), resource));
     kind.running.incrementAndGet();
     keeper.latecomers.expect(this);
+    if (successor != null) {
+      prove();
+    }
+    if (keeper.isClosing()) {
+      keeper.closeSoon(this);
+    }
     serve();
+  }
+
+  /** They watch the dead process. But some may have its successor by now. */
+  private void forgetCachers() {
+    if (succession == null) {
+      takeCachers();
+    }
   }
 
   private void dropWorker() {
@@ -478,6 +527,8 @@ final class Ward extends KeptName {
     keeper.aliases.serve(this);
     if (phase instanceof Failed(Reason reason, _)) {
       answerAll(new Answer.GivenUp(reason));
+    } else if (succession != null && succession.forSenders() instanceof Answer answer) {
+      answer(it -> it.purpose() == Purpose.USE, answer);
     } else if (waiting != null && takesMessages() && whereabouts() instanceof Answer.Here here) {
       answer(it -> phase == Simple.RUNNING || it.purpose() == Purpose.USE, here);
     }

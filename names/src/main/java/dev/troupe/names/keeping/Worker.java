@@ -18,11 +18,19 @@ import org.jspecify.annotations.Nullable;
 public interface Worker extends Occupant {
   /** Makes the workers of one kind. */
   interface Factory {
-    /** Spawns a process that may act only while {@code hold} is valid. */
-    Worker spawn(String name, Hold hold, @Nullable Resource resource);
+    /** Makes a process that takes mail, also past its mailbox's limit, but does not run yet. */
+    Unstarted prepare(String name);
 
     /** A worker has died, and another will take its place on this node. */
     default void onRestart(String name, Reason reason) {}
+  }
+
+  /** A worker that must be either started or evicted. */
+  interface Unstarted {
+    Worker worker();
+
+    /** Lets it run, and act for as long as {@code hold} is valid. */
+    void start(Hold hold, @Nullable Resource resource);
   }
 
   /** The names that it has registered, or is asking for. */

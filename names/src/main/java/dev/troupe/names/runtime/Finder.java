@@ -39,7 +39,7 @@ record Finder(
   /** What a watcher is told of a sighting that found no process. */
   static Reason reasonOf(Sighting sighting) {
     return switch (sighting) {
-      case Sighting.GivenUp givenUp -> new Reason.Shutdown("given up after " + givenUp.reason());
+      case Sighting.GivenUp givenUp -> new Answer.GivenUp(givenUp.reason()).toReason();
       case Sighting.Unsure _ -> Reason.NO_CONNECTION;
       case Sighting.Vacant _,
           Sighting.Busy _,

@@ -20,6 +20,7 @@ import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.IdleRequest;
 import dev.troupe.process.runtime.StopRequest;
 import dev.troupe.process.runtime.Stops;
+import dev.troupe.process.runtime.Unborn;
 import dev.troupe.process.schedule.Fields;
 import dev.troupe.process.supervision.RestartBudget;
 import dev.troupe.state.author.Author;
@@ -38,8 +39,10 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
 
   private static final VarHandle TRAIL = Fields.handle(MethodHandles.lookup(), "trail", long.class);
 
-  private final Hold hold;
-  private final long tokenMark;
+  /** Null until it starts. */
+  private volatile @Nullable Hold hold;
+
+  private long tokenMark;
   private @Nullable Pid<?> pid;
   private volatile boolean started;
   private volatile boolean ended;
@@ -47,10 +50,8 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   private volatile byte idleness;
   private volatile long trail;
 
-  private KeptRun(Desk desk, String name, Hold hold) {
+  private KeptRun(Desk desk, String name) {
     super(desk, name);
-    this.hold = hold;
-    tokenMark = desk.protocol.keeper.tokens.mark();
   }
 
   /** Makes the behaviours of one kind. */
@@ -67,14 +68,15 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
       }
 
       @Override
-      public Worker spawn(String name, Hold hold, @Nullable Resource resource) {
-        var run = new KeptRun(desk, name, hold);
+      public Worker.Unstarted prepare(String name) {
+        var birth = new Birth<>(new KeptRun(desk, name), router, behaviors);
         try {
-          run.pid = desk.engine.spawn(new Birth<>(run, router, behaviors, resource), options, run);
+          birth.process = desk.engine.prepare(birth, options, birth.run);
+          birth.run.pid = birth.process.pid();
         } catch (IllegalStateException closed) {
-          run.pid = desk.engine.nobody();
+          birth.run.pid = desk.engine.nobody();
         }
-        return run;
+        return birth;
       }
     };
   }
@@ -84,12 +86,21 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
     return Objects.requireNonNull(pid);
   }
 
+  private Hold hold() {
+    return Objects.requireNonNull(hold, "it has not been started");
+  }
+
+  @Override
+  public boolean awaitsStart() {
+    return hold == null;
+  }
+
   @Override
   public @Nullable Reason veto() {
     if (idleness != 0) {
       idleness = 0;
     }
-    if (desk.protocol.holder.isValid(hold)) {
+    if (desk.protocol.holder.isValid(hold())) {
       return null;
     }
     lostName = true;
@@ -302,24 +313,52 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
 
   @Override
   public long token() {
-    return desk.protocol.keeper.tokens.tokenFor(hold, tokenMark);
+    return desk.protocol.keeper.tokens.tokenFor(hold(), tokenMark);
   }
 
   @Override
   public void drawToken(Runnable then) {
-    desk.post(() -> desk.protocol.keeper.tokens.draw(hold, tokenMark, then));
+    desk.post(() -> desk.protocol.keeper.tokens.draw(hold(), tokenMark, then));
   }
 
   /** This outlives the process, so it cannot use the quick check, which ignores a release. */
   @Override
   public boolean holdsName() {
-    return hold.isValid(desk.protocol.site.now());
+    return hold().isValid(desk.protocol.site.now());
   }
 
   /** Runs the application's factory inside the new process, where it may be slow or throw. */
-  private record Birth<M>(
-      KeptRun run, Router router, Behaviors<M> behaviors, @Nullable Resource resource)
-      implements Behavior<M> {
+  private static final class Birth<M> implements Behavior<M>, Worker.Unstarted {
+    private final KeptRun run;
+    private final Router router;
+    private final Behaviors<M> behaviors;
+    private @Nullable Resource resource;
+
+    /** Null if the node has been closed. */
+    private @Nullable Unborn<M> process;
+
+    Birth(KeptRun run, Router router, Behaviors<M> behaviors) {
+      this.run = run;
+      this.router = router;
+      this.behaviors = behaviors;
+    }
+
+    @Override
+    public Worker worker() {
+      return run;
+    }
+
+    @Override
+    public void start(Hold hold, @Nullable Resource resource) {
+      this.resource = resource;
+      run.tokenMark = run.desk.protocol.keeper.tokens.mark();
+      if (process != null) {
+        process.keepOverdraft();
+        run.hold = hold;
+        process.schedule();
+      }
+    }
+
     @Override
     public void onStart(Context<M> self) throws Exception {
       router.sendBehind(run.placesOfEarlierRuns());

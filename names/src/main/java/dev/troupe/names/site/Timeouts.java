@@ -16,6 +16,9 @@ public final class Timeouts {
   /** How long a try that may be about to commit keeps out a sender that is in a hurry. */
   public static final Duration HURRY = Duration.ofMillis(50);
 
+  /** How long a sender waits for an activation to end or start, before it gets the successor. */
+  public static final Duration SUCCESSOR = Duration.ofMillis(50);
+
   /** From the end of a process's stop timeout until it is killed. */
   public static final Duration STOP_HOOK = Duration.ofSeconds(5);
 

@@ -117,6 +117,11 @@ public sealed interface Answer {
       };
     }
 
+    /** What those who wanted the process are told. */
+    public Reason toReason() {
+      return new Reason.Shutdown("given up after " + reason);
+    }
+
     private static String shorten(String text) {
       String whole = String.valueOf(text);
       if (whole.length() <= MOST_CHARACTERS) {

@@ -70,6 +70,17 @@ public sealed interface Question {
   /** Hand this process of yours to the node of that name. */
   record Move(String name, String heir) implements ToKeeper {}
 
+  /**
+   * I will hand this name to you. Make its successor, which takes mail meanwhile, and ask {@link
+   * AwaitName}. Answer when you need nothing more from me.
+   */
+  record Expect(String name) implements ToKeeper {}
+
+  /**
+   * The successor takes mail. Say yes once the name is reserved for me, or no if it will not be.
+   */
+  record AwaitName(String name) implements ToKeeper {}
+
   /** These are the kinds that I will host from now on. */
   record Offer(List<Load> kinds) implements ToKeeper {}
 

@@ -136,8 +136,7 @@ class AliasesTest {
     "toil, 0, false",
     "toil, 1, false",
     "plod, 0, true",
-    "plod, 0, false",
-    "linger, 0, false"
+    "plod, 0, false"
   })
   void aMonitorThatIsMadeInASlowMoveTellsOfThatMove(String work, int node, boolean byAlias) {
     start();

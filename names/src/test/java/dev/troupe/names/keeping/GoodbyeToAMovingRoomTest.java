@@ -16,6 +16,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,24 +98,25 @@ class GoodbyeToAMovingRoomTest {
     assertThat(heard).containsSubsequence("join", "leave", "join");
   }
 
-  /** N101. The room dies at some moment while the monitor's node is asking for it. */
+  /**
+   * N101. The room dies at some moment while the monitor's node is asking for it. A monitor that
+   * finds the successor fires in the next move.
+   */
   @Test
   void aMonitorThatIsMadeInAMoveGetsNoOtherReason() {
     cluster.await(kept("room").start(Placement.on("n2")));
     var _ = cluster.simulation().network().delay(cluster.machine(0), ofMillis(40));
-    List<Reason> reasons = new ArrayList<>();
+    List<CompletableFuture<Reason>> downs = new ArrayList<>();
     for (int round = 0; round < 100; round++) {
-      roomHookMillis = 2500 + 5 * round;
+      roomHookMillis = 100 + 5 * round;
       var _ = cluster.node(1).kept("room", "main").moveTo(round % 2 == 0 ? "n3" : "n2");
       cluster.simulation().runFor(ofMillis(200));
-      var down = cluster.node(0).processes().whenDown(kept("room"));
+      downs.add(cluster.node(0).processes().whenDown(kept("room")));
       cluster.simulation().runFor(ofSeconds(5));
-      if (down.isDone()) {
-        reasons.add(down.join());
-      }
     }
+    cluster.await(kept("room").moveTo("n3"));
 
-    assertThat(reasons).containsOnly(Kept.MOVED);
+    assertThat(downs).extracting(cluster::await).containsOnly(Kept.MOVED);
   }
 
   /** The messages of the second run then wait behind the goodbye of the first. */

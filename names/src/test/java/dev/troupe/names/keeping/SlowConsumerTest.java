@@ -305,8 +305,12 @@ class SlowConsumerTest {
     var _ = producer().moveTo("n2");
     var _ = consumer().moveTo("n2");
     cluster.simulation().runFor(ofSeconds(28));
-    assertThat(accepted - handled.size()).as("rows in the mailbox").isLessThan(120);
+    assertThat(accepted - handled.size())
+        .as("rows in its mailbox and its successor's")
+        .isLessThan(2 * 120);
     assertThat(handled).isEqualTo(numbersBelow(handled.size())).hasSizeGreaterThan(130);
+    cluster.simulation().runFor(ofSeconds(200));
+    assertThat(handled).isEqualTo(numbersBelow(accepted));
   }
 
   private void start(String producersNode) {

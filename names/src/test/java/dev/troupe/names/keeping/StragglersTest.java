@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Network.Damage;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -61,15 +60,15 @@ class StragglersTest {
     Pid<String> second = cluster.await(user().whereIs()).orElseThrow();
     cluster.node(0).processes().kill(second);
 
-    assertThatTheRoomHears("join 1", "leave 1", "join 3");
+    assertThatTheRoomHears("join 1", "leave 1", "join 2", "join 3");
   }
 
   @Test
-  void theirPlaceIsGivenUpIfTheirNodeDies() {
+  void theyAreNotLostIfTheirNodeDies() {
     moveWhileTheRoomIsDown();
     cluster.machine(1).crash();
 
-    assertThatTheRoomHears("join 1", "join 2");
+    assertThatTheRoomHears("join 1", "leave 1", "join 2");
   }
 
   /** The successor's node tells this from the above by asking the others. */
@@ -98,19 +97,17 @@ class StragglersTest {
   }
 
   @Test
-  void itIsGivenUpIfTheirNodeDiesDuringSuchACut() {
+  void norIfTheirNodeDiesDuringSuchACut() {
     crashTheRoom();
     cluster.await(user().moveTo("n2"));
     var _ = cutBetween(1, 2);
     cluster.simulation().runFor(ofSeconds(4));
     cluster.machine(1).crash();
 
-    assertThatTheRoomHears("join 1", "join 2");
+    assertThatTheRoomHears("join 1", "leave 1", "join 2");
   }
 
-  /** Nobody can tell this from their node's death. */
   @Test
-  @KnownBug("N44")
   void theyKeepTheirPlaceIfTheirNodeIsCutOffFromAllForAWhile() {
     crashTheRoom();
     cluster.await(user().moveTo("n2"));

@@ -20,6 +20,11 @@ public interface Attachment {
     return null;
   }
 
+  /** Whether this keeps an {@link Unborn} process waiting, whose mailbox may then be overdrawn. */
+  default boolean awaitsStart() {
+    return false;
+  }
+
   /** Whether the process may stop for idleness only during an {@link IdleRequest}. */
   default boolean requestsStops() {
     return false;

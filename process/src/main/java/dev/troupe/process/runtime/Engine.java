@@ -166,6 +166,11 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return new Spawning<>(this, null, behavior, options, attachment).spawn();
   }
 
+  /** The same without running it. */
+  public <T> Unborn<T> prepare(Behavior<T> behavior, SpawnOptions options, Attachment attachment) {
+    return new Spawning<>(this, null, behavior, options, attachment).prepare(null);
+  }
+
   /** Makes a process without running it. {@code parent} is to link to it, from any node. */
   public <T> Unborn<T> prepare(
       Behavior<T> behavior, @Nullable MailboxLimit mailbox, @Nullable Pid<?> parent) {

@@ -11,7 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>Invariant: a mailbox's overdraft is no more than the messages that were announced for it, and
  * weighs 128 MiB or a quarter of the node's budget at most. It shrinks as the mailbox empties, and
- * ends once that is below its high mark. The node's budget counts these messages like any others.
+ * ends once that is below its high mark. A process that {@linkplain Attachment#awaitsStart awaits
+ * its start} has that most unannounced. The node's budget counts these messages like any others.
  *
  * <p>Messages that can go on waiting get an overdraft only if the node has room for them too, or
  * many mailboxes together would pass its budget. How much depends on their {@link Urgency}.
@@ -76,8 +77,21 @@ final class Overdrafts {
     return true;
   }
 
+  /** Replaces a mailbox's overdraft with one for all that it holds now. */
+  synchronized void grantBacklog(Mailbox<?> mailbox) {
+    if (accounts.isEmpty()) {
+      reviewLater();
+    }
+    Amount held = new Amount(mailbox.backlog(), Math.min(mostBytes, mailbox.backlogBytes()));
+    accounts.put(mailbox, new Account(Amount.NONE, held));
+  }
+
   /** Whether a mailbox may be past its limit by so much. */
   boolean covers(Mailbox<?> mailbox, long messages, long bytes) {
+    if (mailbox instanceof Mortal<?> process
+        && process.attachments().stream().anyMatch(Attachment::awaitsStart)) {
+      return bytes <= mostBytes;
+    }
     Amount granted = accounts.getOrDefault(mailbox, Account.NONE).total();
     return messages <= granted.messages && bytes <= granted.bytes;
   }

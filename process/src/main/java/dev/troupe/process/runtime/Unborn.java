@@ -33,6 +33,21 @@ public final class Unborn<M> {
     return started;
   }
 
+  /** Like {@link #begin}, for a maker that need not know how the start goes. */
+  public void schedule() {
+    process.scheduleStart();
+  }
+
+  /**
+   * Gives it time to work off the mail that has come while it {@linkplain Attachment#awaitsStart
+   * awaited its start}. Call this just before that ends.
+   */
+  public void keepOverdraft() {
+    if (process.isCongested()) {
+      process.engine().overdrafts.grantBacklog(process);
+    }
+  }
+
   /** Ends the process before it has run. */
   public void abandon() {
     process.terminate(Reason.TIMEOUT);

@@ -1,0 +1,41 @@
+# The successor's mailbox
+
+**The problem.** A message by name waited on its sender's node for as long as its entity was between two activations: a stop hook, a backoff, the last work of a move.
+That could be minutes, so a sender's end could not wait for it, and there came last sends, reprieves, places kept for stragglers and couriers. 43 of the 88 bugs of `names` were in those.
+
+**The rule.** Once an activation takes no more mail, a look-up gets the pid of the next one. It exists, takes messages, calls and monitors, and does not run yet (`Successor`). In a move it is on the heir (`HandOver`).
+From there on a message is one by pid: it is handled, or its pid dies and says so. Nothing is forwarded.
+
+## Proving that nobody came in between
+
+Mail in a successor must not be handled after another activation has run, or after a confirmed stop. So the heir must know that its hold follows the old one directly.
+
+| Option | |
+| --- | --- |
+| The heir takes the old node's grants over | A late claim could take a later hold's grants, and make two holders. It needs a number for each hold at every replica. Not built. |
+| The replicas reserve the name, and the heir wins only with reserved seats | This was the first plan, with two new verbs. On paper it is wrong across two changes of seats: a node with the old view wins the two seats whose reservations have just run out, and the heir then finds a majority of the newest group still reserved. It also loses the mail of an heir that is slower than one lease, although nobody came. |
+| **The replicas reserve the name, and the old holder's signature names the heir** | Signatures already told a topic who held its name last, and their proof across changes of seats was in the model. One more field does it. The reservation is then only there so that the heir wins, and no safety rests on it. |
+
+`names.pml` has it as `-DHAND_OVER`. With changes of seats and a restart, no state has two holders (9.6 million states, 49 s, run once), and with changes of seats no heir is misled (4.3 million states, 20 s, in every build).
+
+Two things came out of reading, and not out of the model:
+- A claim that is refused is withdrawn, which would undo the reservation. So the heir is told only when a majority has answered the release.
+- A stop of a name that nobody holds wins it and then withdraws, to leave no trace. That would have left the proof standing, so it now drops a signature that names an heir.
+
+## When there is a successor
+
+Mail in a successor is lost with either node of the move, while mail at its sender is not. And nearly every activation ends within microseconds of its commit.
+So a successor is made only for a sender that has waited 50 ms, and says that it still does. A quick move costs what it did, and has neither a reservation nor any state for this.
+A slow one costs three more round trips for its first sender, and one for the release.
+
+The two nodes each keep one question open with the other. That gives both the end of their stream for nothing, and needs no message to cancel and no table of hand-overs.
+
+## Heirs that drain or close
+
+An heir that drains takes no new successor, and its drain waits for those that it has, runs them and moves them on. One that closes runs them within its time, and closes them in turn.
+A node that closes picks an heir for each entity that has waiting senders. A move or a stop during a backoff starts the successor at once, since its mail is work to finish.
+
+## What it costs
+
+- An entity has two mailboxes for a while, so offers can put twice the high mark in front of it.
+- A stop hook after a crash had no deadline, and its senders' messages expired. They no longer do, so that hook is killed after the stop timeout.
