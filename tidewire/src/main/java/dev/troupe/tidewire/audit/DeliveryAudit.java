@@ -45,7 +45,9 @@ record DeliveryAudit(long skew, KnownPosts posts, Explanations explanations, Fin
       Stretch stretch = timeline.get(i);
       checkEpochIsNew(timeline, i);
       if (stretch.isLive() && !stretch.seat().slow()) {
-        checkSignalIsInTime(stretch);
+        if (endedInALateSignal(stretch)) {
+          findings.violation(LATE_SIGNAL, stretch);
+        }
         checkHadCaughtUp(i == 0 ? stretch : timeline.get(i - 1), stretch);
       }
     }
@@ -71,7 +73,8 @@ record DeliveryAudit(long skew, KnownPosts posts, Explanations explanations, Fin
       Stretch stretch = timeline.get(i);
       boolean promises = stretch.isLive() && stretch.from() + skew < post.due();
       promised |= promises;
-      overdue |= promises && hadTimeFor(post, stretch);
+      // A client that was told too late was told. That counts once, as a late signal.
+      overdue |= promises && hadTimeFor(post, stretch) && !endedInALateSignal(stretch);
       if (stretch.to() + skew < post.due()) {
         promised &= stretch.ended() != Cause.LEFT;
       } else if (stretch.ended().isGap() && i + 1 < timeline.size()) {
@@ -143,9 +146,9 @@ record DeliveryAudit(long skew, KnownPosts posts, Explanations explanations, Fin
     }
   }
 
-  private void checkSignalIsInTime(Stretch live) {
+  private boolean endedInALateSignal(Stretch live) {
     if (!live.ended().isSignal()) {
-      return;
+      return false;
     }
     long oldest =
         posts.firstAfter(live.epoch(), live.last()).map(Known::sent).orElse(Long.MAX_VALUE);
@@ -154,9 +157,7 @@ record DeliveryAudit(long skew, KnownPosts posts, Explanations explanations, Fin
         oldest = Math.min(oldest, first.sent());
       }
     }
-    if (Math.max(oldest, live.from()) < lastAwake(live.seat(), live.to()) - FIVE_SECONDS - skew) {
-      findings.violation(LATE_SIGNAL, live);
-    }
+    return Math.max(oldest, live.from()) < lastAwake(live.seat(), live.to()) - FIVE_SECONDS - skew;
   }
 
   /** Otherwise a system could end the timing of a sign-in, or of a recovery, by saying so early. */
