@@ -11,8 +11,6 @@ import dev.troupe.tidewire.workload.Impact;
 import dev.troupe.tidewire.workload.World;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.io.FastByteArrayInputStream;
-import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -73,8 +71,7 @@ public final class Audit {
   }
 
   private void checkParts(List<Path> ledgers, int first, int end, int parts) {
-    List<FastByteArrayOutputStream> encoded =
-        Stream.generate(FastByteArrayOutputStream::new).limit(end - first).toList();
+    List<Chunks> encoded = Stream.generate(Chunks::new).limit(end - first).toList();
     List<LedgerWriter> writers =
         encoded.stream().map(bytes -> new LedgerWriter(bytes, BUFFER_BYTES)).toList();
     Consumer<Entry> sort =
@@ -91,11 +88,11 @@ public final class Audit {
         .forEach(part -> check(decode(encoded.get(part - first)), part, parts));
   }
 
-  private static Int2ObjectMap<History> decode(FastByteArrayOutputStream part) {
+  private static Int2ObjectMap<History> decode(Chunks part) {
     Int2ObjectMap<History> histories = new Int2ObjectOpenHashMap<>();
     try {
       LedgerReader.read(
-          new FastByteArrayInputStream(part.array, 0, part.length),
+          part.read(),
           entry -> histories.computeIfAbsent(entry.key(), _ -> new History()).add(entry));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
