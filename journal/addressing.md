@@ -21,6 +21,13 @@ The second row was the root. A send could wait minutes for a moving process, so 
 | One stable address for all runs | Links, monitors and calls would move with the process, and a pid would come to mean another process |
 | Send again, or let the mailbox travel | Either brings back last sends, or a second path whose order must be kept |
 
+### What is impossible
+- **A bounded signal, the true reason and order, under a stall.** When the signal is due, a message is beyond a silent link, which may heal or never will. The true reason would overtake the message or hide its loss, and waiting breaks P2. So a watcher gets all its messages and then the true reason, or `NO_CONNECTION`. Likewise, a last message for an unreachable name must be dropped, come late, or keep the successor down. It is dropped, and that is signalled.
+- **Moving a process that always has work, and needs messages by name to finish it.** Answers cannot be told from new jobs. Letting both in never ends, and letting neither in never finishes.
+
+### The model
+The rules were first explored as a [state machine](../experiments/addressing-model/model.py): 13 stories and 3.3 million states, with two senders, moves, crashes, lost nodes and leases, cuts, monitors and ends. Order, no duplicates, signalled loss, one holder, no loss without a fault, and progress all hold, and it catches 15 planted mistakes. It has no clock, sizes, registered names or groups, and its lock is atomic. It is no part of the build, since the simulator asks the same of the real code.
+
 ## Tries
 A move used to shut senders out until it was done, and guessed whom to let in and when (`NeedForMail`, doubling checks, reprieves for the waiting). Now it shuts them out for a second at most, and tries again when the process has caught up. That alone closed N88, N93 and N97.
 

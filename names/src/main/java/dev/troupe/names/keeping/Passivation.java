@@ -45,12 +45,14 @@ final class Passivation implements Phase {
       onAlive(Optional.empty());
     } else if (!hasWaitingSender) {
       hasWaitingSender = true;
-      ward.keeper.site.after(Timeouts.TRY, this::onSenderOverdue);
+      ward.keeper.site.after(Timeouts.TRY, () -> onSenderOverdue(ward.phase));
     }
   }
 
-  private void onSenderOverdue() {
-    if (callOff()) {
+  private void onSenderOverdue(Phase now) {
+    if (now instanceof Departure departure) {
+      departure.shutdown().callOffTry(); // The same sender may be waiting for that by now.
+    } else if (callOff()) {
       onAlive(Optional.empty());
     } else {
       ward.keeper.aliases.serve(ward);

@@ -141,6 +141,16 @@ final class Shutdown {
     }
   }
 
+  /** A sender has waited too long. This does nothing between tries, or after the commit. */
+  void callOffTry() {
+    if (withdraw()) {
+      state = State.OPEN;
+      endTry();
+      whenWaiting.run();
+      ward.serve();
+    }
+  }
+
   /** See {@link dev.troupe.names.wire.Question.Hurry}. */
   void onHurriedBy(NodeId node) {
     hurriedAt = hurrying.isEmpty() ? site.now() : hurriedAt;
@@ -223,15 +233,6 @@ final class Shutdown {
       committedAt = site.now();
       endTry();
       ward.keeper.aliases.serve(ward);
-    }
-  }
-
-  private void callOffTry() {
-    if (withdraw()) {
-      state = State.OPEN;
-      endTry();
-      whenWaiting.run();
-      ward.serve();
     }
   }
 

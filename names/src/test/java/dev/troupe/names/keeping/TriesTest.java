@@ -123,6 +123,16 @@ class TriesTest {
     assertThat(events).containsExactly("rest", "saving", "change", "saving");
   }
 
+  @Test
+  void aSenderDoesNotWaitForAPassivationAndThenAgainForAMove() {
+    send(0, "rest", ofMillis(200));
+    send(0, "change", ofMillis(800));
+    var _ = account(0).moveTo("n2");
+    cluster.simulation().runFor(ofMillis(300));
+
+    assertThat(events).containsExactly("rest", "saving", "change");
+  }
+
   private void send(int from, String message, Duration thenWait) {
     account(from).send(message);
     cluster.simulation().runFor(thenWait);
