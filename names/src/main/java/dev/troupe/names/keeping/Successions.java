@@ -1,6 +1,7 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.names.keeping.KeptName.Summons;
+import dev.troupe.names.lock.Holder;
 import dev.troupe.names.site.Asker;
 import dev.troupe.names.site.Timeouts;
 import dev.troupe.names.wire.Answer.Plain;
@@ -65,6 +66,7 @@ final class Successions {
           if (answer == Plain.YES) {
             keeper.latecomers.expect(ward);
             claim.run();
+            keeper.site.after(Holder.RESERVATION, () -> abandonIfUnwon(ward));
           } else {
             ward.leave(Parting.WITHDRAW, Plain.UNSURE);
           }
@@ -97,6 +99,13 @@ final class Successions {
       ward.succession = null;
       open -= succession instanceof Successor ? 1 : 0;
       succession.abandon(reason);
+    }
+  }
+
+  /** Another node may run the entity from now on, so no more mail must gather here. */
+  private void abandonIfUnwon(Ward ward) {
+    if (ward.phase == Phase.Simple.CLAIMING) {
+      abandon(ward, Reason.NO_CONNECTION);
     }
   }
 

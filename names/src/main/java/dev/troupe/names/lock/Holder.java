@@ -22,6 +22,9 @@ public final class Holder {
   /** For how many nanoseconds, by any clock, the grants of a valid hold are sure to stay. */
   public static final long GRANTS_OUTLAST_HOLDS = (Terms.AT_REPLICA - Terms.AT_HOLDER) * 4 / 5;
 
+  /** For how long the replicas reserve a name that has been {@linkplain #handOver handed over}. */
+  public static final Duration RESERVATION = Duration.ofNanos(Terms.AT_REPLICA);
+
   private final Site site;
   private final Leases leases;
   private final Map<Integer, Shard> shards = new LinkedHashMap<>();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
+import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.resource.Ownership;
 import dev.troupe.names.resource.Release;
 import dev.troupe.names.resource.Resource;
@@ -272,6 +273,40 @@ class SuccessorTest {
     var _ = cluster().node(3).kept("room", "lobby").start(Placement.NEAR_CALLER);
 
     assertThatAllGoTo(successor, "n1", "n2");
+  }
+
+  @Test
+  void anHeirThatCannotWinTheNameSaysSoWithinALease() {
+    firstHook = ofSeconds(1);
+    start();
+    var _ = room().moveTo("n2");
+    var down = cluster().node(HEIR).processes().whenDown(sendThreeFrom(HEIR));
+    var minority = List.of(cluster().machine(OLD), cluster().machine(HEIR));
+    var majority = IntStream.of(0, 3, 4).mapToObj(cluster()::machine).toList();
+    cluster().simulation().network().cut(List.of(minority, majority));
+    runFor(ofSeconds(6));
+
+    assertThat(down).isCompletedWithValue(Reason.NO_CONNECTION);
+    assertThat(handled).isEmpty();
+  }
+
+  /** The old mail would follow what the activation in between has handled. */
+  @Test
+  void aSuccessorDoesNotStartAfterAnotherActivation() {
+    firstHook = ofSeconds(1);
+    start();
+    var down = whenDown(cluster().await(room().whereIs()).orElseThrow());
+    var _ = room().moveTo("n2");
+    sendThree();
+    cluster().node(HEIR).simulated().holdUp(NamesProtocol.NAME, ofSeconds(8));
+    cluster().await(down);
+    runFor(ofSeconds(4));
+    Kept<String> other = cluster().node(3).kept("room", "lobby");
+    cluster().await(other.start(Placement.NEAR_CALLER));
+    cluster().await(other.stop());
+    runFor(ofSeconds(20));
+
+    assertThat(handled).isEmpty();
   }
 
   private void start() {
