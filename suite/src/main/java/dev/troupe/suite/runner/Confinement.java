@@ -35,6 +35,8 @@ record Confinement(List<Integer> cores, boolean pins, List<String> network) {
           LOOPBACK_UP + "setpriv --inh-caps=-all --ambient-caps=-all \"$@\"",
           "-");
 
+  private static final List<String> WHEN_IDLE = List.of("chrt", "--idle", "0");
+
   static Confinement ofThisMachine() throws IOException {
     // A container's quota can allow fewer cores than its affinity does.
     int count = Runtime.getRuntime().availableProcessors();
@@ -44,14 +46,21 @@ record Confinement(List<Integer> cores, boolean pins, List<String> network) {
     return new Confinement(cores, works(taskset(cores)), network);
   }
 
-  /** The command that runs {@code java} with these arguments on some of the cores. */
+  /**
+   * The command that runs {@code java} with these arguments on some of the cores, or with none in
+   * their spare time.
+   */
   List<String> java(List<Integer> own, List<String> arguments) {
     var words = new ArrayList<>(network);
-    if (pins) {
+    if (own.isEmpty()) {
+      // Being nice also books its time apart, so that a test can tell it from a lack of cores.
+      words.addAll(List.of("nice", "-n", "19"));
+      words.addAll(works(WHEN_IDLE) ? WHEN_IDLE : List.of());
+    } else if (pins) {
       words.addAll(taskset(own));
     }
     words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    if (!pins) {
+    if (!pins && !own.isEmpty()) {
       words.add("-XX:ActiveProcessorCount=" + own.size());
     }
     words.addAll(arguments);

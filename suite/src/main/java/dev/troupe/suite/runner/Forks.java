@@ -32,7 +32,8 @@ record Forks(
     Path log = folder.resolve(job.name() + ".log");
     Path file = Files.writeString(folder.resolve(job.name() + ".tsv"), "");
     Process jvm = start(job, cores, log, file);
-    boolean hung = !endsInTime(jvm, file);
+    // A job in spare time may starve while others are still being started, each with a new log.
+    boolean hung = !endsInTime(jvm, cores.isEmpty() ? List.of(file, folder) : List.of(file));
     if (hung) {
       dumpThreads(jvm, log);
       kill(jvm.toHandle());
@@ -75,9 +76,11 @@ record Forks(
     return builder.start();
   }
 
-  private boolean endsInTime(Process jvm, Path outcomes) throws IOException, InterruptedException {
+  private boolean endsInTime(Process jvm, List<Path> signsOfLife) throws InterruptedException {
     while (true) {
-      long idle = System.currentTimeMillis() - Files.getLastModifiedTime(outcomes).toMillis();
+      long last =
+          signsOfLife.stream().mapToLong(it -> it.toFile().lastModified()).max().orElseThrow();
+      long idle = System.currentTimeMillis() - last;
       if (idle >= patience.toMillis()) {
         return false;
       }

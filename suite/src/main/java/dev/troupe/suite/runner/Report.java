@@ -1,5 +1,6 @@
 package dev.troupe.suite.runner;
 
+import dev.troupe.suite.Cores;
 import dev.troupe.suite.runner.Outcome.Verdict;
 import java.io.PrintStream;
 import java.util.ArrayList;
@@ -63,6 +64,7 @@ final class Report {
 
   private static String timed(Result result) {
     Job job = result.job();
-    return "%6.1f s on %2d  %s".formatted(result.seconds(), job.cores(), job.name());
+    String cores = job.cores() == Cores.SPARE ? "spare" : "" + job.cores();
+    return "%6.1f s on %-5s %s".formatted(result.seconds(), cores, job.name());
   }
 }

@@ -86,7 +86,7 @@ final class Selection {
   }
 
   private int granted(int needed) {
-    return deadlines ? cores : Math.clamp(needed, 1, cores);
+    return deadlines ? cores : Math.min(needed, cores);
   }
 
   private static Stream<Method> testsOf(Class<?> type) {

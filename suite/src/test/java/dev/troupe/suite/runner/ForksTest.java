@@ -27,10 +27,10 @@ class ForksTest {
   @Test
   void everyTestOfASplitClassIsCountedOnce() throws Exception {
     assertThat(run(Samples.Mixed.class))
-        .contains("[2/2]", "Mixed#givesUp: no tool", "Mixed#isOff: off")
+        .contains("[3/3]", "on spare", "Mixed#givesUp: no tool", "Mixed#isOff: off")
         .contains("Mixed#fails: java.lang.AssertionError: on two lines")
         .contains("see " + log(Samples.Mixed.class))
-        .endsWith("5 passed, 1 failed, 2 skipped");
+        .endsWith("6 passed, 1 failed, 2 skipped");
     assertThat(log(Samples.Mixed.class)).content().contains("limit PT10S");
     assertThat(green).isFalse();
   }

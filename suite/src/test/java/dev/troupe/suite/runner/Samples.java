@@ -51,6 +51,10 @@ final class Samples {
       IO.println("limit " + Suite.deadline(Duration.ofSeconds(1)));
     }
 
+    @Test
+    @Cores(Cores.SPARE)
+    void inSpareTime() {}
+
     @Nested
     class Inner {
       @Test

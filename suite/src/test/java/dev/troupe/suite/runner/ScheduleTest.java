@@ -2,6 +2,7 @@ package dev.troupe.suite.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.suite.Cores;
 import dev.troupe.suite.runner.Schedule.Slot;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,6 +46,15 @@ class ScheduleTest {
     schedule.finish(first);
 
     assertThat(schedule.start(60)).isEmpty();
+  }
+
+  @Test
+  void aJobInSpareTimeWaitsForNone() {
+    Job longest = job(4, 100);
+    job(4, 90);
+    Job spare = job(Cores.SPARE, 80);
+
+    assertThat(schedule().start(0)).map(Slot::job).containsExactly(longest, spare);
   }
 
   @Test

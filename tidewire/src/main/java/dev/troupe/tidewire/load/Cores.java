@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** How busy the cores that this node may use are, with whatever work. */
+/** How busy the cores that this node may use are, with any work but what gives way to it. */
 final class Cores {
+  private static final int NICE = 2;
   private static final int IDLE = 4;
   private static final int WAITING_FOR_DISK = 5;
   private static final int STOLEN = 8;
@@ -30,7 +31,7 @@ final class Cores {
     }
   }
 
-  /** The share of their time since the last call in which they were not idle; 0 if unknown. */
+  /** The share of their time since the last call in which they were so busy; 0 if unknown. */
   double busyShare() {
     long all = 0;
     long idle = 0;
@@ -40,7 +41,7 @@ final class Cores {
         for (int column = 1; column <= STOLEN && column < columns.length; column++) {
           long count = Long.parseLong(columns[column]);
           all += count;
-          idle += column == IDLE || column == WAITING_FOR_DISK ? count : 0;
+          idle += column == NICE || column == IDLE || column == WAITING_FOR_DISK ? count : 0;
         }
       }
     }

@@ -108,7 +108,7 @@ public sealed interface Result {
   /**
    * The operating system's view of a node.
    *
-   * @param busyShare of its cores' time, whoever used it
+   * @param busyShare of its cores' time, whoever used it, unless at a lowered priority
    */
   record Usage(double cpuSeconds, double busyShare, double residentMb, double heapMb) {}
 

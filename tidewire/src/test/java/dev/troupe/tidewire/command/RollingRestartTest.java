@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each node in turn gets SIGTERM under load, and returns with one more field in every post. */
-@Cores(4)
+@Cores(8)
 class RollingRestartTest {
   private static final int NODES = 4;
   private static final String WORKLOAD =

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
-@Cores(4)
+@Cores(8)
 class SeparateMachinesTest {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final String KILL_AND_DRAIN =

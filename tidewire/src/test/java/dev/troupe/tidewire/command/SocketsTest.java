@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The benchmark through WebSockets, at a load that asks nothing of the machine's speed. */
-@Cores(4)
+@Cores(8)
 class SocketsTest {
   private static final String WORKLOAD =
       """

@@ -37,7 +37,7 @@ class SimulateTest {
 
   @ParameterizedTest
   @MethodSource("scenarios")
-  @Cores(12)
+  @Cores(Cores.SPARE)
   void aScenarioHoldsUnderRandomFaults(String name) {
     int seeds = Math.min(SEEDS, 5 * Suite.cores());
     Run run = run(new Simulate(), "--scenario " + name + " --seed 1 --seeds " + seeds);
