@@ -16,7 +16,10 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The published workloads, scaled down, on real nodes. A failed test keeps its logs. */
+/**
+ * The published workloads, scaled down, on real nodes. Each node has two cores. A failed test keeps
+ * its logs.
+ */
 @Execution(ExecutionMode.CONCURRENT)
 @Cores(12)
 class BenchTest {
@@ -78,6 +81,7 @@ class BenchTest {
 
   @Test
   @NeedsPrivateNetwork
+  @Cores(10)
   void everyKindOfEventMayOverlap() {
     Invocation run = bench("every-event");
     assertThat(run.report().required("faults")).hasSize(6);
@@ -86,6 +90,7 @@ class BenchTest {
 
   @Test
   @NeedsPrivateNetwork
+  @Cores(8)
   void aLargeRoomComesBackAfterACutAndItsJoinsAreTriedAgain() {
     Invocation run = bench("stadium");
 
