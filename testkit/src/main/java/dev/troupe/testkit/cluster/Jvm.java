@@ -1,10 +1,13 @@
 package dev.troupe.testkit.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * One run of a JVM, which is spoken to in lines over its standard input and output. Its standard
@@ -91,9 +95,17 @@ public final class Jvm {
     return process.isAlive();
   }
 
-  /** Sends SIGSTOP. */
+  /** Sends SIGSTOP, and on Linux waits until it has taken effect. */
   public void pause() {
     signal("STOP");
+    // The kernel hands the signal to one thread, and the others run on until that one gets a core.
+    long end = System.nanoTime() + DYING.toNanos();
+    while (isAlive() && isYetToStop()) {
+      if (System.nanoTime() - end > 0) {
+        throw new LocalClusterException("process " + pid() + " did not stop on SIGSTOP");
+      }
+      LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+    }
   }
 
   /** Sends SIGCONT. */
@@ -137,6 +149,23 @@ public final class Jvm {
   private void signal(String signal) {
     if (isAlive()) {
       Tools.run(List.of("/bin/sh", "-c", "kill -" + signal + " " + pid()));
+    }
+  }
+
+  /** Once one thread has stopped, no other runs the program's code. */
+  private boolean isYetToStop() {
+    try (var threads = Files.list(Path.of("/proc", Long.toString(pid()), "task"))) {
+      return threads.noneMatch(Jvm::hasStopped);
+    } catch (IOException | UncheckedIOException _) {
+      return false; // It has ended, or this is not Linux.
+    }
+  }
+
+  private static boolean hasStopped(Path thread) {
+    try {
+      return Files.readString(thread.resolve("status"), ISO_8859_1).contains("\nState:\tT");
+    } catch (IOException _) {
+      return false; // It has just ended.
     }
   }
 
