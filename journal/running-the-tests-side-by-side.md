@@ -44,6 +44,7 @@ Giving the waiting classes one core was rejected: the engine would have one work
 - **The audit's excuse.** The benchmark excuses refusals if a node's cores were 75% busy in calm, with anybody's work. Seeds in spare time would have
   made that always true. They run at nice 19, which the kernel books apart, and the audit no longer counts that column.
   Fewer cores for a node still bring the excuse nearer: a node of `BenchTest` has two, where it had up to ten that it shared with five other classes.
+  On two quiet cores a node, `steady` (three runs) and `scattered` were not above capacity. `RollingRestartTest` was, on shared cores, as it was in the serial run.
 - **A wait whose result was ignored.** `SharesOfTimeTest` waited 20 s and then compared the time with 3 s. Against a looser limit, work that never
   ended would have passed, so it now asserts that the wait succeeded.
 
