@@ -38,7 +38,7 @@ public interface Saved<S> {
    *     next message. A handler that joins it has the save written at once. It fails only if the
    *     handler has thrown or the process has died
    * @throws SavedStateException if the state is too large, or has no place for what only another
-   *     version knows. Nothing has changed then
+   *     version knows, or the cluster has fewer than three members. Nothing has changed then
    * @throws IllegalStateException if the caller is not the process
    */
   CompletableFuture<S> save(S next);

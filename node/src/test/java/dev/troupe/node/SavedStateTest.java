@@ -169,6 +169,16 @@ class SavedStateTest {
   }
 
   @Test
+  void aLoneNodeRefusesToSaveUnlessOneCopyWillDo() {
+    try (Node node = Node.start().awaitReady(PATIENCE)) {
+      Kept<Run> ada = declare(node, Long.class, 0L).get("ada");
+
+      assertThat(this.<Long>run(ada, saved -> saved.save(1L))).contains("unsafe-single-copy");
+      assertThat(read(ada)).isEqualTo("0");
+    }
+  }
+
+  @Test
   void aNodeThatSavesNothingHasNoStoreForIt() {
     try (Node node = start()) {
       node.keepAlive("lamp", _ -> (_, _) -> {}).get("a").start().join();

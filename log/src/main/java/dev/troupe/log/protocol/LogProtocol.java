@@ -20,7 +20,6 @@ import dev.troupe.log.wire.LogMessage.Declined;
 import dev.troupe.log.wire.LogMessage.Requests;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.disk.Storage;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -33,16 +32,14 @@ import java.util.function.LongSupplier;
 public final class LogProtocol implements Protocol<LogMessage> {
   public static final String NAME = "log";
 
-  /** A node that has just started may need so long to reach all that are running. */
-  private static final Duration TO_REACH_THE_OTHERS = Duration.ofSeconds(5);
-
   /**
    * How this node's seats are.
    *
    * @param withoutVote how many have yet to merge before they count
    * @param awaited the nodes without which some merge cannot go on
+   * @param excused the nodes that it has not waited for, after a power cut
    */
-  public record Condition(int withoutVote, List<String> awaited) {}
+  public record Condition(int withoutVote, List<String> awaited, List<String> excused) {}
 
   public final Holder holder;
   public final Intake intake;
@@ -54,9 +51,9 @@ public final class LogProtocol implements Protocol<LogMessage> {
   private final FormerSeats formerSeats;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private boolean hasView;
-  private boolean hasHadTime;
   private volatile long settledView;
-  private volatile Condition condition = new Condition(0, List.of());
+  private volatile int members;
+  private volatile Condition condition = new Condition(0, List.of(), List.of());
 
   /**
    * Makes the protocol.
@@ -85,6 +82,11 @@ public final class LogProtocol implements Protocol<LogMessage> {
    */
   public long settledView() {
     return settledView;
+  }
+
+  /** How many members the cluster has, as of a moment ago. Thread-safe. */
+  public int members() {
+    return members;
   }
 
   /** As of a moment ago. Thread-safe. */
@@ -119,6 +121,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
   @Override
   public void onPeerUp(Member peer) {
     holder.onPeerUp(peer.id());
+    merges.onPeerUp(peer.id());
   }
 
   @Override
@@ -132,8 +135,9 @@ public final class LogProtocol implements Protocol<LogMessage> {
     if (!hasView) {
       hasView = true;
       formerSeats.start();
-      host.schedule(TO_REACH_THE_OTHERS, () -> hasHadTime = true);
+      merges.start();
     }
+    members = view.members().size();
     seats.onView(view);
     formerSeats.onView();
     holder.onView();
@@ -147,8 +151,8 @@ public final class LogProtocol implements Protocol<LogMessage> {
 
   private void onProgress() {
     settledView = seats.settledView();
-    condition = new Condition(merges.withoutVote(), merges.awaited());
-    if (condition.withoutVote() == 0 || (hasHadTime && merges.areAllWaiting())) {
+    condition = new Condition(merges.withoutVote(), merges.awaited(), merges.excused());
+    if (condition.withoutVote() == 0 || (merges.hasWaited() && merges.areAllWaiting())) {
       ready.complete(true);
     }
   }

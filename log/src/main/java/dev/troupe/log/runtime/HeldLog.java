@@ -45,9 +45,9 @@ final class HeldLog implements Resource, OpenLog.Owner {
   Bytes load() {
     disownLastRun();
     if (inFlight instanceof CompletableFuture<Boolean> commit) {
-      var over = new Wait();
-      var _ = commit.thenRun(over::open);
-      while (!commit.isDone()) {
+      while (!commit.isDone()) { // If it fails, the name is given up, which ends this process.
+        var over = new Wait();
+        var _ = commit.thenRun(over::open);
         site.engine.await(over, OpenLog.PATIENCE.toNanos());
       }
     }

@@ -54,7 +54,7 @@ public final class LogService implements Persistence, AutoCloseable {
             LogProtocol.NAME,
             LogMessage.class,
             host -> new LogProtocol(host, storage, copies, wallMillis, renewSeats));
-    site = new Site(engine, protocol);
+    site = new Site(engine, protocol, copies);
   }
 
   /** The disk of a real node. Nothing is written to {@code folder} until the cluster uses logs. */

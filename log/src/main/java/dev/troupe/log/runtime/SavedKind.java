@@ -72,7 +72,15 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
     }
   }
 
-  Bytes checkSize(String id, Bytes state) {
+  void checkSavable(String id, Bytes state) {
+    int members = site.protocol.members();
+    if (members < site.copies) {
+      throw problem(
+          id,
+          "needs %d nodes, and the cluster has %d. Add nodes or, for development, set unsafe-single-copy"
+              .formatted(site.copies, members),
+          null);
+    }
     if (state.length() > Saved.MAX_BYTES) {
       throw problem(
           id,
@@ -80,7 +88,6 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
               .formatted(state.length(), Saved.MAX_BYTES),
           null);
     }
-    return state;
   }
 
   SavedStateException problem(String id, String what, @Nullable Throwable cause) {

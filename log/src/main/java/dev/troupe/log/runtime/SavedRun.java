@@ -107,7 +107,7 @@ final class SavedRun<S> extends Pause implements Saved<S> {
           "Only the process '%s' itself may save its state, in one of its handlers"
               .formatted(id()));
     }
-    kind.checkSize(id(), bytes);
+    kind.checkSavable(id(), bytes);
     // As an effect, so that a run which is dead cannot touch what it shares with its successor.
     Staged<S> batch = Engine.act(this::openBatch);
     var future = new Confirmation<S>();

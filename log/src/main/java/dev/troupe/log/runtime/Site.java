@@ -14,11 +14,13 @@ final class Site {
 
   final Engine engine;
   final LogProtocol protocol;
+  final int copies;
   final LongAdder saves = new LongAdder();
   final LongAdder failures = new LongAdder();
   private long nextWarning;
 
-  Site(Engine engine, LogProtocol protocol) {
+  Site(Engine engine, LogProtocol protocol, int copies) {
+    this.copies = copies;
     this.engine = engine;
     this.protocol = protocol;
     nextWarning = engine.nanoTime();

@@ -1,8 +1,10 @@
 package dev.troupe.log.seat;
 
+import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.log.wire.Digest;
 import dev.troupe.log.wire.LogMessage.Compared;
+import dev.troupe.log.wire.LogMessage.Standing;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.util.ArrayDeque;
@@ -21,6 +23,10 @@ import java.util.stream.Stream;
  * <p><b>Invariant:</b> it ends only when it has all that was ever agreed to by a majority under an
  * earlier roster. Half of the group, rounded up, meets every majority, but only a seat that votes
  * is known to have kept what it agreed to. Without so many it needs every seat.
+ *
+ * <p>After a power cut, four of five will do: a commit was on three disks, of which one may be
+ * absent and another old. It was a power cut only if none of the four has heard of the fifth since
+ * it started. Otherwise that one is merely late, and two of the others may be old.
  */
 final class Merge {
   final int shard;
@@ -29,23 +35,28 @@ final class Merge {
   private final Set<NodeId> answered = new LinkedHashSet<>();
   private final Set<NodeId> voters = new LinkedHashSet<>();
   private final Deque<NodeId> sources = new ArrayDeque<>();
+
+  /** The seats that none of those who have answered has ever heard of. */
+  private final Set<String> strangers = new LinkedHashSet<>();
+
   private boolean hasChosen;
 
   Merge(Merges merges, int shard, Roster roster) {
     this.merges = merges;
     this.shard = shard;
     this.roster = roster;
+    strangers.addAll(merges.standing(shard).strangers());
   }
 
   /** Asks the seats that have not said that they vote. An empty range tries their disks too. */
   void survey() {
-    onStanding(merges.self, merges.seats.votes(shard));
+    onStanding(merges.self, merges.standing(shard));
     for (Roster.Seat seat : roster.seats()) {
       NodeId node = seat.node();
       if (!hasChosen && !voters.contains(node) && !node.equals(merges.self)) {
         var nothing = new Page<Digest>(List.of(), Optional.of(Bytes.EMPTY));
         merges.compare(
-            this, node, Bytes.EMPTY, nothing, answer -> onStanding(node, answer.votes()));
+            this, node, Bytes.EMPTY, nothing, answer -> onStanding(node, answer.standing()));
       }
     }
   }
@@ -78,18 +89,27 @@ final class Merge {
     }
   }
 
-  private void onStanding(NodeId node, boolean votes) {
+  private void onStanding(NodeId node, Standing standing) {
     if (hasChosen) {
       return;
     }
     answered.add(node);
-    if (votes) {
+    strangers.retainAll(standing.strangers());
+    if (standing.votes()) {
       voters.add(node);
     }
     if (voters.size() >= roster.mergeQuorum()) {
       choose(voters);
     } else if (awaited().findAny().isEmpty()) {
       choose(answered);
+    } else if (answered.size() >= Math.max(Group.SEATS, roster.seats().size()) - 1) {
+      String absent = awaited().findAny().orElseThrow().name();
+      if (roster.seats().size() >= Group.SEATS
+          && strangers.contains(absent)
+          && merges.hasWaited()) {
+        merges.onExcused(absent);
+        choose(answered);
+      }
     }
   }
 

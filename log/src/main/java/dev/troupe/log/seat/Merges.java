@@ -10,24 +10,34 @@ import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Compare;
 import dev.troupe.log.wire.LogMessage.Compared;
 import dev.troupe.log.wire.LogMessage.Declined;
+import dev.troupe.log.wire.LogMessage.Standing;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the {@link Merge} of each seat that owes one, a few at a time, and answers other nodes'. */
 public final class Merges {
+  private static final Logger LOG = LoggerFactory.getLogger(Merges.class);
+
+  /** A node that has just been admitted may need so long to reach all that are running. */
+  private static final Duration TO_REACH_THE_OTHERS = Duration.ofSeconds(10);
+
   private static final int COPYING_AT_ONCE = 16;
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
   private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
@@ -49,6 +59,11 @@ public final class Merges {
   /** Each merge has at most one question open to each seat. */
   private final Map<Addressee, Question> openTo = new HashMap<>();
 
+  /** The names of the nodes that this start has had a stream to. */
+  private final Set<String> met = new HashSet<>();
+
+  private final Set<String> excused = new TreeSet<>();
+  private boolean hasWaited;
   private long lastId;
   private boolean isLookDue;
 
@@ -59,6 +74,22 @@ public final class Merges {
     this.store = store;
     this.onProgress = onProgress;
     self = host.self().id();
+    met.add(self.name());
+  }
+
+  /** This start has its first view. */
+  public void start() {
+    host.schedule(TO_REACH_THE_OTHERS, () -> hasWaited = true);
+  }
+
+  /** Whether a node that has not been heard of by now is away. */
+  public boolean hasWaited() {
+    return hasWaited;
+  }
+
+  /** The nodes without which this start has merged after a power cut. */
+  public List<String> excused() {
+    return List.copyOf(excused);
   }
 
   /** Call it whenever the seats have changed. */
@@ -120,12 +151,14 @@ public final class Merges {
       decline.run();
       return;
     }
-    boolean votes = seats.votes(request.shard());
+    Standing standing = standing(request.shard());
     store.submit(
         entries -> Page.ofNewer(entries, request),
         page ->
             host.send(
-                from, Lane.BULK, new Compared(request.id(), page.items(), page.through(), votes)),
+                from,
+                Lane.BULK,
+                new Compared(request.id(), page.items(), page.through(), standing)),
         decline);
   }
 
@@ -141,8 +174,26 @@ public final class Merges {
     }
   }
 
+  public void onPeerUp(NodeId peer) {
+    met.add(peer.name());
+  }
+
   public void onPeerDown(NodeId peer) {
     giveUp(question -> question.to().equals(peer));
+  }
+
+  Standing standing(int shard) {
+    var names = seats.roster(shard).seats().stream().map(seat -> seat.node().name());
+    return new Standing(seats.votes(shard), names.filter(name -> !met.contains(name)).toList());
+  }
+
+  void onExcused(String node) {
+    if (excused.add(node)) {
+      LOG.warn(
+          "{} has not come back with the other nodes, so saved state goes on without it. Its disk counts as one of the two that may be lost",
+          node);
+      onProgress.run();
+    }
   }
 
   void compare(Merge merge, NodeId to, Bytes after, Page<Digest> known, Consumer<Compared> then) {

@@ -31,10 +31,17 @@ public sealed interface LogMessage {
    * The answer to a {@link Compare}.
    *
    * @param through how far it has got, or none if to the end of the shard
-   * @param votes whether the answering seat has merged itself
    */
-  record Compared(long id, List<Entry> newer, Optional<Bytes> through, boolean votes)
+  record Compared(long id, List<Entry> newer, Optional<Bytes> through, Standing standing)
       implements LogMessage {}
+
+  /**
+   * How a seat was when a {@link Compare} arrived.
+   *
+   * @param votes whether it has merged itself
+   * @param strangers the names in the roster that its start has never had a stream to
+   */
+  record Standing(boolean votes, List<String> strangers) {}
 
   /** A {@link Compare} is refused, for now. */
   record Declined(long id) implements LogMessage {}

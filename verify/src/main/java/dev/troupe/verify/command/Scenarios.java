@@ -6,6 +6,8 @@ import dev.troupe.cluster.simulation.membership.BlankSeedsScenario;
 import dev.troupe.cluster.simulation.membership.MembershipScenario;
 import dev.troupe.cluster.simulation.processes.ProcessScenario;
 import dev.troupe.cluster.simulation.streams.StreamScenario;
+import dev.troupe.log.simulation.LogsScenario;
+import dev.troupe.log.simulation.SavedScenario;
 import dev.troupe.names.simulation.Cycles;
 import dev.troupe.names.simulation.Handovers;
 import dev.troupe.names.simulation.NamesScenario;
@@ -59,6 +61,8 @@ final class Scenarios {
     all.put("stranded", NodeScenario::stranded);
     all.put("entity-writes", EntityWritesScenario::new);
     all.put("two-writers", TwoWritersScenario::new);
+    all.put("logs", LogsScenario::new);
+    all.put("saved", SavedScenario::new);
     all.put("topics", TopicsScenario::new);
     return all;
   }

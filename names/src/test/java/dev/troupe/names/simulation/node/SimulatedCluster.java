@@ -19,6 +19,7 @@ import dev.troupe.state.simulation.SimulatedStorage;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * An application on simulated {@linkplain WholeNode whole nodes}. It is a scenario for random
@@ -53,6 +54,7 @@ public final class SimulatedCluster implements Scenario {
   private final Consumer<WholeNode> application;
   private final MembershipScenario membership;
   private int lostDisks;
+  private Predicate<Machine> mayLoseAbove = _ -> true;
 
   /**
    * A scenario for one simulation.
@@ -75,6 +77,11 @@ public final class SimulatedCluster implements Scenario {
     simulation.start(cluster, nodes);
     cluster.awaitReady();
     return cluster;
+  }
+
+  /** Lets a higher module bound the lost disks too. If it agrees, the disk is lost. */
+  public void losesDisksOnlyIf(Predicate<Machine> bearable) {
+    mayLoseAbove = bearable;
   }
 
   /** For the network, and for letting time pass. */
@@ -203,7 +210,7 @@ public final class SimulatedCluster implements Scenario {
 
     @Override
     public boolean mayLoseDisk(Machine machine) {
-      return lostDisks++ < BEARABLE_DISK_LOSSES;
+      return lostDisks++ < BEARABLE_DISK_LOSSES && mayLoseAbove.test(machine);
     }
   }
 }

@@ -1,0 +1,152 @@
+package dev.troupe.log.simulation;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.View;
+import dev.troupe.log.protocol.LogProtocol;
+import dev.troupe.state.disk.MemoryStorage.Condition;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/**
+ * Makes the logs' disks fill up, fail to sync and rot, and bounds how many are lost before the logs
+ * are repaired: two while every group has five seats, and otherwise one.
+ */
+final class DiskFaults {
+  private final Simulation simulation;
+  private final Function<SimulatedNode, LogProtocol> protocols;
+  private final Set<Machine> everStarted = new LinkedHashSet<>();
+
+  /** Since the logs were last whole. */
+  private final Set<String> lost = new TreeSet<>();
+
+  private final Set<String> restarted = new TreeSet<>();
+  private int losses;
+  private boolean healed;
+  private boolean isBeyondThePromise;
+
+  DiskFaults(Simulation simulation, Function<SimulatedNode, LogProtocol> protocols) {
+    this.simulation = simulation;
+    this.protocols = protocols;
+  }
+
+  void start() {
+    simulation.every(Duration.ofMillis(200), this::look);
+    if (simulation.random().nextBoolean()) {
+      simulation.every(Duration.ofSeconds(8), this::harmOne);
+    }
+  }
+
+  void onBoot(SimulatedNode node) {
+    if (!everStarted.add(node.machine()) || node.machine().isReplacement()) {
+      restarted.add(node.machine().name());
+    }
+  }
+
+  /** Also adds a node if fewer than three are left, since a commit needs three disks. */
+  void onHealed() {
+    while (simulation.machines().size() < Group.HOMES) {
+      simulation.join();
+    }
+    healed = true;
+    everStarted.forEach(machine -> LogDisk.of(machine).become(Condition.SOUND));
+  }
+
+  Set<Machine> everStarted() {
+    return everStarted;
+  }
+
+  /** How many disks have been lost so far. */
+  int losses() {
+    return losses;
+  }
+
+  /** If so, it counts as lost. */
+  boolean mayLose(Machine machine) {
+    boolean bearsTwo =
+        simulation.machines().size() >= Group.SEATS && newestView().isPresent() && allHaveFive();
+    boolean bearable = lost.contains(machine.name()) || lost.size() < (bearsTwo ? 2 : 1);
+    if (bearable) {
+      lost.add(machine.name());
+      losses++;
+    }
+    return bearable;
+  }
+
+  /**
+   * Runs checks of what is kept. They are void once two disks are lost and, before the repair, a
+   * group has shrunk below five, or four seats have restarted and gone on without the fifth.
+   */
+  void check(Runnable checks) {
+    review();
+    if (!isBeyondThePromise) {
+      simulation.guard(checks);
+    }
+  }
+
+  private void review() {
+    if (!isBeyondThePromise && lost.size() >= 2 && (!allHaveFive() || hasExcused())) {
+      isBeyondThePromise = true;
+      simulation.count("runs beyond the promise");
+    }
+  }
+
+  private boolean hasExcused() {
+    return restarted.size() >= Group.SEATS - 1
+        && simulation.nodes().stream()
+            .anyMatch(node -> !protocols.apply(node).condition().excused().isEmpty());
+  }
+
+  private boolean allHaveFive() {
+    return newestView().stream()
+        .flatMap(view -> view.groups().stream())
+        .allMatch(group -> group.seats().size() >= Group.SEATS);
+  }
+
+  private void look() {
+    review();
+    if (newestView().filter(this::isWhole).isPresent()) {
+      lost.clear();
+      restarted.clear();
+    }
+  }
+
+  private boolean isWhole(View view) {
+    return view.members().values().stream()
+        .allMatch(
+            member -> {
+              Machine machine = simulation.machine(member.name());
+              return machine.isRunning()
+                  && machine.node().id().equals(member.id())
+                  && LogDisk.of(machine).condition() == Condition.SOUND
+                  && protocols.apply(machine.node()).settledView() >= view.number();
+            });
+  }
+
+  private Optional<View> newestView() {
+    return simulation.nodes().stream()
+        .flatMap(node -> node.view().stream())
+        .max(Comparator.comparingLong(View::number));
+  }
+
+  private void harmOne() {
+    Machine machine = simulation.pick(simulation.machines());
+    var harm = simulation.pick(List.of(Condition.FULL, Condition.NOT_SYNCING, Condition.DAMAGED));
+    if (!healed && (harm != Condition.DAMAGED || mayLose(machine))) {
+      simulation.count("log disks " + harm);
+      simulation.note("log disk " + harm, machine);
+      LogDisk.of(machine).become(harm);
+      simulation.after(
+          Duration.ofMillis(simulation.random().nextInt(10_000)),
+          () -> LogDisk.of(machine).become(Condition.SOUND));
+    }
+  }
+}

@@ -1,0 +1,289 @@
+package dev.troupe.log.simulation;
+
+import static dev.troupe.cluster.simulation.Violation.check;
+
+import dev.troupe.cluster.membership.Membership;
+import dev.troupe.cluster.simulation.Fault;
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Scenario;
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.simulation.membership.MembershipScenario;
+import dev.troupe.cluster.simulation.membership.Tenants;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.log.holder.OpenLog;
+import dev.troupe.log.protocol.LogProtocol;
+import dev.troupe.log.simulation.Lineage.Tenure;
+import dev.troupe.log.wire.LogMessage;
+import dev.troupe.process.Bytes;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log's protocol on real membership, with no names and so no leases: any node opens any log at
+ * any time, and deposed holders go on committing. Clocks are wrong, and messages and views {@link
+ * Lag}. Each name's {@link Lineage} must hold, and each acknowledged commit be on three disks. In
+ * the end every log must open and commit.
+ */
+public final class LogsScenario implements Scenario {
+  private static final int NAMES = 96;
+
+  private final Simulation simulation;
+  private final MembershipScenario membership;
+  private final DiskFaults disks;
+  private final List<Lineage> lineages = new ArrayList<>();
+  private final List<List<Writer>> writers = new ArrayList<>();
+  private final int slowness;
+  private final BitSet unproven = new BitSet();
+  private long lastValue = Lineage.NOTHING;
+  private boolean healed;
+  private long healedAt = Long.MAX_VALUE;
+
+  /** For one simulation. */
+  public LogsScenario(Simulation simulation) {
+    this.simulation = simulation;
+    slowness = simulation.pick(List.of(1, 20, 20));
+    disks = new DiskFaults(simulation, node -> node.part(Lag.class).protocol);
+    Duration repairAfter = Duration.ofSeconds(simulation.pick(List.of(5, 10, 60)));
+    var setup = new MembershipScenario.Setup(8, repairAfter, Duration.ofMillis(1), true);
+    var tenants =
+        new Tenants() {
+          @Override
+          public long settledView(SimulatedNode node) {
+            return node.part(Lag.class).protocol.settledView();
+          }
+
+          @Override
+          public boolean mayLoseDisk(Machine machine) {
+            return disks.mayLose(machine);
+          }
+        };
+    membership = new MembershipScenario(simulation, setup, tenants);
+    for (int name = 0; name < NAMES; name++) {
+      lineages.add(new Lineage(simulation, "log " + name));
+      writers.add(new ArrayList<>());
+    }
+  }
+
+  private final class Writer implements OpenLog.Owner {
+    private final SimulatedNode node;
+    private final int name;
+    private final Lineage lineage;
+    private final OpenLog log;
+    private long began;
+    private @Nullable Tenure tenure;
+    private long value;
+    private int lossesBefore;
+    private boolean isBusy = true;
+    private boolean isClosed;
+
+    Writer(SimulatedNode node, int name) {
+      this.node = node;
+      this.name = name;
+      lineage = lineages.get(name);
+      log = new OpenLog(node.part(Lag.class).protocol.holder, "kind/" + name, this);
+      began = simulation.now();
+      node.part(Lag.class).execute(log::open);
+    }
+
+    boolean isGone() {
+      return isClosed || !node.isRunning();
+    }
+
+    void commit() {
+      if (!isBusy) {
+        isBusy = true;
+        began = simulation.now();
+        lossesBefore = disks.losses();
+        long replaced = value;
+        value = ++lastValue;
+        lineage.onProposed(Objects.requireNonNull(tenure), replaced, value);
+        Bytes state = Bytes.copyOf(ByteBuffer.allocate(Long.BYTES).putLong(value).array());
+        node.part(Lag.class).execute(() -> log.commit(state));
+      }
+    }
+
+    @Override
+    public boolean holdsName() {
+      return healed || simulation.random().nextInt(4) > 0;
+    }
+
+    @Override
+    public void onOpened(Bytes state) {
+      simulation.count("openings");
+      value = state.length() == 0 ? Lineage.NOTHING : state.asBuffer().getLong();
+      tenure = new Tenure(node.toString(), began, simulation.now(), value);
+      disks.check(() -> lineage.onOpened(node.toString(), began, value));
+      isBusy = false;
+      if (healed || simulation.random().nextBoolean()) {
+        commit();
+      }
+    }
+
+    @Override
+    public void onCommitted() {
+      simulation.count("commits");
+      disks.check(
+          () -> {
+            lineage.onAcknowledged(Objects.requireNonNull(tenure), value, began);
+            long copies = disks.everStarted().stream().filter(this::hasValue).count();
+            check(
+                copies + disks.losses() - lossesBefore >= Group.HOMES,
+                "log %d: %d is acknowledged on %d disks",
+                name,
+                value,
+                copies);
+          });
+      isBusy = false;
+      if (Objects.requireNonNull(tenure).began() >= healedAt) {
+        unproven.clear(name);
+      }
+    }
+
+    @Override
+    public void onFailed(String why) {
+      simulation.count("logs closed, as " + why);
+      isClosed = true;
+    }
+
+    private boolean hasValue(Machine machine) {
+      return LogDisk.of(machine).rows().stream()
+          .map(row -> ByteBuffer.wrap(row).getLong(row.length - Long.BYTES))
+          .anyMatch(stored -> lineage.descends(stored, value));
+    }
+  }
+
+  @Override
+  public void boot(SimulatedNode node) {
+    disks.onBoot(node);
+    long clockError = simulation.pick(List.of(0, 0, 0, 2_000, -2_000, -3_600_000));
+    node.install(
+        LogProtocol.NAME,
+        LogMessage.class,
+        host ->
+            new Lag(
+                host,
+                healed ? 1 : slowness,
+                lagging ->
+                    new LogProtocol(
+                        lagging,
+                        LogDisk.of(node.machine()),
+                        Group.HOMES,
+                        () -> simulation.now() / 1_000_000 + clockError,
+                        () -> node.part(Membership.class).renewSeats())));
+    membership.boot(node);
+    node.part(Membership.class).useLogs();
+  }
+
+  @Override
+  public void startLoad() {
+    membership.startLoad();
+    disks.start();
+    simulation.every(Duration.ofMillis(simulation.pick(List.of(15, 50))), this::act);
+    simulation.every(Duration.ofMillis(simulation.pick(List.of(500, 2_000, 20_000))), this::lag);
+  }
+
+  /**
+   * A few names are fought over. Most lie still for seconds, so that a loss is not written over.
+   */
+  private void act() {
+    if (healed || simulation.nodes().isEmpty()) {
+      return;
+    }
+    double draw = simulation.random().nextDouble();
+    int name = (int) (NAMES * draw * draw);
+    List<Writer> all = writers.get(name);
+    all.removeIf(Writer::isGone);
+    if (all.isEmpty() || simulation.random().nextInt(5) < 2) {
+      all.add(new Writer(simulation.pick(simulation.nodes()), name));
+    } else {
+      (simulation.random().nextBoolean() ? all.getLast() : simulation.pick(all)).commit();
+    }
+  }
+
+  private void lag() {
+    if (!healed && !simulation.nodes().isEmpty()) {
+      Lag lag = simulation.pick(simulation.nodes()).part(Lag.class);
+      Duration duration = Duration.ofMillis(simulation.random().nextInt(100, 15_000));
+      boolean ofViews = simulation.random().nextInt(3) == 0;
+      lag.execute(ofViews ? () -> lag.holdViews(duration) : () -> lag.holdPeers(duration));
+    }
+  }
+
+  @Override
+  public void onHealed() {
+    healed = true;
+    healedAt = simulation.now();
+    unproven.set(0, NAMES);
+    writers.forEach(List::clear);
+    simulation.nodes().forEach(node -> node.part(Lag.class).heal());
+    disks.onHealed();
+    membership.onHealed();
+  }
+
+  @Override
+  public void checkProgress() {
+    membership.checkProgress();
+    for (int name : unproven.stream().toArray()) {
+      List<Writer> all = writers.get(name);
+      all.removeIf(Writer::isGone);
+      if (all.isEmpty()) {
+        all.add(new Writer(simulation.pick(simulation.nodes()), name));
+      }
+    }
+    check(unproven.isEmpty(), "the logs %s take no commit", unproven);
+    for (SimulatedNode node : simulation.nodes()) {
+      LogProtocol protocol = node.part(Lag.class).protocol;
+      check(
+          protocol.settledView() == node.view().orElseThrow().number(),
+          "%s has not settled: %s",
+          node,
+          protocol.condition());
+    }
+  }
+
+  @Override
+  public void onCrash(SimulatedNode node) {
+    if (!node.part(Lag.class).protocol.condition().excused().isEmpty()) {
+      simulation.count("starts that went on without a fifth seat");
+    }
+    disks.check(() -> {});
+    membership.onCrash(node);
+  }
+
+  @Override
+  public void checkSafety() {
+    membership.checkSafety();
+  }
+
+  @Override
+  public Duration patience() {
+    return membership.patience();
+  }
+
+  @Override
+  public Set<Fault> faults() {
+    return membership.faults();
+  }
+
+  @Override
+  public boolean mayLoseDisk(Machine machine) {
+    return membership.mayLoseDisk(machine);
+  }
+
+  @Override
+  public boolean mayReplace(Machine machine) {
+    return membership.mayLoseDisk(machine);
+  }
+
+  @Override
+  public void drain(SimulatedNode node) {
+    membership.drain(node);
+  }
+}
