@@ -27,12 +27,27 @@ public record Query(
     ADD,
     /** A write that takes away what it finds, and so needs the traces too. */
     REMOVE,
-    /** Like a removal, but it keeps parts of the old values, and so needs those. */
+    /** A {@code set}, which takes away what it finds too. */
+    OVERWRITE,
+    /** One that keeps parts of the old values, and so needs those. */
     REPLACE,
     /** A reader that looks for rows which it has not seen before; see {@link Coverage}. */
     SEARCH,
     /** The same for one that asks all whom a write would ask. */
-    SEARCH_ALL
+    SEARCH_ALL;
+
+    /**
+     * How many nodes in reach an observation may do without. A removal waits for all. An
+     * acknowledged row is on three nodes, so a {@code set} finds it without one of them, even if
+     * another is away, and one sick node does not stop it.
+     */
+    public int slowNodesLeftOut() {
+      return switch (this) {
+        case REMOVE -> 0;
+        case OVERWRITE, REPLACE, SEARCH_ALL -> 1;
+        case READ, ADD, SEARCH -> Integer.MAX_VALUE;
+      };
+    }
   }
 
   /** Whether a write asks, for which any node's rows are of use. */
@@ -43,6 +58,11 @@ public record Query(
   /** Whether its answer has a {@link Coverage}. */
   public boolean isSearch() {
     return purpose == Purpose.SEARCH || purpose == Purpose.SEARCH_ALL;
+  }
+
+  /** Whether the traces of earlier removals are wanted. */
+  public boolean needsTraces() {
+    return purpose == Purpose.REMOVE || purpose == Purpose.OVERWRITE || purpose == Purpose.REPLACE;
   }
 
   /** Whether the rows are wanted with their values. */

@@ -11,6 +11,7 @@ import dev.troupe.state.peer.Holders;
 import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.peer.Peers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -21,12 +22,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It asks the homes, the {@linkplain Holders holders} of what may be on no home, and this node,
  * which keeps its own writes until the homes have them. When a home is missing, or nobody has seen
- * an expected dot, it asks every member in reach. It waits for all who are not slow, for this node
- * however slow it is, and for anyone while an expected dot is missing.
+ * an expected dot, it asks every member in reach.
+ *
+ * <p>Invariant: its result counts as caught up only if it lacks the rows of no more nodes in reach
+ * than its {@linkplain Query.Purpose#slowNodesLeftOut purpose allows}. Those must be slow, and are
+ * still waited for if they are this node, or while an expected dot is missing.
  */
 final class Observation extends Fetch {
   /** A write may go ahead with what it has by then, so this must leave it time to be delivered. */
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** A stream ends after 3 s of silence, and one that needs its node's answer outwaits that. */
+  private static final Duration TIMEOUT_WHILE_INCOMPLETE = Duration.ofSeconds(4);
+
+  /** Those whose last answer was that they have no room. They are asked again. */
+  private final List<NodeId> busy = new ArrayList<>(0);
 
   private final Holders holders;
   private final Dots disputed;
@@ -52,7 +62,9 @@ final class Observation extends Fetch {
   @Override
   void take(NodeId from, Answer answer) {
     wasAnyBusy |= answer.standing() == Answer.Standing.BUSY;
-    if (!answer.isDeclined()) {
+    if (answer.standing() == Answer.Standing.BUSY) {
+      busy.add(from);
+    } else if (!answer.isDeclined()) {
       homesCaughtUp += answer.caughtUp() ? 1 : 0;
       joined = joined.join(answer);
       if (query.purpose() == Query.Purpose.REPLACE) {
@@ -81,6 +93,11 @@ final class Observation extends Fetch {
       ask(home, now, queries);
     }
     ask(peers.self(), now, queries);
+    if (!busy.isEmpty()) {
+      allowAskingAgain(busy, now);
+      busy.removeIf(
+          node -> !peers.isInReach(node) || awaited.contains(node) || ask(node, now, queries));
+    }
     // This runs for every answer, and there may be a hundred members.
     List<NodeId> holding = holders.of(peers.view().shardOf(Fence.subjectOf(query.key())));
     if (!holding.equals(askedHolders)) {
@@ -105,9 +122,14 @@ final class Observation extends Fetch {
   }
 
   private boolean waits() {
-    return awaited.contains(peers.self())
+    return isIncomplete()
+        || awaited.contains(peers.self())
         || awaitsAnyoneNotLate()
         || (missesDots() && joined.caughtUp() && !awaited.isEmpty());
+  }
+
+  private boolean isIncomplete() {
+    return awaited.size() + busy.size() > query.purpose().slowNodesLeftOut();
   }
 
   private boolean missesDots() {
@@ -116,12 +138,12 @@ final class Observation extends Fetch {
 
   @Override
   Duration timeout() {
-    return TIMEOUT;
+    return isIncomplete() ? TIMEOUT_WHILE_INCOMPLETE : TIMEOUT;
   }
 
-  /** A write may do without homes that are away, but not without those that are merely busy. */
+  /** A write may do without homes that are away, but not without those that are slow or busy. */
   @Override
   Answer atTimeout() {
-    return wasAnyBusy && !joined.caughtUp() ? Answer.busy(query.id()) : joined;
+    return isIncomplete() || (wasAnyBusy && !joined.caughtUp()) ? Answer.busy(query.id()) : joined;
   }
 }

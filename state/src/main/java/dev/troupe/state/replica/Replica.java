@@ -143,6 +143,7 @@ public final class Replica {
       return;
     }
     String self = peers.self().name();
+    Runnable busy = () -> answers.add(from, Answer.busy(query.id()), 1);
     queue
         .clients()
         .run(
@@ -162,17 +163,17 @@ public final class Replica {
                     .filter(answer -> backlog.hasRoom(from, answer.bytes()))
                     .ifPresentOrElse(
                         answer -> answers.add(from, answer, Delta.weight(1, answer.bytes())),
-                        () -> answers.add(from, Answer.busy(query.id()), 1)),
-            decline);
+                        busy),
+            () -> (queue.isFailing() ? decline : busy).run());
   }
 
   private static Answer answer(Store store, int shard, Query query, boolean isRead) {
     Optional<List<Row>> traces =
-        query.purpose() == Query.Purpose.REMOVE || query.purpose() == Query.Purpose.REPLACE
+        query.needsTraces()
             ? store.rows().tracesAround(shard, query.key(), query.scope())
             : Optional.of(List.of());
     if (traces.isEmpty()) {
-      return Answer.declined(query.id());
+      return Answer.busy(query.id());
     }
     Slice slice =
         store

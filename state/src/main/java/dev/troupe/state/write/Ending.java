@@ -40,6 +40,11 @@ public record Ending(WriteOutcome outcome, @Nullable Mutation retry) {
 
   /** Why a write is declined whose observation is not complete. */
   static String doubt(Mutation mutation, Answer seen) {
+    if (seen.standing() == Answer.Standing.BUSY) {
+      return ("nodes in reach were too slow, or had no room, to say what '%s' holds. Look for a slow"
+              + " link or disk, or read and set fewer large values at once")
+          .formatted(mutation.key());
+    }
     String doubt = "no home of '" + mutation.key() + "' could say for sure what there is to remove";
     return seen.caughtUp()
         ? doubt

@@ -42,8 +42,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a mutation is refused only while nothing of it has been stored anywhere. Once it
  * has a delta, the only retry is that same delta.
  *
- * <p>Invariant: a removal is made only if a home that has caught up was observed, and the nodes
- * observed have between them seen every row of the shard that was acknowledged to this node.
+ * <p>Invariant: a removal is made only if every replica in reach was observed, among them a home
+ * that has caught up, and they have between them seen every row of the shard that was acknowledged
+ * to this node.
  *
  * <p>Invariant: a removal names each row that the nodes observed have ever had in its scope, unless
  * that is removed on three disks already. So every delta that takes a row away has a {@link Trace},
@@ -162,10 +163,7 @@ public final class Mutator {
         attempt,
         seen -> {
           if (seen.standing() == Answer.Standing.BUSY) {
-            attempt.decline(
-                WriteOutcome.Why.UNAVAILABLE,
-                "the homes of '%s' have had no room to say what there is to replace. Read or set fewer large values at once"
-                    .formatted(replace.key()));
+            attempt.decline(WriteOutcome.Why.UNAVAILABLE, Ending.doubt(replace, seen));
           } else if (!seen.caughtUp() && mustSeeEarlierRuns(replace, attempt)) {
             attempt.decline(
                 WriteOutcome.Why.UNAVAILABLE,
@@ -399,7 +397,7 @@ public final class Mutator {
         reader,
         switch (mutation) {
           case Increment _ -> Purpose.ADD;
-          case Replace replace when replace.codec() != null -> Purpose.REPLACE;
+          case Replace replace -> replace.codec() != null ? Purpose.REPLACE : Purpose.OVERWRITE;
           default -> Purpose.REMOVE;
         },
         probe,
