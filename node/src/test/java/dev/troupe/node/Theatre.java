@@ -145,6 +145,10 @@ final class Theatre {
   }
 
   static NodeBuilder builder(Path folder, int index, int port) {
+    return withoutClasses(folder, index, port).messages(Account.class, Ticket.class, Mixed.class);
+  }
+
+  static NodeBuilder withoutClasses(Path folder, int index, int port) {
     return Node.builder()
         .name("n" + index)
         .cluster("theatre")
@@ -154,8 +158,7 @@ final class Theatre {
         .dataFolder(folder.resolve("n" + index))
         .insecurePlaintext()
         .set("shards", "8")
-        .set("workers", "2")
-        .messages(Account.class, Ticket.class, Mixed.class);
+        .set("workers", "2");
   }
 
   /** Kept processes, whose rows have stamps and whose removals leave fences. */

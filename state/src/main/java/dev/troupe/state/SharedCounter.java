@@ -1,6 +1,9 @@
 package dev.troupe.state;
 
-/** The sum of all that was added on any node. A subscriber is told each new sum. */
+/**
+ * The sum of all that was added on any node. A subscriber is told each new sum. The sum is exact:
+ * while no {@code long} holds it, reads fail and subscriptions end with {@link ArithmeticException}.
+ */
 public interface SharedCounter extends Shared<Long, Long> {
   /**
    * Adds an amount, which may be negative. After an unknown outcome use {@link Write#retry}: adding

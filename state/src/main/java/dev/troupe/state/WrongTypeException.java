@@ -7,6 +7,14 @@ public final class WrongTypeException extends RuntimeException {
     super(describe(key, wanted, held));
   }
 
+  /** The key holds a record or enum whose name no registered class has. */
+  public WrongTypeException(String key) {
+    super(
+        ("'%s' holds a record or enum that is not registered here. If its class was moved or renamed,"
+                + " declare the old name in @TypeName's 'formerly'. Otherwise register it, or clear the value")
+            .formatted(key));
+  }
+
   /** The message, which a refused write has as its detail. */
   public static String describe(String key, String wanted, String held) {
     return "'%s' holds a %s, not a %s. Use another key, or delete this one first"

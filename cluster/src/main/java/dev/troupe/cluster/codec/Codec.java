@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * keys.
  *
  * <p>Classes, fields and enum constants are known by their names, so each may be added, removed or
- * reordered, but not renamed. A field that the reader lacks is skipped. One that the writer lacks
+ * reordered. Only a class with a {@link dev.troupe.process.TypeName} may be renamed. A field that the reader lacks is skipped. One that the writer lacks
  * reads as zero or false, also in a box, an empty string, {@code Bytes}, collection or {@code
  * Optional}, or else null. A field whose type has changed is unreadable, and never read as another
  * value.
@@ -223,6 +223,11 @@ public final class Codec {
       }
     }
     return false;
+  }
+
+  /** The same for a record or enum that is not registered. */
+  public boolean hasUnregisteredType(byte[] bytes) {
+    return unknownParts.hasUnregisteredType(Tree.parse(bytes));
   }
 
   /**

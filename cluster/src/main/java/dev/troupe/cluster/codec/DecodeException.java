@@ -23,7 +23,7 @@ public final class DecodeException extends RuntimeException {
 
   static DecodeException unregistered(int type) {
     return new DecodeException(
-        "The type with id %08x is not registered here; its sender may be of another version"
+        "The type with id %08x is not registered here; its writer may be of another version, or its class has moved and needs a @TypeName"
             .formatted(type),
         OptionalInt.of(type));
   }

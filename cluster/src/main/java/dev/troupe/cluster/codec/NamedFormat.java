@@ -3,11 +3,26 @@ package dev.troupe.cluster.codec;
 /** The encoding of a class that is known by its name, and so must be registered. */
 abstract sealed class NamedFormat implements Writer permits EnumFormat, RecordFormat {
   final Class<?> type;
+
+  /** The one that is written. */
   final int id;
+
+  /** All that are read. */
+  final int[] ids;
 
   NamedFormat(Class<?> type) {
     this.type = type;
-    this.id = Kind.hash(type.getName());
+    ids = TypeNames.of(type).stream().mapToInt(Kind::hash).toArray();
+    id = ids[0];
+  }
+
+  final boolean hasId(int wanted) {
+    for (int each : ids) {
+      if (each == wanted) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether reading one is sure to be brief, as far as its own class goes. */

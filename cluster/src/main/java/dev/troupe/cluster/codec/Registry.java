@@ -64,7 +64,7 @@ final class Registry {
     @Nullable NamedFormat[] slots = table;
     for (int probe = id; ; probe++) {
       NamedFormat format = slots[probe & (slots.length - 1)];
-      if (format == null || format.id == id) {
+      if (format == null || format.id == id || format.hasId(id)) {
         return format;
       }
     }
@@ -72,12 +72,12 @@ final class Registry {
 
   private @Nullable NamedFormat[] tabulate() {
     @Nullable NamedFormat[] slots = new NamedFormat[Integer.highestOneBit(admitted.size()) * 8];
-    for (NamedFormat format : admitted.values()) {
-      int probe = format.id;
+    for (var entry : admitted.entrySet()) {
+      int probe = entry.getKey();
       while (slots[probe & (slots.length - 1)] != null) {
         probe++;
       }
-      slots[probe & (slots.length - 1)] = format;
+      slots[probe & (slots.length - 1)] = entry.getValue();
     }
     return slots;
   }
@@ -98,11 +98,13 @@ final class Registry {
       return;
     }
     if (type instanceof Class<?> plain && Writers.of(plain) instanceof NamedFormat format) {
-      NamedFormat other = found.put(format.id, format);
-      if (other != null && other != format) {
-        throw new IllegalArgumentException(
-            "%s and %s have the same id; rename one"
-                .formatted(other.type.getName(), format.type.getName()));
+      for (int id : format.ids) {
+        NamedFormat other = found.put(id, format);
+        if (other != null && other != format) {
+          throw new IllegalArgumentException(
+              "%s and %s have the same name or id; rename one, or give it another @TypeName"
+                  .formatted(other.type.getName(), format.type.getName()));
+        }
       }
     }
     namedBy(type).forEach(next -> gather(next, visited, found));

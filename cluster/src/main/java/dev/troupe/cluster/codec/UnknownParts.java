@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ final class UnknownParts {
         var fields = new TreeMap<>(record.fields());
         fields.replaceAll((tag, field) -> format.has(tag) ? withFields(field, change) : field);
         change.accept(format, fields);
-        yield new Fields(record.type(), fields);
+        yield new Fields(format.id, fields);
       }
       case Items(int kind, var items) ->
           new Items(kind, items.stream().map(item -> withFields(item, change)).toList());
@@ -77,17 +78,30 @@ final class UnknownParts {
 
   /** Whether a part of a value that this version reads has a constant that it lacks. */
   boolean hasUnknownConstant(Tree value) {
-    return switch (value) {
-      case Leaf _, Default _ -> false;
-      case Constant _ -> visible(value) == null;
-      case Fields(int type, var fields) ->
-          registry.find(type) instanceof RecordFormat format
-              && fields.entrySet().stream()
-                  .anyMatch(
-                      field -> format.has(field.getKey()) && hasUnknownConstant(field.getValue()));
-      case Items(_, var items) -> items.stream().anyMatch(this::hasUnknownConstant);
-      case Entry(Tree key, Tree held) -> hasUnknownConstant(key) || hasUnknownConstant(held);
-    };
+    return anyPartRead(value, part -> part instanceof Constant && visible(part) == null);
+  }
+
+  /** Whether such a part is a record or a constant of a type that is not registered. */
+  boolean hasUnregisteredType(Tree value) {
+    return anyPartRead(
+        value,
+        part ->
+            (part instanceof Constant constant && registry.find(constant.type()) == null)
+                || (part instanceof Fields record && registry.find(record.type()) == null));
+  }
+
+  private boolean anyPartRead(Tree value, Predicate<Tree> test) {
+    return test.test(value)
+        || switch (value) {
+          case Leaf _, Default _, Constant _ -> false;
+          case Fields(int type, var fields) ->
+              registry.find(type) instanceof RecordFormat format
+                  && fields.entrySet().stream()
+                      .anyMatch(
+                          field -> format.has(field.getKey()) && anyPartRead(field.getValue(), test));
+          case Items(_, var items) -> items.stream().anyMatch(item -> anyPartRead(item, test));
+          case Entry(Tree key, Tree held) -> anyPartRead(key, test) || anyPartRead(held, test);
+        };
   }
 
   /**

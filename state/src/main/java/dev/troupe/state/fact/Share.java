@@ -3,7 +3,9 @@ package dev.troupe.state.fact;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.process.Bytes;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * What one writer has added to a counter. A share is a run of rows at one place, just below the
@@ -47,6 +49,27 @@ public record Share(String key, Bytes place, long writer) {
   /** The running total in a row of a share, or in a baseline. */
   public static long total(Row row) {
     return row.value().asBuffer().getLong();
+  }
+
+  /** The value of the counter that has these rows. */
+  public static BigInteger sum(List<Row> rows) {
+    BigInteger sum = BigInteger.ZERO;
+    for (Row row : Row.latest(rows)) {
+      sum = sum.add(BigInteger.valueOf(total(row)));
+    }
+    return sum;
+  }
+
+  /**
+   * Whether a share with this total may go on with an amount. The totals of a share with several
+   * rows stay within half the range, so that none wraps, nor the difference from a baseline.
+   */
+  public static boolean hasRoom(long total, long amount) {
+    return isWithinHalf(total) && isWithinHalf(total + amount);
+  }
+
+  private static boolean isWithinHalf(long total) {
+    return total >= Long.MIN_VALUE / 2 && total <= Long.MAX_VALUE / 2;
   }
 
   /** The name of the node that keeps the share of a row or a baseline. */

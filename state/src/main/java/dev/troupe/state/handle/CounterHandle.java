@@ -4,7 +4,7 @@ import dev.troupe.state.SharedCounter;
 import dev.troupe.state.Write;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Share;
-import dev.troupe.state.write.Mutation;
+import java.math.BigInteger;
 import java.util.List;
 
 /**
@@ -18,7 +18,7 @@ final class CounterHandle extends WholeHandle<Long> implements SharedCounter {
 
   @Override
   public Write add(long amount) {
-    return location.write(new Mutation.Increment(location.key(), location.written(), amount));
+    return location.increment(amount);
   }
 
   @Override
@@ -28,6 +28,12 @@ final class CounterHandle extends WholeHandle<Long> implements SharedCounter {
 
   @Override
   Long value(List<Row> rows) {
-    return Row.latest(rows).stream().mapToLong(Share::total).sum();
+    BigInteger sum = Share.sum(rows);
+    if (sum.bitLength() >= Long.SIZE) {
+      throw new ArithmeticException(
+          "A counter in '%s' stands at %s, which no long holds. Take an amount off it, or reset it"
+              .formatted(location.key(), sum));
+    }
+    return sum.longValue();
   }
 }

@@ -13,7 +13,7 @@ final class FlagHandle extends WholeHandle<Boolean> implements SharedFlag {
 
   @Override
   public Write enable() {
-    return location.add(List.of(location.written()));
+    return location.add(List.of(location));
   }
 
   @Override

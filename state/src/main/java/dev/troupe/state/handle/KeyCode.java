@@ -87,7 +87,7 @@ record KeyCode(List<Class<?>> types, boolean isClosed) {
     }
     Type[] parts =
         switch (type) {
-          case Class<?> plain when plain.isPrimitive() || !Spellings.mayDiffer(plain) ->
+          case Class<?> plain when plain.isPrimitive() || plain.isEnum() || !Spellings.mayDiffer(plain) ->
               new Type[0];
           case Class<?> plain when Shape.of(plain) instanceof Shape.Composite record ->
               record.components().stream().map(part -> part.genericType()).toArray(Type[]::new);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
@@ -11,6 +12,7 @@ import dev.troupe.state.Agreed;
 import dev.troupe.state.Page;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
+import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.fact.Attendee;
 import dev.troupe.state.fact.Lens;
 import dev.troupe.state.fact.Omissions;
@@ -128,7 +130,24 @@ record Location(
 
   /** The element or map key that a place below this one lies under. */
   <T> T segment(Bytes below, Class<T> type) {
-    return codec.decode(Places.segment(below, place.length()), type);
+    try {
+      return codec.decode(Places.segment(below, place.length()), type);
+    } catch (DecodeException unreadable) {
+      throw explained(unreadable);
+    }
+  }
+
+  /** What a register holds. */
+  <T> T decode(byte[] value, Class<T> type) {
+    try {
+      return codec.decodeStored(value, type);
+    } catch (DecodeException unreadable) {
+      throw explained(unreadable);
+    }
+  }
+
+  private RuntimeException explained(DecodeException unreadable) {
+    return unreadable.unregisteredType().isPresent() ? new WrongTypeException(key) : unreadable;
   }
 
   /** The children under which anything changed. */
@@ -150,13 +169,26 @@ record Location(
     return Bytes.copyOf(codec.encode(value));
   }
 
-  /** Adds a row at each of some places. */
-  Write add(List<Bytes> places) {
+  /** Adds a row at each of some locations, which are this one or its children. */
+  Write add(List<Location> leaves) {
+    var places = new ArrayList<Bytes>(leaves.size());
     int longest = 0;
-    for (Bytes each : places) {
-      longest = Math.max(longest, each.length());
+    Mutation.Records records = null;
+    for (Location leaf : leaves) {
+      places.add(leaf.written());
+      longest = Math.max(longest, places.getLast().length());
+      records = records != null ? records : leaf.records();
     }
-    return write(new Mutation.Add(key, places), longest);
+    return write(new Mutation.Add(key, places, records), longest);
+  }
+
+  /** Adds to the counter that is here. */
+  Write increment(long amount) {
+    return write(new Mutation.Increment(key, written(), amount, records()));
+  }
+
+  private Mutation.@Nullable Records records() {
+    return stem == null ? null : new Mutation.Records(stem, codec);
   }
 
   /** Writes at this place. */
@@ -281,7 +313,7 @@ record Location(
         .filter(
             stored ->
                 stored.equals(place)
-                    || spellings.respell(stored, collection.scope().length()).equals(place))
+                    || spellings.respell(stored, collection).equals(place))
         .flatMap(spelling -> moved(rows, spelling))
         .toList();
   }
@@ -303,7 +335,7 @@ record Location(
 
   /** A child's place as this version spells it. */
   Bytes respell(Bytes child) {
-    return spellings.respell(child, place.length());
+    return spellings.respell(child, subject());
   }
 
   /** Whether there is any row here. */

@@ -44,10 +44,10 @@ final class Lookouts {
   private static final int MAX_WAITING = MailboxLimit.DEFAULT.messages();
 
   private final Gateway gateway;
-  private final BiFunction<Bytes, Integer, Bytes> respell;
+  private final BiFunction<Bytes, Subject, Bytes> respell;
   private final Map<Level, Lookout> byLevel = new HashMap<>();
 
-  Lookouts(Gateway gateway, BiFunction<Bytes, Integer, Bytes> respell) {
+  Lookouts(Gateway gateway, BiFunction<Bytes, Subject, Bytes> respell) {
     this.gateway = gateway;
     this.respell = respell;
   }
@@ -141,7 +141,7 @@ final class Lookouts {
     }
 
     private void take(Bytes stored, boolean isThere) {
-      Bytes own = respell.apply(stored, subject().scope().length());
+      Bytes own = respell.apply(stored, subject());
       if (own.equals(stored)) {
         return;
       }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.OmittedFields;
+import dev.troupe.cluster.codec.TypeNames;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.Kind;
@@ -143,7 +144,7 @@ public final class NodeState implements State {
           "Use the class that boxes " + type + ", such as Long.class");
     }
     codec.register(type);
-    return type.getSimpleName();
+    return TypeNames.simpleNameOf(type);
   }
 
   private String usable(String key) {

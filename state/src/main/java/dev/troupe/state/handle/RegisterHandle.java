@@ -48,7 +48,7 @@ final class RegisterHandle<T> extends WholeHandle<Set<T>> implements SharedRegis
   @Override
   Set<T> value(List<Row> rows) {
     return Lineage.values(rows).stream()
-        .map(value -> location.codec().decodeStored(value.toArray(), type))
+        .map(value -> location.decode(value.toArray(), type))
         .collect(Collectors.toUnmodifiableSet());
   }
 }

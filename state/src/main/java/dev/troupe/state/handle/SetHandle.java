@@ -21,12 +21,12 @@ final class SetHandle<E> extends ElementsHandle<E> implements SharedSet<E> {
 
   @Override
   public Write add(E element) {
-    return location.add(List.of(locationOf(requireNonNull(element)).written()));
+    return location.add(List.of(locationOf(requireNonNull(element))));
   }
 
   @Override
   public Write addAll(Collection<? extends E> elements) {
-    return location.add(elements.stream().map(element -> locationOf(element).written()).toList());
+    return location.add(elements.stream().map(this::locationOf).toList());
   }
 
   @Override

@@ -17,8 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
 
 /**
  * The other {@linkplain Spellings spellings} within one collection. It is read through once, and
@@ -56,7 +55,7 @@ final class SpellingIndex {
   private final Gateway gateway;
   private final Level level;
   private final Subject stem;
-  private final Function<Bytes, @Nullable Bytes> respell;
+  private final UnaryOperator<Bytes> respell;
 
   private Map<Bytes, Set<Bytes>> othersByOwn = Map.of();
   private Dots covered = new Dots();
@@ -64,21 +63,20 @@ final class SpellingIndex {
   private long readAt;
   private long rows;
   private long listedBytes;
-  private boolean hasUnregisteredType;
   private boolean asksAll;
   private CompletableFuture<Found> updated = new CompletableFuture<>();
 
-  /** {@code respell} gives null for a place with a type that is not registered. */
-  SpellingIndex(Gateway gateway, Level level, Function<Bytes, @Nullable Bytes> respell) {
+  /** An update fails with whatever {@code respell} throws. */
+  SpellingIndex(Gateway gateway, Level level, UnaryOperator<Bytes> respell) {
     this.gateway = gateway;
     this.level = level;
     this.respell = respell;
     stem = level.stem();
   }
 
-  /** Whether it will spare the next update any work. A type may be registered by then. */
+  /** Whether it will spare the next update any work. */
   boolean isWorthKeeping() {
-    return !covered.isEmpty() && !hasUnregisteredType;
+    return !covered.isEmpty();
   }
 
   /** About how much memory it takes. */
@@ -108,7 +106,6 @@ final class SpellingIndex {
     readAt = gateway.nanoTime();
     rows = 0;
     listedBytes = 0;
-    hasUnregisteredType = false;
     search(
         FEW_ROWS,
         first -> {
@@ -178,9 +175,7 @@ final class SpellingIndex {
     rows += covered.isEmpty() ? 1 : 0;
     Bytes stored = level.above(row.place());
     Bytes own = respell.apply(stored);
-    if (own == null) {
-      hasUnregisteredType = true;
-    } else if (!own.equals(stored)
+    if (!own.equals(stored)
         && othersByOwn.computeIfAbsent(own, _ -> new ConcurrentSkipListSet<>()).add(stored)) {
       listedBytes += BYTES_PER_ENTRY + own.length() + stored.length();
     }

@@ -1,7 +1,6 @@
 package dev.troupe.state.handle;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
@@ -9,6 +8,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.message.Scalar;
 import dev.troupe.process.message.Shape;
 import dev.troupe.state.Kind;
+import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.fact.Fence;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.gateway.Gateway;
@@ -90,11 +90,11 @@ final class Spellings {
     lookouts = new Lookouts(gateway, this::respell);
   }
 
-  /** Whether another version may spell such a value in another way, as it may hold a record. */
+  /** Whether another version may spell such a value in another way, as it may hold a named type. */
   static boolean mayDiffer(Class<?> type) {
     return switch (Shape.of(type)) {
-      case Scalar _, Shape.Constants _, Shape.Handle _ -> false;
-      case Shape.Composite _, Shape.Container _, Shape.Refused _ -> true;
+      case Scalar _, Shape.Handle _ -> false;
+      case Shape.Composite _, Shape.Constants _, Shape.Container _, Shape.Refused _ -> true;
     };
   }
 
@@ -163,20 +163,24 @@ final class Spellings {
     return lookouts;
   }
 
-  /** A place whose last segments, those after {@code stemLength}, are as this version has them. */
-  Bytes respell(Bytes place, int stemLength) {
-    return requireNonNullElse(respellIfRegistered(place, stemLength), place);
-  }
-
-  private @Nullable Bytes respellIfRegistered(Bytes place, int stemLength) {
+  /**
+   * A place whose segments below a stem are as this version has them.
+   *
+   * @throws WrongTypeException if one has a type that is not registered, and so may be any value
+   */
+  Bytes respell(Bytes place, Subject stem) {
+    int stemLength = stem.scope().length();
     Bytes own = Bytes.copyOf(place.toArray(), 0, stemLength);
     for (int end = stemLength; end < place.length(); ) {
       try {
         Object value = codec.decode(Places.segment(place, end), Object.class);
         own = Places.child(own, codec.encodeBriefly(value));
       } catch (DecodeException unreadable) {
-        // What this version cannot read is equal to none of its values.
-        return unreadable.unregisteredType().isPresent() ? null : place;
+        if (unreadable.unregisteredType().isPresent()) {
+          throw new WrongTypeException(stem.key());
+        }
+        // What else this version cannot read is equal to none of its values.
+        return place;
       }
       end = Places.childToward(place, end).length();
     }
@@ -205,8 +209,7 @@ final class Spellings {
       keptBytes -= bytes;
       return index;
     }
-    int stemLength = level.stem.scope().length();
-    return new SpellingIndex(gateway, level, place -> respellIfRegistered(place, stemLength));
+    return new SpellingIndex(gateway, level, place -> respell(place, level.stem));
   }
 
   private void update(

@@ -8,6 +8,7 @@ import dev.troupe.state.fact.Lineage;
 import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Share;
 import dev.troupe.state.store.Slice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -80,9 +81,8 @@ public record Glimpse(List<Entry> entries, boolean more) {
   }
 
   private static List<String> values(String leaf, List<Row> rows, Codec codec) {
-    var values = rows.stream().map(Row::value);
     return switch (leaf) {
-      case "counter" -> List.of("" + values.mapToLong(value -> value.asBuffer().getLong()).sum());
+      case "counter" -> List.of(Share.sum(rows).toString());
       case "register" ->
           Lineage.values(rows).stream()
               .map(value -> text(value.toArray(), codec))

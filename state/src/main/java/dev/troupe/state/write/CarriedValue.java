@@ -99,7 +99,7 @@ record CarriedValue(Bytes value, List<Row> replaced) {
   static WriteOutcome.Refused refusal(Mutation.Replace replace, DecodeException problem) {
     return new WriteOutcome.Refused(
         WriteOutcome.Why.UNKNOWN_PARTS,
-        "in '%s', %s, and this write would erase it. Write from a node of that version, or use overwrite"
+        "in '%s', %s, and this write would erase it. Write from a node of that version, give a class that has moved its @TypeName, or use overwrite"
             .formatted(replace.key(), problem.getMessage()));
   }
 }

@@ -33,8 +33,11 @@ public sealed interface Mutation {
     return key().length();
   }
 
+  /** A collection whose elements or keys are records or enums, and the codec that knows those. */
+  record Records(Bytes collection, Codec codec) {}
+
   /** Adds a row at each of some places of one type. */
-  record Add(String key, List<Bytes> places) implements Mutation {
+  record Add(String key, List<Bytes> places, @Nullable Records within) implements Mutation {
     @Override
     public int bytes() {
       long bytes = 0;
@@ -93,7 +96,7 @@ public sealed interface Mutation {
   }
 
   /** Adds to this node's share of a counter. */
-  record Increment(String key, Bytes place, long amount) implements Mutation {}
+  record Increment(String key, Bytes place, long amount, @Nullable Records within) implements Mutation {}
 
   /** Gives a process of this node an entry under the root of a type, or a new one. */
   record Track(String key, Bytes root, Pid<?> process, Bytes metadata) implements Mutation {

@@ -67,6 +67,7 @@ public final class Mutator {
   private final Attendance attendance;
   private final Rechecks rechecks;
   private final Clearings clearings;
+  private final ClassChecks classChecks;
   private final int copies;
   private final Mint mint;
   private final Tallies tallies;
@@ -93,6 +94,7 @@ public final class Mutator {
     mint = new Mint(host.random().nextLong(), false);
     traces = new Traces(host, writer, mint);
     tallies = new Tallies(host, peers, mint, traces);
+    classChecks = new ClassChecks(reader);
     ownWrites = new OwnWrites(mint);
     rechecks = new Rechecks(host, peers, reach, reader, writer, mint);
     clearings = new Clearings(reader, mint, rechecks::mayMissRows);
@@ -125,10 +127,10 @@ public final class Mutator {
     }
     int shard = peers.view().shardOf(mutation.key());
     switch (mutation) {
-      case Add add -> write(add(shard, add, attempt), !add.places().isEmpty(), attempt, _ -> {});
+      case Add add -> classChecks.check(add.within(), attempt, () -> add(shard, add, attempt));
       case Replace replace -> replace(shard, replace, attempt);
       case Remove remove -> remove(shard, remove, attempt);
-      case Increment increment -> increment(shard, increment, attempt);
+      case Increment it -> classChecks.check(it.within(), attempt, () -> increment(shard, it, attempt));
       case Track track -> track(shard, track, attempt);
       case Untrack untrack -> untrack(shard, untrack, attempt);
       case Resend resend -> send(resend, attempt);
@@ -142,14 +144,14 @@ public final class Mutator {
         : "this node has not joined a cluster yet";
   }
 
-  private Delta add(int shard, Add add, Attempt attempt) {
+  private void add(int shard, Add add, Attempt attempt) {
     Optional<Stamp> stamp = attempt.stamp();
     var rows = new ArrayList<Row>(add.places().size());
     for (Bytes place : add.places()) {
       Row row = mint.row(add.key(), place, mint.next(shard), Bytes.EMPTY);
       rows.add(stamp.isPresent() ? row.stamped(stamp.get()) : row);
     }
-    return new Delta(shard, rows, Bytes.EMPTY);
+    write(new Delta(shard, rows, Bytes.EMPTY), !rows.isEmpty(), attempt, _ -> {});
   }
 
   private void replace(int shard, Replace replace, Attempt attempt) {

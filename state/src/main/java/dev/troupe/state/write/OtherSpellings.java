@@ -3,6 +3,7 @@ package dev.troupe.state.write;
 import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Places;
@@ -42,7 +43,7 @@ record OtherSpellings(
       var _ =
           search
               .places(attempt.author != null)
-              .whenComplete((found, _) -> steps.execute(() -> onFound(found, then)));
+              .whenComplete((found, failure) -> steps.execute(() -> onFound(found, failure, then)));
     }
   }
 
@@ -76,8 +77,10 @@ record OtherSpellings(
     return !own.isEmpty() && observed.stream().map(Omissions::of).anyMatch(own::clashWith);
   }
 
-  private void onFound(@Nullable List<Bytes> places, Consumer<Map<Bytes, Answer>> then) {
-    if (places == null) {
+  private void onFound(@Nullable List<Bytes> places, @Nullable Throwable failure, Consumer<Map<Bytes, Answer>> then) {
+    if (failure != null && failure.getCause() instanceof WrongTypeException unregistered) {
+      attempt.decline(WriteOutcome.Why.WRONG_TYPE, String.valueOf(unregistered.getMessage()));
+    } else if (places == null) {
       decline();
     } else if (attempt.mayWrite()) {
       observeEach(places.iterator(), new TreeMap<>(), then);
