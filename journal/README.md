@@ -55,6 +55,9 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Answering after lost disks](answering-after-lost-disks.md): three invariants in place of a patch for each seed.
 - [Completing half-done removals](completing-half-done-removals.md): why every removal leaves a trace for a moment.
 - [Ordering an entity's writes across its moves](ordering-an-entitys-writes.md): stamps, fences, and when a fence may go.
+- [Waiting for slow replicas](waiting-for-slow-replicas.md): whom a remove and a `set` may do without.
+- [Naming stored types](naming-stored-types.md): a class may move, and its bytes stay.
+- [Upgrading a folder](upgrading-a-folder.md): convert a copy, guess nothing, and commit with the first view.
 - [One deadline for a write](one-deadline-for-a-write.md): three timeouts in a row made 28 s.
 - [Handing over after a removal](handing-over-after-removal.md): a zone that was cut off for long took its writes with it.
 - [Keeping fields that an old version does not know](keeping-unknown-fields.md): copy them where their place is certain, and refuse otherwise.

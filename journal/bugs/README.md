@@ -86,6 +86,11 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S48](S48-a-cleared-field-comes-back-in-a-cut.md). In a partition, a `set` after a `clear` brings back a field that the `clear` had seen
 - [S49](S49-a-reminder-removes-what-a-setting-told-apart.md). After a restart, a reminder removes an add that a setting had told apart
 - [S50](S50-a-replaced-jar-gives-a-false-fingerprint.md). In an upgrade, a reminder removes an add that the old version had told apart
+- [S60](S60-a-remove-on-a-slow-link-has-no-effect.md). An acknowledged remove on a slow link has no effect
+- [S61](S61-a-counter-wraps.md). A counter wraps
+- [S62](S62-a-moved-class-gives-wrong-answers.md). A class that has moved gives wrong answers
+- [S63](S63-an-upgrade-changes-stored-values.md). An upgrade from `fd9fed19` changes stored values
+- [S64](S64-a-failed-upgrade-locks-the-old-build-out.md). A failed upgrade locks the old build out
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`

@@ -13,4 +13,6 @@ open module dev.troupe.state {
       dev.troupe.log;
   exports dev.troupe.state.service to
       dev.troupe.node;
+  exports dev.troupe.state.upgrade to
+      dev.troupe.node;
 }

@@ -3,6 +3,7 @@ package dev.troupe.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.host.FileDisk;
+import dev.troupe.cluster.membership.EarliestViews;
 import dev.troupe.cluster.membership.Location;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.membership.MembershipMessage;
@@ -60,7 +61,10 @@ final class Admission {
     this.rollbacks = rollbacks;
     name = settings.name();
     ready = CompletableFuture.allOf(admitted, serving);
-    var disk = new FileDisk(folder.resolve("membership"));
+    var disk =
+        folder.upgrade.committingBefore(
+            new FileDisk(folder.resolve("membership")),
+            failure -> lifetime.fail("its data folder cannot be upgraded", failure));
     Platform platform = platform(settings, folder);
     membership =
         hosts.install(
@@ -158,7 +162,10 @@ final class Admission {
         settings.network().isPresent()
             ? new Fingerprints(Path.of("/")).take(settings.network().get(), folder)
             : Fingerprints.ALONE;
-    return new Platform(location, folder.stopped(), InstantSource.system());
+    var disk = new FileDisk(folder.resolve("membership"));
+    Optional<Long> stopped =
+        folder.stopped().or(() -> EarliestViews.lastStart(disk, settings.name()));
+    return new Platform(location, stopped, InstantSource.system());
   }
 
   private static MembershipSettings membershipSettings(Settings settings) {

@@ -79,7 +79,7 @@ final class Assembly {
             : new NoStreams(new Member(engine.id(), NoStreams.NOWHERE, settings.zone()));
     remote = new RemoteProcesses(engine, streams, this::view);
     remote.register(messages.toArray(Class<?>[]::new));
-    folder.claim(Ownership.of(settings));
+    folder.claim(Ownership.of(settings), remote.codec(), settings.writtenBy());
 
     var hosts =
         new ThreadHosts(streams, remote.codec(), cause -> lifetime.fail("a protocol threw", cause));
@@ -87,7 +87,13 @@ final class Assembly {
     state =
         lifetime.own(
             StateService.open(
-                hosts, folder.store(), settings.copies(), remote.codec(), engine, remote::pidOf));
+                hosts,
+                folder.store(),
+                folder.upgrade::isDone,
+                settings.copies(),
+                remote.codec(),
+                engine,
+                remote::pidOf));
     folder.noteAtStop(state::vouchesForDisk);
     boolean keepsNothing = network == null && settings.dataFolder().isEmpty();
     names =

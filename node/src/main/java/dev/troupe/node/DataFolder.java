@@ -5,11 +5,13 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.host.FileDisk;
 import dev.troupe.cluster.membership.Pulse;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.service.StateService;
+import dev.troupe.state.upgrade.Encoding;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
@@ -38,19 +40,11 @@ final class DataFolder implements AutoCloseable {
   private static final String TIME = "time";
   private static final String STORE = "state";
   private static final String LOCK = "lock";
-  private static final String FORMAT = "format";
-
-  /** Raise this with any change after which what was stored before would be misread. */
-  private static final String CURRENT_FORMAT = "6";
-
-  /** This version reads these rightly, but those that wrote them would misread what it adds. */
-  private static final Set<String> FORMER_FORMATS = Set.of("3", "4", "5");
-
-  private static final String UNMARKED_FORMAT = "1";
 
   /** Asking the system would not do: closing a second channel drops this process's lock. */
   private static final Set<Path> HELD_HERE = ConcurrentHashMap.newKeySet();
 
+  final Upgrade upgrade;
   private final Path path;
   private final boolean temporary;
   private final Disk disk;
@@ -63,6 +57,7 @@ final class DataFolder implements AutoCloseable {
     this.temporary = temporary;
     disk = new FileDisk(folder);
     path = folder.toRealPath();
+    upgrade = new Upgrade(disk, store());
     Privacy.closeToOthers(path);
     if (!HELD_HERE.add(path)) {
       throw inUse();
@@ -94,10 +89,10 @@ final class DataFolder implements AutoCloseable {
   }
 
   /** Refuses a folder that another owner has claimed, or that this version would misread. */
-  void claim(String owner) throws IOException {
+  void claim(String owner, Codec codec, Optional<Encoding> writtenBy) throws IOException {
     Optional<String> earlier = owner();
     if (earlier.isEmpty()) {
-      write(FORMAT, CURRENT_FORMAT);
+      upgrade.mark();
       write(OWNER, owner);
     } else if (!earlier.get().equals(owner)) {
       throw new IOException(
@@ -105,14 +100,7 @@ final class DataFolder implements AutoCloseable {
                   + " folder. Only if it is from the backup that you are restoring, run 'bin/troupe restore'")
               .formatted(path, earlier.get(), owner));
     }
-    String format = read(FORMAT).orElse(UNMARKED_FORMAT);
-    if (FORMER_FORMATS.contains(format)) {
-      write(FORMAT, CURRENT_FORMAT);
-    } else if (!format.equals(CURRENT_FORMAT)) {
-      throw new IOException(
-          "the data folder %s is in format %s, and this Troupe reads only %s; run the version that wrote it"
-              .formatted(path, format, CURRENT_FORMAT));
-    }
+    upgrade.prepare(codec, writtenBy);
     identity = readIdentity();
     if (Files.notExists(store()) || StateService.wasRolledBack(store())) {
       disownLastStart();
@@ -223,7 +211,8 @@ final class DataFolder implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (lock) {
+    try (lock;
+        upgrade) {
       NodeId stopping = member;
       if (stopping != null && !temporary) {
         if (isVouchedFor()) {

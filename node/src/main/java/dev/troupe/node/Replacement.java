@@ -70,6 +70,7 @@ final class Replacement implements AutoCloseable {
 
   /** It takes a new port, since its old address may lead to its successor now. */
   private boolean handOver(Former self, Settings.Network network) throws IOException {
+    folder.upgrade.commit();
     var alias =
         new Member(
             AliasHandover.aliasOf(self.id),

@@ -2,6 +2,7 @@ package dev.troupe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.membership.Location;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.node.settings.Settings;
@@ -83,7 +84,7 @@ class FingerprintsTest {
     var address = new Address("n1.example", port);
     var network = new Settings.Network("c", address, address, List.of(), Optional.empty(), machine);
     try (var folder = DataFolder.open(root.resolve(data))) {
-      folder.claim("n1");
+      folder.claim("n1", new Codec(), Optional.empty());
       return new Fingerprints(root).take(network, folder);
     }
   }

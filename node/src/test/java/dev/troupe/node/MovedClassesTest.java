@@ -97,7 +97,9 @@ class MovedClassesTest {
                   sales.remove(seat),
                   lights.at(seat).enable(),
                   seated.at(seat).set(new Moved.Account("bob", 1, true)),
-                  state.register("recent/nulls", Moved.Account.class).set(new Moved.Account("", 1, true)))
+                  state
+                      .register("recent/nulls", Moved.Account.class)
+                      .set(new Moved.Account("", 1, true)))
               .forEach(MovedClassesTest::assertRefused);
 
           seats.clear().join();
@@ -183,7 +185,9 @@ class MovedClassesTest {
     OldFolders.unpack("54a85b3e", folder);
     int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
     List<Node> nodes =
-        IntStream.range(0, 3).mapToObj(i -> Theatre.withoutClasses(folder, i, port).start()).toList();
+        IntStream.range(0, 3)
+            .mapToObj(i -> Theatre.withoutClasses(folder, i, port).start())
+            .toList();
     try {
       nodes.forEach(node -> node.awaitReady(PATIENCE));
       action.accept(nodes.getFirst().state());

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,20 +36,31 @@ class OldFoldersTest {
   private final List<KeepAlive<String>> ushers = new ArrayList<>();
 
   @ParameterizedTest(name = "format {0} of {1}")
-  @CsvSource({"4, fbe8a185", "5, 823ce348", "6, 54a85b3e"})
-  void everyValueIsReadBackAndCanBeChanged(int format, String commit) throws IOException {
+  @CsvSource({
+    "2, 653a2c09,",
+    "3, 682275ac,",
+    "3, fd9fed19,",
+    "3, aaeeff05, before-3be63e8f",
+    "3, aa747f3a,",
+    "4, fbe8a185,",
+    "5, 823ce348,",
+    "6, 54a85b3e,"
+  })
+  void everyValueIsReadBackAndCanBeChanged(int format, String commit, @Nullable String writtenBy)
+      throws IOException {
     OldFolders.unpack(commit, folder);
     assertThat(OldFolders.formatOf(folder.resolve("n0"))).isEqualTo(format);
 
-    start();
+    start(writtenBy);
     for (String copy : Theatre.COPIES) {
       nodes.forEach(node -> assertAsWritten(new Theatre(node, copy)));
       change(new Theatre(nodes.getLast(), copy));
     }
     assertOnlyOneUsherRuns();
     stop();
+    assertThat(OldFolders.formatOf(folder.resolve("n0"))).isEqualTo(Upgrade.FORMAT);
 
-    start();
+    start(writtenBy);
     Theatre.COPIES.forEach(copy -> assertChanged(new Theatre(nodes.getFirst(), copy)));
     assertOnlyOneUsherRuns();
   }
@@ -120,9 +132,10 @@ class OldFoldersTest {
                     .containsExactly("runs"));
   }
 
-  private void start() {
+  private void start(@Nullable String writtenBy) {
     for (int index = 0; index < 3; index++) {
-      nodes.add(Theatre.builder(folder, index, port).start());
+      NodeBuilder builder = Theatre.builder(folder, index, port);
+      nodes.add((writtenBy == null ? builder : builder.set("written-by", writtenBy)).start());
       ushers.add(Theatre.ushers(nodes.getLast()));
     }
     nodes.forEach(node -> node.awaitReady(PATIENCE));

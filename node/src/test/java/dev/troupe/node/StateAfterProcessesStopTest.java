@@ -34,7 +34,13 @@ class StateAfterProcessesStopTest {
     var hosts = new ThreadHosts(streams, remote.codec(), _ -> {});
     try (var service =
             StateService.open(
-                hosts, folder.resolve("state"), 1, remote.codec(), engine, remote::pidOf);
+                hosts,
+                folder.resolve("state"),
+                () -> true,
+                1,
+                remote.codec(),
+                engine,
+                remote::pidOf);
         hosts) {
       engine.close();
       SharedSet<String> orders = service.state().set("orders", String.class);

@@ -4,7 +4,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * A type of shared value. A key's type is its kind with the simple names of the classes in it, which a {@link dev.troupe.process.TypeName} keeps stable.
+ * A type of shared value. A key's type is its kind with the simple names of the classes in it,
+ * which a {@link dev.troupe.process.TypeName} keeps stable.
  *
  * @param <H> the handle through which it is used
  * @param <V> what reading it gives

@@ -2,7 +2,8 @@ package dev.troupe.state;
 
 /**
  * The sum of all that was added on any node. A subscriber is told each new sum. The sum is exact:
- * while no {@code long} holds it, reads fail and subscriptions end with {@link ArithmeticException}.
+ * while no {@code long} holds it, reads fail and subscriptions end with {@link
+ * ArithmeticException}.
  */
 public interface SharedCounter extends Shared<Long, Long> {
   /**

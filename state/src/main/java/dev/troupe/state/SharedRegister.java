@@ -9,6 +9,7 @@ import java.util.Set;
 public interface SharedRegister<T> extends Shared<Set<T>, Set<T>> {
   /**
    * Replaces the values that this node wrote since it started, or that the nodes in its reach have.
+   * It may do without one slow node.
    *
    * <p>If another version of the application wrote them, they may have fields or enum constants
    * that this version does not know. Those are kept, at the same place in the new value. Where

@@ -20,7 +20,9 @@ public sealed interface WriteOutcome {
     UNAVAILABLE,
     /** This node has too many writes in flight. Try again when some have ended. */
     OVERLOADED,
-    /** The key holds another type, or a class that is not registered, or a field has another type. */
+    /**
+     * The key holds another type, or a class that is not registered, or a field has another type.
+     */
     WRONG_TYPE,
     /**
      * A register holds fields or constants that only another version of the application knows, and

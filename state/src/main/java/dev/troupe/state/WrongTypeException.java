@@ -7,9 +7,13 @@ public final class WrongTypeException extends RuntimeException {
     super(describe(key, wanted, held));
   }
 
+  private WrongTypeException(String message) {
+    super(message);
+  }
+
   /** The key holds a record or enum whose name no registered class has. */
-  public WrongTypeException(String key) {
-    super(
+  public static WrongTypeException unregisteredIn(String key) {
+    return new WrongTypeException(
         ("'%s' holds a record or enum that is not registered here. If its class was moved or renamed,"
                 + " declare the old name in @TypeName's 'formerly'. Otherwise register it, or clear the value")
             .formatted(key));

@@ -1,5 +1,6 @@
 package dev.troupe.topics;
 
+import dev.troupe.process.TypeName;
 import java.util.HexFormat;
 
 /**
@@ -10,6 +11,7 @@ import java.util.HexFormat;
  *     retained.
  * @param offset rises by one with each message of the epoch; see {@link Numbering}
  */
+@TypeName("dev.troupe.topics.Position")
 public record Position(long epoch, long offset) {
   private static final int EPOCH_DIGITS = 16;
 

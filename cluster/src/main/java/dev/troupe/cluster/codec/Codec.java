@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * keys.
  *
  * <p>Classes, fields and enum constants are known by their names, so each may be added, removed or
- * reordered. Only a class with a {@link dev.troupe.process.TypeName} may be renamed. A field that the reader lacks is skipped. One that the writer lacks
- * reads as zero or false, also in a box, an empty string, {@code Bytes}, collection or {@code
- * Optional}, or else null. A field whose type has changed is unreadable, and never read as another
- * value.
+ * reordered. Only a class with a {@link dev.troupe.process.TypeName} may be renamed. A field that
+ * the reader lacks is skipped. One that the writer lacks reads as zero or false, also in a box, an
+ * empty string, {@code Bytes}, collection or {@code Optional}, or else null. A field whose type has
+ * changed is unreadable, and never read as another value.
  *
  * <p>The {@linkplain #encodeBriefly(Object) brief form} leaves those defaults out, so a new field
  * changes no bytes of a key until it is used.

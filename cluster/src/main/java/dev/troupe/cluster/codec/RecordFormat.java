@@ -97,6 +97,10 @@ final class RecordFormat extends NamedFormat {
     return components.keySet().stream().mapToInt(tag -> tag);
   }
 
+  Class<?> typeOf(int tag) {
+    return Objects.requireNonNull(components.get(tag)).type();
+  }
+
   String nameOf(int tag) {
     return type.getSimpleName() + "." + Objects.requireNonNull(components.get(tag)).name();
   }

@@ -98,7 +98,8 @@ final class UnknownParts {
               registry.find(type) instanceof RecordFormat format
                   && fields.entrySet().stream()
                       .anyMatch(
-                          field -> format.has(field.getKey()) && anyPartRead(field.getValue(), test));
+                          field ->
+                              format.has(field.getKey()) && anyPartRead(field.getValue(), test));
           case Items(_, var items) -> items.stream().anyMatch(item -> anyPartRead(item, test));
           case Entry(Tree key, Tree held) -> anyPartRead(key, test) || anyPartRead(held, test);
         };

@@ -3,6 +3,7 @@ package dev.troupe.cluster.membership;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.Bytes;
+import java.io.IOException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,10 +28,7 @@ final class Archive {
   /** Reads what an earlier start left. A damaged file is no worse than an empty disk. */
   void load(Consumer<Agreement> loaded) {
     host.offload(
-        () ->
-            disk.read(FILE)
-                .map(bytes -> new Change(Bytes.copyOf(bytes)).applyTo(Agreement.NONE))
-                .orElse(Agreement.NONE),
+        () -> read(disk),
         found -> {
           saved = found;
           loaded.accept(found);
@@ -39,6 +37,12 @@ final class Archive {
           LOG.error("Cannot read the saved view, so it must come from other nodes", failure);
           loaded.accept(Agreement.NONE);
         });
+  }
+
+  static Agreement read(Disk disk) throws IOException {
+    return disk.read(FILE)
+        .map(bytes -> new Change(Bytes.copyOf(bytes)).applyTo(Agreement.NONE))
+        .orElse(Agreement.NONE);
   }
 
   /** Starts a write, unless one is under way or none is needed. Call it until it has been done. */

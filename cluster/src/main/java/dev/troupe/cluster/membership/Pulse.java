@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
  */
 public record Pulse(long lineage, long beats) {
   /** Its name on the disk of membership. */
-  private static final String FILE = "pulse";
+  public static final String FILE = "pulse";
 
   static final Pulse NONE = new Pulse(0, 0);
 

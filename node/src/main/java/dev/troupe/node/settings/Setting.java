@@ -11,6 +11,7 @@ public enum Setting {
   BIND("bind"),
   SEEDS("seeds"),
   DATA("data"),
+  WRITTEN_BY("written-by"),
   TLS_CERTIFICATE("tls.certificate"),
   TLS_KEY("tls.key"),
   TLS_AUTHORITY("tls.authority"),

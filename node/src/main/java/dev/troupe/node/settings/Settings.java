@@ -2,6 +2,7 @@ package dev.troupe.node.settings;
 
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Group;
+import dev.troupe.state.upgrade.Encoding;
 import dev.troupe.topics.Retention;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
  * A node's settings, checked.
  *
  * @param dataFolder absent only for a node on its own, which then uses a temporary one
+ * @param writtenBy which builds wrote a data folder of format 3, if the operator has said
  * @param network absent for a node on its own
  * @param admin absent for a node with no admin endpoint
  */
@@ -20,6 +22,7 @@ public record Settings(
     String name,
     String zone,
     Optional<Path> dataFolder,
+    Optional<Encoding> writtenBy,
     Optional<Network> network,
     Optional<Admin> admin,
     Optional<Integer> shards,
@@ -56,6 +59,7 @@ public record Settings(
         sheet.get(Setting.NAME, Settings::word).orElse("local"),
         sheet.get(Setting.ZONE, Settings::word).orElse("default"),
         sheet.path(Setting.DATA),
+        sheet.get(Setting.WRITTEN_BY, Encoding::ofBuilds),
         network(sheet),
         admin(sheet),
         sheet.get(Setting.SHARDS, text -> number(text, 4_096)),

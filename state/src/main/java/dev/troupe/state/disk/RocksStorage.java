@@ -13,8 +13,10 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -43,6 +45,7 @@ public final class RocksStorage implements Storage, Table {
 
   private final Path directory;
   private final @Nullable Path outsideMark;
+  private final BooleanSupplier mayOpen;
   private @Nullable RocksDB database;
   private @Nullable Watermark synced;
   private @Nullable Watermark syncedOutside;
@@ -58,17 +61,28 @@ public final class RocksStorage implements Storage, Table {
 
   /** Touches nothing until it is opened. */
   public RocksStorage(Path directory) {
-    this(directory, null);
+    this(directory, null, () -> true);
   }
 
-  private RocksStorage(Path directory, @Nullable Path outsideMark) {
+  private RocksStorage(Path directory, @Nullable Path outsideMark, BooleanSupplier mayOpen) {
     this.directory = directory;
     this.outsideMark = outsideMark;
+    this.mayOpen = mayOpen;
   }
 
   /** One that also notes beside its directory how far it has come, for {@link #isBehindItsMark}. */
   public static RocksStorage markedOutside(Path directory) {
-    return new RocksStorage(directory, outsideMarkOf(directory));
+    return markedOutside(directory, () -> true);
+  }
+
+  /** The same, with a say in when it {@link #mayOpen}. */
+  public static RocksStorage markedOutside(Path directory, BooleanSupplier mayOpen) {
+    return new RocksStorage(directory, outsideMarkOf(directory), mayOpen);
+  }
+
+  /** Whether a build that marks what it has synced has opened the store in a directory. */
+  public static boolean hasMark(Path directory) {
+    return !Files.notExists(directory.resolve(Watermark.FILE));
   }
 
   private static Path outsideMarkOf(Path directory) {
@@ -159,6 +173,29 @@ public final class RocksStorage implements Storage, Table {
       mark(database.getLatestSequenceNumber());
       milestones = new Milestones(database);
       return this;
+    } catch (IOException | RocksDBException | UnsatisfiedLinkError failure) {
+      throw failed("open", failure);
+    }
+  }
+
+  @Override
+  public boolean mayOpen() {
+    return mayOpen.getAsBoolean();
+  }
+
+  /** Opens what is there, if anything is, and changes no file. */
+  public synchronized Optional<Table> openToRead() {
+    try {
+      long sequence = Watermark.readIfPresent(directory.resolve(Watermark.FILE));
+      if (Files.notExists(directory) || (sequence == 0 && !hasData())) {
+        return Optional.empty();
+      }
+      RocksLibrary.load();
+      try (var options = new Options()) {
+        checkWhole(sequence, options);
+        database = RocksDB.openReadOnly(options, directory.toString());
+      }
+      return Optional.of(this);
     } catch (IOException | RocksDBException | UnsatisfiedLinkError failure) {
       throw failed("open", failure);
     }

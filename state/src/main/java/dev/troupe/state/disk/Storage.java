@@ -5,6 +5,11 @@ public interface Storage {
   /** Opens what is there, or an empty table. Whatever was opened before is closed first. */
   Table open();
 
+  /** Whether it may be opened yet. It does not block. */
+  default boolean mayOpen() {
+    return true;
+  }
+
   /** How much memory may hold recent rows, which spares the table most of its work. */
   long memoryBytes();
 

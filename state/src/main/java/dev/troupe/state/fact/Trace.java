@@ -48,7 +48,7 @@ public final class Trace {
   }
 
   /** The value of a trace: the dots that a delta removes, and the baselines that go with that. */
-  private static Bytes value(Dots dots, List<Row> baselines) {
+  public static Bytes value(Dots dots, List<Row> baselines) {
     var out = new ByteSink();
     write(out, dots.encode());
     for (Row baseline : baselines) {

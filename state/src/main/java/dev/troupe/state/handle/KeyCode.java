@@ -3,6 +3,7 @@ package dev.troupe.state.handle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.process.TypeName;
 import dev.troupe.process.message.Shape;
 import dev.troupe.state.Kind;
 import java.io.IOException;
@@ -72,6 +73,11 @@ record KeyCode(List<Class<?>> types, boolean isClosed) {
     return new KeyCode(types, isClosed);
   }
 
+  /** Whether they are all known by a {@link TypeName}, wherever their classes lie. */
+  boolean hasDeclaredNames() {
+    return isClosed && types.stream().allMatch(type -> type.isAnnotationPresent(TypeName.class));
+  }
+
   private static Stream<Class<?>> keysOf(Kind<?, ?> kind) {
     return switch (kind) {
       case Kind.OfSet<?> set -> Stream.of(set.element());
@@ -87,7 +93,8 @@ record KeyCode(List<Class<?>> types, boolean isClosed) {
     }
     Type[] parts =
         switch (type) {
-          case Class<?> plain when plain.isPrimitive() || plain.isEnum() || !Spellings.mayDiffer(plain) ->
+          case Class<?> plain
+              when plain.isPrimitive() || plain.isEnum() || !Spellings.mayDiffer(plain) ->
               new Type[0];
           case Class<?> plain when Shape.of(plain) instanceof Shape.Composite record ->
               record.components().stream().map(part -> part.genericType()).toArray(Type[]::new);

@@ -147,7 +147,9 @@ record Location(
   }
 
   private RuntimeException explained(DecodeException unreadable) {
-    return unreadable.unregisteredType().isPresent() ? new WrongTypeException(key) : unreadable;
+    return unreadable.unregisteredType().isPresent()
+        ? WrongTypeException.unregisteredIn(key)
+        : unreadable;
   }
 
   /** The children under which anything changed. */
@@ -188,7 +190,7 @@ record Location(
   }
 
   private Mutation.@Nullable Records records() {
-    return stem == null ? null : new Mutation.Records(stem, codec);
+    return stem != null && spellings.mayHaveMoved(stem) ? new Mutation.Records(stem, codec) : null;
   }
 
   /** Writes at this place. */
@@ -311,9 +313,7 @@ record Location(
         .map(row -> level.above(row.place()))
         .distinct()
         .filter(
-            stored ->
-                stored.equals(place)
-                    || spellings.respell(stored, collection).equals(place))
+            stored -> stored.equals(place) || spellings.respell(stored, collection).equals(place))
         .flatMap(spelling -> moved(rows, spelling))
         .toList();
   }

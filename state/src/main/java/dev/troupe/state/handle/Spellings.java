@@ -83,6 +83,7 @@ final class Spellings {
 
   private final Lookouts lookouts;
   private final Set<Kind<?, ?>> used = ConcurrentHashMap.newKeySet();
+  private final Set<String> movable = ConcurrentHashMap.newKeySet();
 
   Spellings(Gateway gateway, Codec codec) {
     this.gateway = gateway;
@@ -145,12 +146,22 @@ final class Spellings {
   /** Lets this node take over the searches that another with the same code has left for a kind. */
   void onUsed(Kind<?, ?> kind, String type) {
     KeyCode code = KeyCode.of(kind);
+    if (!code.hasDeclaredNames()) {
+      movable.add(type);
+    }
     if ((code.types().isEmpty() && code.isClosed()) || !used.add(kind)) {
       return;
     }
     var fingerprint = new CompletableFuture<Optional<Bytes>>();
     gateway.add(new Decoder(type, fingerprint, this::searchFor));
     gateway.processes().execute(() -> fingerprint.complete(code.fingerprint()));
+  }
+
+  /**
+   * Whether the elements or keys at a place of a kind that is in use go by their classes' names.
+   */
+  boolean mayHaveMoved(Bytes place) {
+    return movable.contains(Places.type(place));
   }
 
   private SpellingSearch searchFor(Fence fence) {
@@ -177,7 +188,7 @@ final class Spellings {
         own = Places.child(own, codec.encodeBriefly(value));
       } catch (DecodeException unreadable) {
         if (unreadable.unregisteredType().isPresent()) {
-          throw new WrongTypeException(stem.key());
+          throw WrongTypeException.unregisteredIn(stem.key());
         }
         // What else this version cannot read is equal to none of its values.
         return place;

@@ -162,8 +162,7 @@ public final class Replica {
                 found
                     .filter(answer -> backlog.hasRoom(from, answer.bytes()))
                     .ifPresentOrElse(
-                        answer -> answers.add(from, answer, Delta.weight(1, answer.bytes())),
-                        busy),
+                        answer -> answers.add(from, answer, Delta.weight(1, answer.bytes())), busy),
             () -> (queue.isFailing() ? decline : busy).run());
   }
 

@@ -31,6 +31,7 @@ public final class StoreQueue {
   private static final Logger LOG = LoggerFactory.getLogger(StoreQueue.class);
   private static final int CLIENTS_PER_TURN = 2048;
   private static final int REPAIR_PER_TURN = 16_384;
+  private static final Duration BEFORE_ASKING_AGAIN = Duration.ofMillis(50);
   private static final Duration BEFORE_REOPENING = Duration.ofSeconds(2);
 
   /** Counted one by one, so that a pause of the whole node is not taken for a hang. */
@@ -85,6 +86,10 @@ public final class StoreQueue {
 
   /** Opens the store. Jobs wait for that, unless it takes so long that it counts as hung. */
   public void open() {
+    if (!storage.mayOpen()) {
+      host.schedule(BEFORE_ASKING_AGAIN, this::open);
+      return;
+    }
     opening = true;
     watchForHang();
     boolean setAside = damaged && hasOtherCopies;

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Shared state on one node, from the installing of its protocol to the closing of its disk. */
@@ -73,12 +74,20 @@ public final class StateService implements AutoCloseable {
   }
 
   /**
-   * Installs the protocol on a real node. Its store in {@code folder} opens when the hosts start.
+   * Installs the protocol on a real node. Its store in {@code folder} opens when the hosts have
+   * started and it may.
    */
   public static StateService open(
-      Hosts hosts, Path folder, int copies, Codec codec, Engine engine, PidMapping pids) {
+      Hosts hosts,
+      Path folder,
+      BooleanSupplier mayOpen,
+      int copies,
+      Codec codec,
+      Engine engine,
+      PidMapping pids) {
     var processes = new EnginePort(engine, pids, Thread::startVirtualThread);
-    return new StateService(hosts, RocksStorage.markedOutside(folder), copies, codec, processes);
+    return new StateService(
+        hosts, RocksStorage.markedOutside(folder, mayOpen), copies, codec, processes);
   }
 
   /** See {@link RocksStorage#progressOf}. */

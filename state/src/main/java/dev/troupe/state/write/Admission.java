@@ -116,7 +116,8 @@ public final class Admission {
     return switch (mutation) {
       case Add(var key, var places, var _) ->
           order.enter(key, places.size() == 1 ? Omissions.leafOf(places.getFirst()) : null, true);
-      case Increment(var key, var place, var _, var _) -> order.enter(key, Omissions.leafOf(place), true);
+      case Increment(var key, var place, var _, var _) ->
+          order.enter(key, Omissions.leafOf(place), true);
       case Replace(var key, var place, var _, var _, var _) ->
           order.enter(key, Omissions.leafOf(place), false);
       case Remove(var key, var scope, var _, var isLeaf, var _, var _) ->

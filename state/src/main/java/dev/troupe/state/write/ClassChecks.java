@@ -48,7 +48,9 @@ final class ClassChecks {
   private void onObserved(Mutation.Records records, Attempt attempt, Answer seen, Runnable then) {
     String key = attempt.mutation.key();
     if (seen.slice().rows().stream().anyMatch(row -> hasUnregisteredType(row, records.codec()))) {
-      attempt.decline(WriteOutcome.Why.WRONG_TYPE, new WrongTypeException(key).getMessage());
+      attempt.decline(
+          WriteOutcome.Why.WRONG_TYPE,
+          String.valueOf(WrongTypeException.unregisteredIn(key).getMessage()));
       return;
     }
     if (seen.caughtUp()

@@ -33,7 +33,7 @@ public sealed interface Mutation {
     return key().length();
   }
 
-  /** A collection whose elements or keys are records or enums, and the codec that knows those. */
+  /** A collection whose elements or keys go by the names of their classes, and their codec. */
   record Records(Bytes collection, Codec codec) {}
 
   /** Adds a row at each of some places of one type. */
@@ -96,7 +96,8 @@ public sealed interface Mutation {
   }
 
   /** Adds to this node's share of a counter. */
-  record Increment(String key, Bytes place, long amount, @Nullable Records within) implements Mutation {}
+  record Increment(String key, Bytes place, long amount, @Nullable Records within)
+      implements Mutation {}
 
   /** Gives a process of this node an entry under the root of a type, or a new one. */
   record Track(String key, Bytes root, Pid<?> process, Bytes metadata) implements Mutation {

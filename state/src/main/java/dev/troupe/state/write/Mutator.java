@@ -130,7 +130,8 @@ public final class Mutator {
       case Add add -> classChecks.check(add.within(), attempt, () -> add(shard, add, attempt));
       case Replace replace -> replace(shard, replace, attempt);
       case Remove remove -> remove(shard, remove, attempt);
-      case Increment it -> classChecks.check(it.within(), attempt, () -> increment(shard, it, attempt));
+      case Increment it ->
+          classChecks.check(it.within(), attempt, () -> increment(shard, it, attempt));
       case Track track -> track(shard, track, attempt);
       case Untrack untrack -> untrack(shard, untrack, attempt);
       case Resend resend -> send(resend, attempt);

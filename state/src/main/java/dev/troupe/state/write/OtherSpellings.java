@@ -77,7 +77,10 @@ record OtherSpellings(
     return !own.isEmpty() && observed.stream().map(Omissions::of).anyMatch(own::clashWith);
   }
 
-  private void onFound(@Nullable List<Bytes> places, @Nullable Throwable failure, Consumer<Map<Bytes, Answer>> then) {
+  private void onFound(
+      @Nullable List<Bytes> places,
+      @Nullable Throwable failure,
+      Consumer<Map<Bytes, Answer>> then) {
     if (failure != null && failure.getCause() instanceof WrongTypeException unregistered) {
       attempt.decline(WriteOutcome.Why.WRONG_TYPE, String.valueOf(unregistered.getMessage()));
     } else if (places == null) {

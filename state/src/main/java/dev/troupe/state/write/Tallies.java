@@ -101,7 +101,9 @@ final class Tallies {
   Delta add(int shard, Mutation.Increment increment) {
     long serial = mint.next(shard);
     Tally tally = open.get(counter(increment));
-    if (tally == null || tally.share.writer() != mint.writer(serial) || !Share.hasRoom(tally.total, increment.amount())) {
+    if (tally == null
+        || tally.share.writer() != mint.writer(serial)
+        || !Share.hasRoom(tally.total, increment.amount())) {
       Bytes place = Places.withNumber(increment.place(), serial);
       tally = new Tally(shard, new Share(increment.key(), place, mint.writer(serial)));
       remember(increment, tally);

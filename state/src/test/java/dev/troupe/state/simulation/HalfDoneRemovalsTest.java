@@ -226,8 +226,10 @@ class HalfDoneRemovalsTest {
     story.loseDisksAndHeal(List.of(first), away);
   }
 
+  /** One that has outwaited a silent node is sent for longer, and a heal must not complete it. */
   private void awaitUnknown(Write write) {
     assertThat(story.await(write.outcome())).isInstanceOf(WriteOutcome.Unknown.class);
+    story.pass(1_500);
   }
 
   private boolean holdsKey(Machine machine) {

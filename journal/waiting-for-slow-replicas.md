@@ -1,0 +1,22 @@
+# Waiting for slow replicas
+
+A remove takes away the rows that it has observed. It used to give up on any node that took over 150 ms, so on a slow link an acknowledged
+remove could do nothing ([S60](bugs/S60-a-remove-on-a-slow-link-has-no-effect.md)). The question is how many nodes in reach it may do without.
+
+| It leaves out | It misses an add | While one home is silent | While one home's disk hangs |
+| --- | --- | --- | --- |
+| Any that are slow, as before | whenever the remover is slow | under 0.25 s | acknowledged |
+| One slow node, after asking every member | that is unacknowledged, or whose other two disks are lost or beyond a cut | under 0.25 s | acknowledged |
+| None | only beyond a cut | up to 3.0 s, until the stream ends | refused, for 20 s |
+
+The times are from the simulator, with five nodes. Both of the last two were built; they differ in one number, in `Query.Purpose.slowNodesLeftOut`.
+
+**A removal leaves out none.** Its miss undoes what the caller asked for, with no sign. **A `set` leaves out one.** Its miss leaves two values, which readers must expect anyway,
+and a kept process's fence takes away its own. An increment takes nothing away, and waits for nobody who is slow. Presence observes nothing.
+
+## What that changed
+
+- The observation had 3 s, just what a stream needs to end. A remove that was made as a home fell silent was therefore at risk of being refused. While it lacks an answer that it needs, it has 4 s.
+- A full queue, and too many traces, were answered like a failed disk, with "cannot say". They are now "busy", and are asked again. A failed disk counts like a cut.
+- `WritesTest#theSilentDeathOfAHomeDelaysNoWriteByMoreThanAQuarterOfASecond` held removes to 250 ms, which this rule cannot meet. Their 250 ms now count from the end of the streams. Adds are held as before.
+- In `HalfDoneRemovalsTest` a write is now sent 3 s later, so it was still being sent at the heal, and was no longer half done. The tests wait for its delivery to end.
