@@ -27,10 +27,11 @@ and that three at once lose only keys that had no other home, with the warning.
 Nothing.
 
 ## What is left
-Writes are still lost if an operator puts back three folders against the guide. `FormerMembersTest.aWriteOutlivesTheRollbackOfAllItsHomes` shows that, and is expected to fail.
+Writes are still lost if an operator puts back three folders against the guide. That is among the limits in the README.
 No fix is possible: the write was on three disks, and now is on none. More copies would only raise the number.
 Nor can the loss always be told. If three nodes acknowledge a write beyond a cut, and are rolled back to the moment of that cut, every disk and every message is as if they had crashed at that moment and the write had never been made.
-The warning that names the shards ends when one of the homes restarts; the list stays. There is neither for a rollback that goes unnoticed. It can be a false alarm after a full restore of backups that were taken one stopped node after another, and after a power cut of machines that nothing identifies.
+The loss is now [recorded in the view](../the-horizon.md), in place of `RollbackWatch`, and stays until an operator accepts it. `FormerMembersTest.theirLossStaysOnRecordUntilAnOperatorAcceptsIt` demands that, in place of the test that demanded the write.
+There is no record of a rollback that goes unnoticed. It can be a false alarm after a full restore of backups that were taken one stopped node after another, and after a power cut of machines that nothing identifies.
 
 ## Cost
 One more field in the vitals that nodes exchange for `status`. After three disks were lost or put back together, `byAllHomes` is false until `bin/troupe down` has been given the ids that `status` lists. That includes a full restore from snapshots of running nodes.

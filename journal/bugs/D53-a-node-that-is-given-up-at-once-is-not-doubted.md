@@ -7,9 +7,9 @@
 **Cause.** A view does not say why a node has come off the list. `Departures` takes one that was in reach within the last second to have handed over.
 By reading, the same holds for a leaving member, for a listed start that is given up by its id while it runs and is in reach, and for up to 4 s after a loss of power, since streams outlive that by 3 s.
 
-**Fix.** None; it is open. Wait 5 s after a node has stopped before you give it up. A cure would have the agreement say which nodes were given up, which changes its format on the wire and on disk.
+**Fix.** The view lists the starts that were given up, until [the horizon](../the-horizon.md) passes them. `Departures` is gone.
 
-**Test.** `GivenUpTest#soDoesOneThatDiesInItsHandoverAndIsGivenUpAtOnce`, which is expected to fail. It was not tried on real nodes.
+**Test.** `GivenUpTest#soDoesOneThatDiesInItsHandoverAndIsGivenUpAtOnce`. It was not tried on real nodes.
 
 **What failed on the way.** To doubt every node that comes off the list made that test pass. But a node that has handed over in order then keeps agreed reads unsure for as long as two others are away, and `DepartingInDoubtTest#aNodeWithAWholeStoreLeavesNoDoubt` failed.
 

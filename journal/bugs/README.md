@@ -46,13 +46,13 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S5](S5-a-store-with-many-fences-never-opens.md). A store with millions of fences can never be opened again
 - [S6](S6-many-reads-of-a-large-value.md). Many reads of one large value kill the node that answers them
 - [S7](S7-a-large-removal-kills-its-sender.md). A large removal makes a message of over 72 MiB, and the node that sends it dies
-- [S8](S8-old-writers-make-heals-slow.md). After some thousands of starts, every heal misses the 3 s and sends hundreds of megabytes (partly fixed) (*open*)
-- [S9](S9-a-rolling-restart-forgets-a-removed-node.md). A rolling restart makes the cluster forget a removed node, whose old add then undoes a remove (*open*)
-- [S10](S10-a-disk-that-comes-back-undoes-a-remove.md). A disk that comes back after an empty one undoes a remove (*open*)
+- [S8](S8-old-writers-make-heals-slow.md). After some thousands of starts, every heal misses the 3 s and sends hundreds of megabytes
+- [S9](S9-a-rolling-restart-forgets-a-removed-node.md). A rolling restart makes the cluster forget a removed node, whose old add then undoes a remove
+- [S10](S10-a-disk-that-comes-back-undoes-a-remove.md). A disk that comes back after an empty one undoes a remove
 - [S11](S11-changed-records-as-elements-and-keys.md). After a record has changed, elements cannot be removed and map entries split in two
 - [S12](S12-a-disk-that-hangs-while-it-opens.md). A disk that hangs while the store opens keeps every other restarting node from becoming ready
 - [S13](S13-chosen-names-remove-other-entries.md). A process that joins two groups with chosen names removes other processes' entries
-- [S14](S14-many-counters-add-rows.md). Beyond 100,000 counters on a node, each increment adds a row for ever (*open*)
+- [S14](S14-many-counters-add-rows.md). Beyond 100,000 counters on a node, each increment adds a row for ever
 - [S15](S15-a-damaged-log-drops-commits.md). A flipped bit in RocksDB's log drops all later commits without a word
 - [S16](S16-a-backup-lacks-a-write.md). A backup can lack a write that was acknowledged before it
 - [S17](S17-a-remove-misses-an-add-on-stand-ins.md). A remove misses an acknowledged add that nodes in its reach have
@@ -228,7 +228,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D2](D2-a-node-on-a-hung-disk-never-exits.md). A node that fails while its disk hangs never exits
 - [D3](D3-starting-on-a-hung-disk.md). A node that starts on a disk that hangs keeps every later start from becoming ready
 - [D4](D4-a-blocked-log-blocks-the-watchdog.md). When the log blocks, the watchdog blocks too
-- [D5](D5-putting-back-three-folders-loses-writes.md). The guide called it harmless to put back some folders, and three lose writes (*open*)
+- [D5](D5-putting-back-three-folders-loses-writes.md). The guide called it harmless to put back some folders, and three lose writes (*a limit*)
 - [D6](D6-down-counts-an-empty-disk-as-a-copy.md). `bin/troupe down` takes a home with an empty disk for a copy
 - [D7](D7-the-token-goes-to-a-stranger-on-a-stale-port.md). After a node is killed, `bin/troupe` sends the token to whoever has its port
 - [D8](D8-a-drain-leaves-too-few-nodes.md). A drain that would leave fewer than three nodes is not refused
@@ -276,7 +276,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D50](D50-a-given-up-node-no-longer-counts.md). A node that was given up no longer counts as a missing disk, so an agreed read is wrongly `byAllHomes`
 - [D51](D51-a-refused-leave-does-not-say-what-it-waits-for.md). A leave is refused for "nodes that are away" while all nodes run, and does not say which
 - [D52](D52-a-namesake-hides-a-given-up-disk.md). A namesake that joins with an empty disk hides that a node was given up
-- [D53](D53-a-node-that-is-given-up-at-once-is-not-doubted.md). A node that dies in its handover and is given up at once does not count as a missing disk (*open*)
+- [D53](D53-a-node-that-is-given-up-at-once-is-not-doubted.md). A node that dies in its handover and is given up at once does not count as a missing disk
 - [D54](D54-an-editor-changes-what-a-file-means.md). An editor changes what a secret, a bundle or a settings file means
 - [D55](D55-a-comment-becomes-a-folder.md). A comment after a path starts the node on an empty folder
 - [D56](D56-a-framework-cuts-the-drain-short.md). A framework that closes the node on SIGTERM cuts its drain short

@@ -21,8 +21,10 @@ A folder notices by itself if only `state` is gone, empty or older. After each c
 
 **Cost.** After a disk is replaced or rolled back, `status` warns, and fences stay, until `bin/troupe down` is given the old start's id. One small synced write every 5 s on each node, and an unsynced one with each commit. A report has a field more, there is one more message, and the saved view has a new format; the old one is still read.
 
-**Left.** A rollback goes unnoticed if nobody has heard a count that the snapshot lacks: it was taken in the last 5 s before the node was last heard, or later; or all who heard it have restarted or are away. A rollback of `state` alone does only after a power cut, to a snapshot of the last half minute or so, for which `state.mark` was not written out yet.
-If the newer content comes back later still, its unconfirmed add can undo a remove. `LateWritesTest.norDoesItIfItsFolderWasRolledBackInPlaceAndThenForwardAgain` shows that, and is expected to fail.
+**Mended since** by [the horizon](../the-horizon.md). A rollback needs a restart, so the newer content is stale before any fence goes, and nobody need notice it. History 3 below is the loss of three disks. The rest of this page is from before that.
+
+**Left then.** A rollback goes unnoticed if nobody has heard a count that the snapshot lacks: it was taken in the last 5 s before the node was last heard, or later; or all who heard it have restarted or are away. A rollback of `state` alone does only after a power cut, to a snapshot of the last half minute or so, for which `state.mark` was not written out yet.
+If the newer content comes back later still, its unconfirmed add can undo a remove. `LateWritesTest.norDoesItIfItsFolderWasRolledBackInPlaceAndThenForwardAgain` shows that, and now passes.
 
 **Why that is left.** Take three histories. In each, node A is cut off, and a kept process then removes an element of a set on the other side.
 1. A crashes at the moment of the cut, and starts again.

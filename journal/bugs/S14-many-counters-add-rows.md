@@ -14,8 +14,9 @@ A dormant share that a reset had closed from an older row kept its room for ever
 **What failed on the way.** Going on from whatever own row is observed was dropped on paper: a replica that lags may show an older row, or one of a share that was closed.
 No other cure was built. Without the limit, the heap of a node that writes to very many counters would have no bound in place of the disks.
 
-**Still open.** Beyond 8 million counters on one start of a node, shares are forgotten as before. `DormantSharesTest#aShareWakesHoweverManyAreDormant` shows that on `DormantShares` alone, and is marked as expected to fail. No test of a whole node is that large.
+**Mended since.** The two dots lay on the heap, so there was a limit of 8 million, beyond which shares were forgotten as before. A dormant share now lies in the node's own store, with its total, and is looked up beside the increment's observation.
+That also wakes a share whose last increment was not acknowledged. A note is void after a restart, and after any change of a note that may have failed. `ManyCountersTest` checks both. `DormantSharesTest` tested the limit, and went with it.
 
-**Cost.** Up to 16 bytes of heap for each dormant share. In a shard that has any, a first increment reads all rows of its counter and not just one. Not measured.
+**Cost.** Beyond 100,000 counters, an increment of any other costs a look-up and a small write on its own node, which shares a sync. Not measured.
 
 **Review.** By reading: a share wakes only from its newest row, and a reset closes it while it is dormant too. Nothing was found.

@@ -1,4 +1,4 @@
-# S8. After some thousands of starts, every heal misses the 3 s and sends hundreds of megabytes (partly fixed)
+# S8. After some thousands of starts, every heal misses the 3 s and sends hundreds of megabytes
 
 **Found by** the search for bugs at `fd9fed19`, in shared state.
 
@@ -15,7 +15,7 @@ A store that opens also packs the writers that have no row and no gap into two a
 **What failed on the way.** Retiring writers was not built. A home that has forgotten one cannot tell a removed row on an old disk from an acknowledged one that was long away: to take it undoes a remove, and to drop it loses a write.
 So writers would need ids that are ordered, and all disks, even those that are away for long, would have to agree up to which id they have seen everything.
 
-**Still open.** Heap and disk still grow with every start. A writer that has a row or a gap, or that has ended since this node's own start, takes its full size. `OldWritersTest#writersThatHaveEndedAndLeftNoRowAreForgotten` is expected to fail. A pull grows with the square root of the writers, and hashing them is linear.
+**The rest** was mended by [the horizon](../the-horizon.md), since a disk that was long away is no longer merged. Writers that have ended without a row are retired. `OldWritersTest#writersThatHaveEndedAndLeftNoRowAreForgotten` shows that.
 
 **Cost.** Protocol: a field more in `Pull.Want` and in `Supply`. With a digest, a pull takes a second round trip whenever a new writer differs. A ledger looks in one more array for a writer; that was not measured.
 

@@ -20,4 +20,5 @@ The same late add must be dropped in one and kept in the other. To drop all that
 **Cost.** While any node is listed, a hidden row stays on disk for each element that a kept process has removed, and each register that one has set. Doing so again adds none.
 `status` warns for so long, and `bin/troupe down` ends it. A node that an operator has given up is no longer waited for, and nor is one that 1,000 later ones have pushed off the list.
 
-**Left.** That growth has no bound. `ComingBackTest.fencesForANodeThatNeverComesBackStayWithinABound` shows it, and is expected to fail.
+**Mended since** by [the horizon](../the-horizon.md). The proof above assumes that the returning disk is taken in, and with one or two missing it need not be. Fences now go without `down`.
+While three are missing together the proof stands, and fences wait. `ComingBackTest` has both: `fencesGoOnceTheHorizonHasPassedTwoNodesThatNeverComeBack` and `butTheyStayWhileThreeAreMissing`. They replace its two tests of S9.

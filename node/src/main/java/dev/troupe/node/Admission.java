@@ -39,7 +39,6 @@ final class Admission {
   private final Hosts hosts;
   private final DataFolder folder;
   private final Lifetime lifetime;
-  private final RollbackWatch rollbacks;
   private final CompletableFuture<Void> admitted = new CompletableFuture<>();
   private final CompletableFuture<Void> ready;
   private volatile @Nullable View view;
@@ -51,14 +50,12 @@ final class Admission {
       LongSupplier settledView,
       CompletableFuture<?> serving,
       Removal removal,
-      RollbackWatch rollbacks,
       Lifetime lifetime)
       throws IOException {
     this.settings = settings;
     this.hosts = hosts;
     this.folder = folder;
     this.lifetime = lifetime;
-    this.rollbacks = rollbacks;
     name = settings.name();
     ready = CompletableFuture.allOf(admitted, serving);
     var disk =
@@ -136,9 +133,6 @@ final class Admission {
   }
 
   private void onView(View newer) {
-    if (membership.hasOldFolder()) {
-      rollbacks.onView(newer);
-    }
     hosts.publish(newer);
     ClusterEvents.record(newer);
     if (view == null) {

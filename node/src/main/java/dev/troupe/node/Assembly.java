@@ -56,7 +56,6 @@ final class Assembly {
   final Subject subject;
   private final @Nullable Transport transport;
   private final StallWatch stalls;
-  private final RollbackWatch rollbacks;
 
   Assembly(Settings settings, List<Class<?>> messages, Lifetime lifetime) throws IOException {
     DataFolder folder = lifetime.own(openFolder(settings));
@@ -131,17 +130,8 @@ final class Assembly {
             folder.wasLeftInDoubt(),
             () -> replacement.onReplaced(engine.id(), remote.codec()),
             lifetime);
-    rollbacks = new RollbackWatch(state);
     admission =
-        new Admission(
-            settings,
-            hosts,
-            folder,
-            this::settledView,
-            whenServing(),
-            removal,
-            rollbacks,
-            lifetime);
+        new Admission(settings, hosts, folder, this::settledView, whenServing(), removal, lifetime);
     departure =
         new Departure(names, admission.membership, this::absentWhileInDoubt, engine, lifetime);
     stalls = new StallWatch(settings.name(), scheduler, new Abort(lifetime, transport));
@@ -209,7 +199,6 @@ final class Assembly {
         topics,
         stalls::count,
         () -> phase(lifetime),
-        rollbacks::rollback,
         Optional.ofNullable(transport).map(network -> network::statistics),
         tls.isPresent()
             ? Optional.of(expiry(tls.get().certificate(), tls.get().authority()))

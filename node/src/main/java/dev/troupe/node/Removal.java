@@ -1,5 +1,6 @@
 package dev.troupe.node;
 
+import dev.troupe.cluster.protocol.Custody;
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
@@ -55,6 +56,16 @@ final class Removal implements Handover, AutoCloseable {
   @Override
   public void onView(View view) {
     state.onView(view);
+  }
+
+  @Override
+  public void onOldFolder() {
+    state.onOldFolder();
+  }
+
+  @Override
+  public Custody custody() {
+    return state.custody();
   }
 
   @Override

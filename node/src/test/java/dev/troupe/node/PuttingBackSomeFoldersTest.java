@@ -10,6 +10,8 @@ import dev.troupe.node.admin.Endpoint;
 import dev.troupe.node.admin.Json;
 import dev.troupe.node.inspect.Status;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
@@ -86,36 +88,69 @@ class PuttingBackSomeFoldersTest {
         .contains("n0, n1, n2");
   }
 
-  /** S10. The folder is the same, and its node had stopped in order. */
+  /** S10. It counts as another disk, until the horizon has passed that. */
   @Test
-  void aFolderWhoseStoreWasMovedAwayCountsAsAnotherDisk() throws IOException {
-    assertThat(restart(List.of("n0"), List.of()).warnings()).isEmpty();
+  void aStoreThatWasMovedAwayIsStaleWhenItComesBack() throws IOException {
+    Path store = folder.resolve("n0/data/state");
     Objects.requireNonNull(nodes.get("n0")).close();
-    Files.move(folder.resolve("n0/data/state"), folder.resolve("n0/state"));
+    Files.move(store, folder.resolve("n0/state"));
+    restart(List.of("n0"), List.of());
+    await().atMost(PATIENCE).until(() -> status().warnings().isEmpty());
+    assertThat(lostWrites()).isEmpty();
 
+    Objects.requireNonNull(nodes.get("n0")).close();
+    Files.move(store, folder.resolve("n0/newer-state"));
+    Files.move(folder.resolve("n0/state"), store);
     Status status = restart(List.of("n0"), List.of());
 
-    assertThat(status.warnings()).singleElement().asString().contains("not handed over: [n0");
+    assertThat(status.warnings()).anyMatch(it -> it.startsWith("n0 has set aside a store"));
+    try (Stream<Path> files = Files.list(store.getParent())) {
+      assertThat(files).anyMatch(it -> it.getFileName().toString().startsWith("state.stale-"));
+    }
     assertThat(lostWrites()).isEmpty();
   }
 
-  /** S10. No node runs that has heard of the newer stores. */
+  /** S10. No node runs that has heard of the newer stores. With three, the list stays. */
   @Test
-  void soDoesOneWhoseStoreAloneWasRolledBackOrEmptied() throws IOException {
+  void aFolderWhoseStoreAloneWasRolledBackEmptiedOrMovedAwayCountsAsAnotherDisk()
+      throws IOException {
     await().until(() -> status().problems().isEmpty());
     stopAll();
-    Files.move(folder.resolve("n0/data/state"), folder.resolve("n0/state"));
+    for (String name : List.of("n0", "n1", "n2")) {
+      Files.move(folder.resolve(name + "/data/state"), folder.resolve(name + "/state"));
+    }
     Files.move(folder.resolve("n0/backup/state"), folder.resolve("n0/data/state"));
-    Files.move(folder.resolve("n1/data/state"), folder.resolve("n1/state"));
     Files.createDirectory(folder.resolve("n1/data/state"));
 
     Status status = restart(ALL, List.of());
 
-    assertThat(status.warnings())
-        .singleElement()
-        .asString()
-        .contains("not handed over: [n0", ", n1");
+    assertThat(status.removed()).map(id -> id.substring(0, 2)).containsExactly("n0", "n1", "n2");
+    assertThat(lostWrites())
+        .allMatch(key -> List.of("n0", "n1", "n2").containsAll(witness().state().homes(key)));
+  }
+
+  /** D5. They are from before the horizon, and have the only copies that are left. */
+  @Test
+  void threeStaleFoldersKeepWhatTheyHadAndTheWarningStaysUntilItIsAccepted() throws IOException {
+    List<String> three = List.of("n0", "n1", "n2");
+    stopAll();
+    for (String name : three) {
+      Files.move(folder.resolve(name + "/backup"), folder.resolve(name + "/older"));
+      copy(folder.resolve(name + "/data"), folder.resolve(name + "/backup"));
+    }
+    restart(ALL, List.of());
+    Objects.requireNonNull(nodes.get("n3")).close();
+    Files.move(folder.resolve("n3/data/state"), folder.resolve("n3/state"));
+    restart(List.of("n3"), List.of());
+    await().atMost(PATIENCE).until(() -> status().removed().isEmpty());
+
+    assertThat(restart(ALL, three).warnings()).anyMatch(it -> it.startsWith("n0 has set aside"));
     assertThat(lostWrites()).isEmpty();
+    assertThat(restart(ALL, three).warnings()).anyMatch(it -> it.contains("MAY BE LOST"));
+
+    request("accept-loss", "POST").close();
+
+    await().until(() -> status().warnings().stream().noneMatch(it -> it.contains("MAY BE LOST")));
   }
 
   /** D21. */
@@ -201,13 +236,20 @@ class PuttingBackSomeFoldersTest {
   }
 
   private Status status() throws IOException {
-    String url = Files.readString(folder.resolve("n4/data").resolve(Endpoint.URL_FILE)).strip();
-    var request = URI.create(url + "api/status").toURL().openConnection(Proxy.NO_PROXY);
-    String token = Files.readString(folder.resolve("admin.token")).strip();
-    request.setRequestProperty("Authorization", "Bearer " + token);
-    try (var body = request.getInputStream()) {
+    try (var body = request("status", "GET")) {
       return Json.MAPPER.readValue(body, Status.class);
     }
+  }
+
+  private InputStream request(String command, String method) throws IOException {
+    String url = Files.readString(folder.resolve("n4/data").resolve(Endpoint.URL_FILE)).strip();
+    var request =
+        (HttpURLConnection)
+            URI.create(url + "api/" + command).toURL().openConnection(Proxy.NO_PROXY);
+    request.setRequestMethod(method);
+    String token = Files.readString(folder.resolve("admin.token")).strip();
+    request.setRequestProperty("Authorization", "Bearer " + token);
+    return request.getInputStream();
   }
 
   private static Plan plan(int i, int port) {

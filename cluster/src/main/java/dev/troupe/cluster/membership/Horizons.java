@@ -31,12 +31,15 @@ public final class Horizons {
       Custody custody = told.getOrDefault(member.id(), Custody.NONE);
       next = next.readmitting(member.id(), custody.lostStoreIn());
     }
-    return next.with(horizon(view, next.horizon(), told)).with(loss(view, next, told));
+    return next.with(horizon(view, next, told)).with(loss(view, next, told));
   }
 
-  private static Horizon horizon(View view, Horizon horizon, Map<NodeId, Custody> told) {
-    if (horizon.isCurrent() || horizon.due() > view.number()) {
-      return horizon;
+  private static Horizon horizon(View view, View next, Map<NodeId, Custody> told) {
+    Horizon horizon = next.horizon();
+    if (horizon.isCurrent()) {
+      return all(view, told, it -> it.view() < view.number() || !it.wantsHorizon())
+          ? horizon
+          : new Horizon(horizon.passed(), horizon.earlier(), next.number(), false, List.of());
     }
     if (!horizon.quiet()) {
       boolean quiet = all(view, told, it -> it.view() >= horizon.due() && it.quiet());

@@ -10,9 +10,9 @@ import java.util.List;
  *
  * @param passed the horizon itself, as the number of a view; 0 at first
  * @param earlier the horizon before that one
- * @param due the last view in which a start came or went, or lost a store. It is the next horizon
- * @param quiet whether all members have stamped their stores since then, and have ended the writes
- *     that they began before
+ * @param due the last view in which a start came or went, or lost a store, or in which a member
+ *     wanted another horizon. It is the next horizon
+ * @param quiet whether all members have ended the writes that they began before that
  * @param givenUp the starts that have gone since the horizon, and whose disks are missing but not
  *     waited for: an operator gave them up, or they left while they could not vouch for their disks
  */

@@ -61,7 +61,7 @@ class HorizonsTest {
 
   @Test
   void aLossStaysOnRecordUntilThatVeryLossIsAccepted() {
-    told.put(id("a"), new Custody(1, false, false, true, 0, List.of(0)));
+    told.put(id("a"), new Custody(1, false, false, false, true, 0, List.of(0)));
     var loss = new Loss(Map.of(0, 2L), Set.of("a", "b", "c"));
     assertThat(step().loss()).isEqualTo(loss);
     start("a", 2);
@@ -78,7 +78,7 @@ class HorizonsTest {
     view =
         view.followedBy(
             3, members, Set.of(), List.of(view.group(0).step(List.of("d", "b", "c", "a"), 3)));
-    told.put(id("c"), new Custody(3, false, false, true, 3, List.of()));
+    told.put(id("c"), new Custody(3, false, false, false, true, 3, List.of()));
     step();
     start("e", 1);
     Roster roster = step().roster(0);
@@ -98,7 +98,7 @@ class HorizonsTest {
   }
 
   private void allTell(boolean quiet, boolean handedOver) {
-    var custody = new Custody(view.number(), quiet, handedOver, false, 0, List.of());
+    var custody = new Custody(view.number(), quiet, handedOver, false, false, 0, List.of());
     members.values().forEach(member -> told.put(member.id(), custody));
   }
 

@@ -1,7 +1,9 @@
 package dev.troupe.node.admin;
 
 import dev.troupe.cluster.protocol.Hosts;
+import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
 import dev.troupe.node.inspect.Census;
 import dev.troupe.node.inspect.Inspection;
 import dev.troupe.node.inspect.Painter;
@@ -35,7 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class Commands implements AutoCloseable {
   /** Those that change something. */
   static final Set<String> ORDERS =
-      Set.of("drain", "down", "confirm", "found", "revive", "revive-here");
+      Set.of("drain", "down", "confirm", "accept-loss", "found", "revive", "revive-here");
 
   private static final Logger LOG = LoggerFactory.getLogger(Commands.class);
   private static final Duration FOR_EVERYONE = Duration.ofSeconds(3);
@@ -124,6 +126,7 @@ public final class Commands implements AutoCloseable {
       case "revive-here" -> reviveHere(request.required("name"));
       case "down" -> down(request);
       case "confirm" -> confirm();
+      case "accept-loss" -> acceptLoss();
       case "found" -> found(request.required("nodes"));
       case "drain" -> drain(request.required("node"));
       default -> throw Refusal.unknown("There is no command '" + request.command() + "'");
@@ -182,6 +185,19 @@ public final class Commands implements AutoCloseable {
     LOG.warn("An operator has confirmed that no other node {} is running", subject.name());
     subject.membership().confirm();
     return Map.of("confirmed", subject.name());
+  }
+
+  private Object acceptLoss() {
+    View view =
+        subject.cluster().view().orElseThrow(() -> Refusal.unavailable("It has no view yet"));
+    Loss loss = view.loss();
+    if (loss.equals(Loss.NONE)) {
+      throw Refusal.invalid("No loss is on record");
+    }
+    LOG.warn(
+        "An operator has accepted the loss of writes to the shards {}", loss.shards().keySet());
+    subject.membership().acceptLoss(view.number());
+    return Map.of("shards", loss.shards().keySet(), "homes", loss.homes());
   }
 
   private Risk risk(Request request) {

@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       Drain.class,
       Down.class,
       Confirm.class,
+      AcceptLoss.class,
       Restore.class
     })
 public final class Troupe {

@@ -28,7 +28,6 @@ public record Subject(
     TopicsService topics,
     ToLongFunction<Cause> stalls,
     Supplier<Phase> phase,
-    Supplier<Optional<Rollback>> rollback,
     Optional<Supplier<StreamStatistics>> streams,
     Optional<Instant> certificateExpiry) {
   /** Where a node is in its life. */

@@ -2,6 +2,7 @@ package dev.troupe.node.inspect;
 
 import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.runtime.NamesService.GivenUp;
@@ -138,12 +139,16 @@ public final class Survey {
         .toList();
   }
 
-  /** The members that cannot vouch for their disks, unless their last start counts already. */
+  /**
+   * The members that cannot vouch for their disks and those given up, unless they count already.
+   */
   private List<String> disksInDoubt() {
-    return answers.entrySet().stream()
-        .filter(answer -> answer.getValue().diskInDoubt())
-        .map(Map.Entry::getKey)
-        .filter(name -> view.members().containsKey(name) && !isRemoved(name))
+    return Stream.concat(
+            view.members().keySet().stream()
+                .filter(name -> answers.get(name) instanceof Vitals it && it.diskInDoubt()),
+            view.horizon().givenUp().stream().map(NodeId::name))
+        .distinct()
+        .filter(name -> !isRemoved(name))
         .toList();
   }
 
@@ -250,13 +255,16 @@ public final class Survey {
 
   private List<String> warnings() {
     var warnings = new ArrayList<String>();
-    rollbackWarning().ifPresent(warnings::add);
+    if (!view.loss().equals(Loss.NONE)) {
+      warnings.add(describe(view.loss()));
+    }
     if (!membership.removed().isEmpty()) {
       warnings.add(
           ("These nodes were removed while silent, or replaced, and have not handed over: %s."
                   + " Any three of them"
                   + " may have the only copies of a write. Reconnect them, or start them on their"
-                  + " disks. If they are gone for good, or you know that a successor has the very disk, say so with 'down'. Until then agreed reads may not be byAllHomes")
+                  + " disks. Up to two come off this list by themselves, once all members are there and"
+                  + " none has just crashed. If more are gone for good, or you know that a successor has the very disk, say so with 'down'. Until then agreed reads may not be byAllHomes")
               .formatted(membership.removed()));
     }
     answers.forEach(
@@ -264,6 +272,12 @@ public final class Survey {
           Instant expiry = vitals.certificateExpiry();
           if (expiry != null && expiry.isBefore(Instant.now().plus(RENEW_WITHIN))) {
             warnings.add("The certificate of " + name + " ends at " + expiry);
+          }
+          if (vitals.staleStore()) {
+            warnings.add(
+                ("%s has set aside a store that was too old to be merged, as 'state.stale-TIME' in"
+                        + " its data folder. Unless a loss is reported, it may be deleted")
+                    .formatted(name));
           }
           vitals.givenUp().forEach(kind -> warnings.add(describe(name, kind)));
         });
@@ -286,27 +300,11 @@ public final class Survey {
         .flatMap(home -> Optional.ofNullable(answers.get(home)).stream());
   }
 
-  private Optional<String> rollbackWarning() {
-    List<Group> groups = view.groups().stream().filter(this::wasRolledBack).toList();
-    if (groups.isEmpty()) {
-      return Optional.empty();
-    }
-    List<String> names =
-        groups.stream().flatMap(group -> group.homes().stream()).distinct().sorted().toList();
-    return Optional.of(
-        ("%s had old, empty or damaged data folders at the same time, and %d shards have no other"
-                + " home: ACKNOWLEDGED WRITES MAY BE LOST. Keep their newer folders, if there are"
-                + " any. This warning ends when these nodes restart")
-            .formatted(names, groups.size()));
-  }
-
-  /** Whether all its homes were without their newest data at once. */
-  private boolean wasRolledBack(Group group) {
-    List<Rollback> rollbacks =
-        group.homes().stream()
-            .flatMap(home -> Optional.ofNullable(answers.get(home)).map(Vitals::rollback).stream())
-            .toList();
-    return rollbacks.size() == group.homes().size() && Rollback.overlap(rollbacks);
+  private static String describe(Loss loss) {
+    return ("%s had old, empty or damaged data folders at the same time, and %d shards had no other"
+            + " home: ACKNOWLEDGED WRITES MAY BE LOST. Keep their newer folders, if there are any."
+            + " This warning stays until you run 'accept-loss'")
+        .formatted(loss.homes(), loss.shards().size());
   }
 
   private boolean lacksMajority(Group group) {

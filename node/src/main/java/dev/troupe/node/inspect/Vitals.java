@@ -22,10 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param awaited nodes that do not answer, and may have the only current copy of such a shard
  * @param handingOver shards of which it has data that their homes may lack
  * @param diskHealthy whether it can store both shared state and the view
- * @param diskInDoubt whether a crash, damage or a node that was given up may have cost it a write
- *     that no home has
- * @param rollback null unless it has started on an old or empty data folder, or has set a store
- *     aside
+ * @param diskInDoubt whether a crash or damage may have cost it a write that no home has
+ * @param staleStore whether this start has set aside a store from before the horizon
  * @param givenUp its kept processes that are down after too many restarts, by kind
  */
 public record Vitals(
@@ -42,7 +40,7 @@ public record Vitals(
     int handingOver,
     boolean diskHealthy,
     boolean diskInDoubt,
-    @Nullable Rollback rollback,
+    boolean staleStore,
     List<NamesService.GivenUp> givenUp,
     @Nullable Instant certificateExpiry) {
   /** A node of an older version says nothing of what it has given up, or is behind on. */
@@ -71,7 +69,7 @@ public record Vitals(
         state.shardsToHandOver(),
         state.diskHealthy() && !membership.diskFailing(),
         !subject.state().vouchesForDisk(),
-        subject.rollback().get().orElse(null),
+        subject.state().hasStaleStore(),
         subject.names().givenUp(),
         subject.certificateExpiry().orElse(null));
   }

@@ -45,7 +45,7 @@ class SurveyAilmentsTest {
             0,
             true,
             false,
-            null,
+            false,
             List.of(),
             expiry));
   }

@@ -25,6 +25,7 @@ public class MemoryStorage implements Storage, Table {
   private final SortedMap<byte[], byte @Nullable []> unsynced =
       new TreeMap<>(Arrays::compareUnsigned);
   private Condition condition = Condition.SOUND;
+  private @Nullable MemoryStorage stale;
   private long version;
 
   /** From now on the disk behaves so. Damage stays until it is set aside. */
@@ -50,6 +51,7 @@ public class MemoryStorage implements Storage, Table {
   /** Takes over what is synced in {@code other}. */
   public void copyFrom(MemoryStorage other) {
     synced.putAll(other.synced);
+    stale = other.stale;
     version++;
   }
 
@@ -82,6 +84,25 @@ public class MemoryStorage implements Storage, Table {
     unsynced.clear();
     condition = Condition.SOUND;
   }
+
+  @Override
+  public void setAsideAsStale() {
+    failIf(condition != Condition.SOUND);
+    stale = new MemoryStorage();
+    stale.synced.putAll(synced);
+    setAside();
+  }
+
+  @Override
+  public Table openStale() {
+    if (stale == null) {
+      throw new StorageException("nothing stale was set aside", false, null);
+    }
+    return stale;
+  }
+
+  @Override
+  public void closeStale() {}
 
   @Override
   public void close() {}

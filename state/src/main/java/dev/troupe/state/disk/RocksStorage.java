@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -43,6 +44,8 @@ public final class RocksStorage implements Storage, Table {
   /** The file in which RocksDB keeps the random id that it gives each new database. */
   private static final String IDENTITY = "IDENTITY";
 
+  private static final String STALE = "stale-";
+
   private final Path directory;
   private final @Nullable Path outsideMark;
   private final BooleanSupplier mayOpen;
@@ -50,6 +53,7 @@ public final class RocksStorage implements Storage, Table {
   private @Nullable Watermark synced;
   private @Nullable Watermark syncedOutside;
   private @Nullable Milestones milestones;
+  private @Nullable RocksStorage stale;
 
   /** It outlives a failure, after which the directory may be on another disk. */
   private long lastSynced;
@@ -295,9 +299,46 @@ public final class RocksStorage implements Storage, Table {
   }
 
   @Override
-  public synchronized void setAside() {
+  public void setAside() {
+    moveAside("damaged-");
+  }
+
+  @Override
+  public void setAsideAsStale() {
+    moveAside(STALE);
+  }
+
+  @Override
+  public synchronized Table openStale() {
+    closeStale();
+    String beside = directory.getFileName() + "." + STALE;
+    try (var siblings = Files.list(directory.toAbsolutePath().getParent());
+        var children = Files.list(directory)) {
+      stale =
+          Stream.concat(
+                  siblings.filter(it -> it.getFileName().toString().startsWith(beside)),
+                  children.filter(it -> it.getFileName().toString().startsWith(STALE)))
+              .max(comparing(it -> it.toString().substring(it.toString().lastIndexOf(STALE))))
+              .filter(_ -> !closed)
+              .map(RocksStorage::new)
+              .orElseThrow(() -> new IOException("there is none"));
+      return stale.open();
+    } catch (IOException | UncheckedIOException failure) {
+      throw failed("open the stale store of", failure);
+    }
+  }
+
+  @Override
+  public synchronized void closeStale() {
+    if (stale != null) {
+      stale.close();
+      stale = null;
+    }
+  }
+
+  private synchronized void moveAside(String why) {
     release();
-    String name = "damaged-" + System.currentTimeMillis();
+    String name = why + System.currentTimeMillis();
     try {
       try {
         Files.move(directory, directory.resolveSibling(directory.getFileName() + "." + name));
@@ -336,6 +377,7 @@ public final class RocksStorage implements Storage, Table {
   @Override
   public synchronized void close() {
     closed = true;
+    closeStale();
     release();
   }
 

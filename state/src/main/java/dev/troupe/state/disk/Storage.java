@@ -16,6 +16,15 @@ public interface Storage {
   /** Moves damaged contents out of the way, so that the next {@link #open} starts empty. */
   void setAside();
 
+  /** The same for sound contents that are too old to be used. */
+  void setAsideAsStale();
+
+  /** Opens the stale contents that were last set aside, beside the present ones. */
+  Table openStale();
+
+  /** Closes them again, if they are open. */
+  void closeStale();
+
   /** Closes for good, once any call in progress has returned. */
   void close();
 }

@@ -4,6 +4,7 @@ import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * A mutable set of dots of one shard.
@@ -143,6 +144,17 @@ public final class Dots {
     return both;
   }
 
+  /** The dots of some writers. */
+  public Dots ofWriters(LongPredicate wanted) {
+    var some = new Dots();
+    for (int i = 0; i < length; i++) {
+      if (wanted.test(writers[i])) {
+        some.take(writers[i], counters[i].copy());
+      }
+    }
+    return some;
+  }
+
   /** The first {@code limit} of them. */
   public Dots first(long limit) {
     var first = new Dots();
@@ -184,7 +196,8 @@ public final class Dots {
     return new Cursor(this);
   }
 
-  int writerCount() {
+  /** How many writers have dots here. */
+  public int writerCount() {
     return length;
   }
 

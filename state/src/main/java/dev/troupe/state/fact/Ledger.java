@@ -86,6 +86,37 @@ public final class Ledger {
     return wereLive;
   }
 
+  /** All dots of up to {@code limit} of the wanted writers that have no row. */
+  public Dots withoutRows(LongPredicate wanted, int limit) {
+    var dots = new Dots();
+    forEachWriter(
+        writer -> {
+          Runs all = seenOf(writer);
+          if (dots.writerCount() < limit
+              && removedOf(writer).count() == all.count()
+              && wanted.test(writer)) {
+            dots.take(writer, all.copy());
+          }
+        });
+    return dots;
+  }
+
+  /** Unlearns those of {@code dots} that are removed. Returns whether there were any. */
+  public boolean forget(Dots dots) {
+    Dots gone = removedAmong(dots);
+    if (gone.isEmpty()) {
+      return false;
+    }
+    for (int i = 0; i < gone.writerCount(); i++) {
+      unpack(gone.writerAt(i));
+    }
+    seen.removeAll(gone);
+    removed.removeAll(gone);
+    hash -= hashOf(gone, 0) + hashOf(gone, REMOVED_SALT);
+    pack();
+    return true;
+  }
+
   /** Moves the writers that have no row and no gap to where they take the least room. */
   public void pack() {
     var keptSeen = new Dots();
@@ -151,9 +182,15 @@ public final class Ledger {
   }
 
   private void count(Dots facts, long salt) {
+    hash += hashOf(facts, salt);
+  }
+
+  private static long hashOf(Dots facts, long salt) {
+    long sum = 0;
     for (int i = 0; i < facts.writerCount(); i++) {
-      hash += facts.countersAt(i).hash(Runs.mix(facts.writerAt(i) ^ salt));
+      sum += facts.countersAt(i).hash(Runs.mix(facts.writerAt(i) ^ salt));
     }
+    return sum;
   }
 
   /** The {@link #hash} in parts, one for each {@linkplain Digest bucket} of writers. */

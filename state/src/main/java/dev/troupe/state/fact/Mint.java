@@ -43,6 +43,11 @@ public final class Mint {
 
   /** Whether a writer is this one, under its first id or a later. */
   public boolean isOwn(long writer) {
+    return isOf(firstWriter, writer);
+  }
+
+  /** The same for the mint of any node, given its first id. */
+  public static boolean isOf(long firstWriter, long writer) {
     return (writer - firstWriter) >>> (Long.SIZE - COUNTER_BITS) == 0;
   }
 

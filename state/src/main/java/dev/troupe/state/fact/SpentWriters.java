@@ -3,8 +3,8 @@ package dev.troupe.state.fact;
 import java.util.Arrays;
 
 /**
- * Writers whose dots have been seen from the first up to some counter, and are all removed. Each
- * start of a node leaves some for ever, so one takes only 12 bytes here.
+ * Writers whose dots have been seen from the first up to some counter, and are all removed. One
+ * takes only 12 bytes here, until its {@link Retirement}.
  *
  * <p>Invariant: the writers are in order. One whose end is 0 is no longer among them.
  */

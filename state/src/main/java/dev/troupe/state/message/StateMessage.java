@@ -1,7 +1,6 @@
 package dev.troupe.state.message;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.process.NodeId;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Share;
@@ -48,12 +47,8 @@ public sealed interface StateMessage {
     public record Entry(int shard, Share share, Bytes laterDots) {}
   }
 
-  /**
-   * Tells what the sender may have that no home has, and asks for the same.
-   *
-   * @param bequest if the sender is about to go, the names of the disks that it has doubts about
-   */
-  record RollCall(long call, Cleared cleared, List<String> bequest) implements StateMessage {}
+  /** Tells what the sender may have that no home has, and asks for the same. */
+  record RollCall(long call, Cleared cleared) implements StateMessage {}
 
   /** Answers a {@link RollCall}. */
   record Present(long call, Cleared cleared) implements StateMessage {}
@@ -63,12 +58,9 @@ public sealed interface StateMessage {
    * write that all homes may lack.
    *
    * @param vouched the shards of which it has lost no acknowledged write that all homes may lack
-   * @param inherited the names of nodes that have gone and have left it the doubt about their disks
+   * @param writers the first ids of its writers
    */
-  record Cleared(long view, Bytes shards, Bytes vouched, List<String> inherited) {}
-
-  /** These former members hold no acknowledged write that all homes lack, and never will. */
-  record Excused(List<NodeId> nodes) implements StateMessage {}
+  record Cleared(long view, Bytes shards, Bytes vouched, List<Long> writers) {}
 
   /** Asks for rows. */
   record Ask(List<Query> queries) implements StateMessage {}
@@ -102,8 +94,9 @@ public sealed interface StateMessage {
    * Answers a {@link Census}.
    *
    * @param view the sender's, or 0 if it has none or cannot use its disk
+   * @param isWhole whether its store has all that it has confirmed, as far as it knows
    */
-  record Holdings(long view, List<Holding> holdings) implements StateMessage {}
+  record Holdings(long view, boolean isWhole, List<Holding> holdings) implements StateMessage {}
 
   /** Asks for the facts that the sender lacks. */
   record Pull(List<Want> wants) implements StateMessage {
@@ -120,13 +113,19 @@ public sealed interface StateMessage {
    * Answers the first few wants of a {@link Pull}.
    *
    * @param view as in {@link Holdings}
+   * @param stamp that of the store that they come from
    * @param caughtUp the shards, of these, for which the sender answers reads
    */
-  record Supplies(long view, List<Supply> supplies, List<Integer> caughtUp)
+  record Supplies(
+      long view, long stamp, boolean isWhole, List<Supply> supplies, List<Integer> caughtUp)
       implements StateMessage {}
 
-  /** The sender, a home in that view, has synced all that the receiver held with those hashes. */
-  record Covered(long view, List<Holding> holdings) implements StateMessage {}
+  /**
+   * The sender, a home in that view, has synced all that the receiver held with those hashes.
+   *
+   * @param heldIn the view that the receiver had when it held that, or 0 if that is not known
+   */
+  record Covered(long view, long heldIn, List<Holding> holdings) implements StateMessage {}
 
   /** Asks how far the receiver's writes have come, and which dots it has seen in some shards. */
   record Survey(long id, List<Integer> shards) implements StateMessage {}
@@ -140,7 +139,7 @@ public sealed interface StateMessage {
    * @param begun how many deltas the sender has begun to deliver
    * @param arrived so many of the first of those are no longer on their way to any node
    * @param outOfReach the members that it has no stream to
-   * @param awaitsFormerMembers whether the disk of a former member may yet bring old writes
+   * @param awaitsHorizon whether a store that no member has now may yet bring old writes
    */
   record Surveyed(
       long survey,
@@ -148,6 +147,6 @@ public sealed interface StateMessage {
       long begun,
       long arrived,
       List<String> outOfReach,
-      boolean awaitsFormerMembers)
+      boolean awaitsHorizon)
       implements StateMessage {}
 }

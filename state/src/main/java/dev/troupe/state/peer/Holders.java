@@ -2,13 +2,14 @@ package dev.troupe.state.peer;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.view.Horizon;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
+import dev.troupe.state.fact.Mint;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Cleared;
-import dev.troupe.state.message.StateMessage.Excused;
 import dev.troupe.state.message.StateMessage.Present;
 import dev.troupe.state.message.StateMessage.RollCall;
 import java.time.Duration;
@@ -21,10 +22,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Knows who may hold an acknowledged write that is on no home. Whoever must not overlook such a
@@ -38,14 +41,13 @@ import org.jspecify.annotations.Nullable;
  * and since the shard got its present homes, counts as a holder of everything. One that becomes a
  * holder calls the roll before it confirms the write.
  *
- * <p>Former members cannot be asked. But while they are too few to have acknowledged a write among
- * themselves, a member has a copy of each that they hold, and none stands in for them again. So
- * once every member has cleared every shard, they are {@linkplain FormerMembers excused}.
+ * <p>Former members cannot be asked. They count against a roll call until they have handed over, or
+ * the {@link Horizon} has passed them.
  *
  * <p>A start after a crash cannot know that its disk has all that it once confirmed, since a folder
  * that was rolled back in place looks the same. So it counts as a missing disk, until it can
  * <em>vouch</em> for a shard: a conclusive roll call of its own has found no holder of that. If it
- * goes before that, it {@linkplain InheritedDoubts leaves its doubt to the members}.
+ * goes before that, it counts among those {@linkplain Horizon#givenUp given up}.
  */
 public final class Holders {
   /** Whoever has not answered a reader's call by then counts as a holder. */
@@ -59,15 +61,12 @@ public final class Holders {
   /** To ask a node that is no holder any more only costs a query. */
   private static final long BETWEEN_REFRESHES = Duration.ofSeconds(1).toNanos();
 
-  /** Longer than any delivery, which may have begun before its writer learnt of a removal. */
-  private static final Duration BETWEEN_REVIEWS = Duration.ofSeconds(15);
-
   /**
    * What a roll call has shown for one shard.
    *
    * @param holders the members in reach that may have more than the homes
    * @param unasked how many nodes may have more and cannot be asked: members that are out of reach,
-   *     and former ones that have not handed over and are not excused
+   *     and former ones that have not handed over
    * @param copies an acknowledged write is on so many nodes, less those whose disks are missing or
    *     in doubt
    */
@@ -81,9 +80,6 @@ public final class Holders {
   /** Its callers bound what waits for it. */
   private record Call(long number, List<Runnable> waiting) {}
 
-  /** All members had cleared all shards in this view, in which those former ones counted. */
-  private record Calm(long view, List<NodeId> counted) {}
-
   private final Host<StateMessage> host;
   private final Peers peers;
   private final int copies;
@@ -93,10 +89,6 @@ public final class Holders {
   private final Map<Integer, List<NodeId>> byShard = new HashMap<>();
   private final Deque<Call> open = new ArrayDeque<>();
   private final Deque<Call> announcements = new ArrayDeque<>();
-  private final FormerMembers former = new FormerMembers();
-  private final InheritedDoubts inherited;
-  private final Departures departures;
-  private final Alarm nextReview;
   private final Alarm nextInquiry;
 
   /** By shard, the view in which this node learnt of its present homes. */
@@ -106,7 +98,12 @@ public final class Holders {
   private long lastMadeAt;
   private long announcedBy;
   private long heardByAll;
-  private @Nullable Calm lastReview;
+
+  /** The names of the former members. The copies of a write are under distinct names. */
+  private Set<String> former = Set.of();
+
+  private int formerRunning;
+  private List<Long> ownWriters = List.of();
   private boolean startedWhole;
   private boolean wasSetAside;
   private volatile boolean vouchesForAll;
@@ -116,18 +113,15 @@ public final class Holders {
     this.host = host;
     this.peers = peers;
     this.copies = copies;
-    inherited = new InheritedDoubts(copies);
-    departures = new Departures(peers, former, host::nanoTime);
     lastMadeAt = host.nanoTime() - BETWEEN_REFRESHES;
-    nextReview = new Alarm(host, BETWEEN_REVIEWS, this::callReview);
     nextInquiry = new Alarm(host, Duration.ofNanos(BETWEEN_REFRESHES), this::inquire);
   }
 
   /** The members in reach that are a shard's holders, as far as they have told. */
   public List<NodeId> of(int shard) {
     List<NodeId> holders = byShard.computeIfAbsent(shard, _ -> holders(shard, 0));
-    if (!holders.isEmpty() && host.nanoTime() - lastMadeAt > BETWEEN_REFRESHES) {
-      nextCall();
+    if (!holders.isEmpty()) {
+      refresh();
     }
     return holders;
   }
@@ -145,27 +139,25 @@ public final class Holders {
 
   private Roll roll(int shard, Call call) {
     int away = peers.view().members().size() - peers.membersInReach().size();
-    int counted = former.counted().size();
+    int counted = former.size();
     int inDoubt = disksInDoubt(shard);
     // So many may have had a write among themselves, even if only their disks are missing.
-    int unasked = counted + inDoubt >= copies ? counted : former.countedAsRunning();
+    int unasked = counted + inDoubt >= copies ? counted : formerRunning;
     int missingDisks = counted - unasked + inDoubt;
     return new Roll(holders(shard, call.number), away + unasked, copies - missingDisks);
   }
 
   /** The copies of a write are under distinct names, so none is counted twice. */
   private int disksInDoubt(int shard) {
-    var doubted = new HashSet<>(inherited.names());
-    doubted.addAll(departures.undecided());
+    var doubted = new HashSet<String>();
+    peers.view().horizon().givenUp().forEach(node -> doubted.add(node.name()));
     for (Member member : peers.membersInReach()) {
       if (!vouches(member.id(), shard)) {
         doubted.add(member.name());
       }
-      if (words.get(member.id()) instanceof Word word) {
-        doubted.addAll(word.inherited);
-      }
     }
-    doubted.removeIf(name -> former.counts(name) || peers.isAway(name));
+    doubted.removeAll(former);
+    doubted.removeIf(peers::isAway);
     return doubted.size();
   }
 
@@ -177,31 +169,9 @@ public final class Holders {
     return word != null && word.vouched.get(shard);
   }
 
-  /** Whether this node is in no doubt about any shard, and has inherited none. Thread-safe. */
+  /** Whether this node is in no doubt about any shard. Thread-safe. */
   public boolean vouchesForAll() {
     return vouchesForAll;
-  }
-
-  /** Whether this node, which is about to go, takes no doubt with it. */
-  public boolean hasPassedOnDoubts() {
-    List<String> doubts = doubts();
-    Set<String> leaving = peers.view().leaving();
-    long heirs =
-        peers.othersInReach().stream()
-            .filter(node -> !leaving.contains(node.name()))
-            .map(words::get)
-            .filter(word -> word != null && word.view == peers.view().number())
-            .filter(word -> inherited.wereTakenOn(doubts, word.answeredCall))
-            .count();
-    return doubts.isEmpty() || heirs >= copies;
-  }
-
-  private List<String> doubts() {
-    var doubts = new ArrayList<>(inherited.names());
-    if (vouched.cardinality() < homesSince.length) {
-      doubts.add(peers.self().name());
-    }
-    return doubts;
   }
 
   /**
@@ -211,7 +181,7 @@ public final class Holders {
     startedWhole = true;
   }
 
-  /** The store was damaged, and begins anew. */
+  /** The store was damaged or stale, and begins anew. */
   public void onSetAside() {
     wasSetAside = true;
     vouched.clear();
@@ -222,7 +192,7 @@ public final class Holders {
   }
 
   private void planInquiry() {
-    vouchesForAll = doubts().isEmpty();
+    vouchesForAll = vouched.cardinality() == homesSince.length;
     if (!vouchesForAll) {
       nextInquiry.set();
     }
@@ -241,14 +211,11 @@ public final class Holders {
   }
 
   private void endDoubts(Call call) {
-    var clear = new BitSet();
     for (int shard = 0; shard < homesSince.length; shard++) {
       Roll roll = roll(shard, call);
-      clear.set(shard, roll.holders().isEmpty() && roll.isConclusive(0));
-    }
-    vouched.or(clear);
-    if (clear.cardinality() == homesSince.length) {
-      inherited.end();
+      if (roll.holders().isEmpty() && roll.isConclusive(0)) {
+        vouched.set(shard);
+      }
     }
   }
 
@@ -295,64 +262,46 @@ public final class Holders {
 
   /** These former members have not handed over, and some of them may still run. */
   public void onFormerMembers(List<NodeId> all, List<NodeId> running) {
-    departures.beforeListing(all);
-    former.onListed(all, running);
-    planReview();
+    former = all.stream().map(NodeId::name).collect(Collectors.toSet());
+    formerRunning = (int) running.stream().map(NodeId::name).distinct().count();
   }
 
-  /** Whether this node may store a write of {@code writer} in place of all its homes. */
-  public boolean mayStandInFor(NodeId writer) {
-    return !former.includes(writer);
-  }
-
-  /** Another node knows that these former members hold nothing alone. */
-  public void onExcused(Excused excused) {
-    former.excuse(excused.nodes());
-    planReview();
-  }
-
-  private boolean mayExcuse() {
-    return !former.counted().isEmpty() && former.counted().size() < copies;
-  }
-
-  private void planReview() {
-    if (mayExcuse()) {
-      nextReview.set();
+  /** Whether a member has a copy of each acknowledged write that a former member has. */
+  public boolean areFewMissing() {
+    boolean areFew =
+        former.isEmpty()
+            || (peers.membersInReach().size() == peers.view().members().size()
+                && IntStream.range(0, homesSince.length)
+                    .allMatch(shard -> former.size() + disksInDoubt(shard) < copies));
+    if (!areFew && former.size() < copies) {
+      refresh();
     }
+    return areFew;
   }
 
-  private void callReview() {
-    Call call = nextCall();
-    call.waiting.add(() -> review(call));
+  /** This node's writers have these first ids. */
+  public void onWriters(List<Long> firstIds) {
+    ownWriters = firstIds;
   }
 
-  /** The first calm review shows that all have the list, and the second that they have cleared. */
-  private void review(Call call) {
-    Calm calm =
-        mayExcuse() && isCalm(call) ? new Calm(peers.view().number(), former.counted()) : null;
-    if (calm != null && calm.equals(lastReview)) {
-      former.excuse(calm.counted);
-      var excused = new Excused(former.excused());
-      peers.othersInReach().forEach(member -> host.send(member, Lane.LIVE, excused));
+  /** Tells the writers of the members from all others, unless one of them has not said. */
+  public Optional<LongPredicate> runningWriters() {
+    var firstIds = new ArrayList<>(ownWriters);
+    for (Member member : peers.view().members().values()) {
+      if (words.get(member.id()) instanceof Word word) {
+        firstIds.addAll(word.writers);
+      } else if (!member.id().equals(peers.self())) {
+        return Optional.empty();
+      }
     }
-    lastReview = calm;
-    planReview();
+    long[] ids = firstIds.stream().mapToLong(id -> id).toArray();
+    return Optional.of(writer -> Arrays.stream(ids).anyMatch(first -> Mint.isOf(first, writer)));
   }
 
-  private boolean isCalm(Call call) {
-    View view = peers.view();
-    return peers.hasJoined()
-        && peers.membersInReach().size() == view.members().size()
-        && peers.othersInReach().stream()
-            .map(words::get)
-            .allMatch(word -> word != null && word.view == view.number())
-        && IntStream.range(0, view.groups().size())
-            .allMatch(shard -> holders(shard, call.number).isEmpty() && hasWitness(shard));
-  }
-
-  /** Whether a member would have a copy of a former member's write, whatever is in doubt. */
-  private boolean hasWitness(int shard) {
-    return former.counted().size() + disksInDoubt(shard) < copies;
+  private void refresh() {
+    if (host.nanoTime() - lastMadeAt > BETWEEN_REFRESHES) {
+      nextCall();
+    }
   }
 
   /** The view has changed from {@code last}. A new start of a home may have lost its disk. */
@@ -368,24 +317,19 @@ public final class Holders {
     if (last.groups().isEmpty()) {
       vouched.set(0, homesSince.length, startedWhole && !wasSetAside);
     }
-    inherited.inherit(departures.givenUpSince(last));
     planInquiry();
     byShard.clear();
     announcedBy = nextCall().number;
   }
 
   /** It may have stored anything while it was out of reach, or have started afresh. */
-  public void onPeerUp(NodeId peer) {
-    if (!former.excused().isEmpty()) {
-      host.send(peer, Lane.LIVE, new Excused(former.excused()));
-    }
+  public void onPeerUp() {
     byShard.clear();
     announcedBy = nextCall().number;
   }
 
   /** What it has said no longer holds, and it will not answer. */
   public void onPeerDown(NodeId peer) {
-    departures.onPeerDown(peer);
     words.remove(peer);
     byShard.clear();
     endAnsweredCalls();
@@ -394,10 +338,6 @@ public final class Holders {
   /** Another node calls the roll. */
   public void onRollCall(NodeId from, RollCall call) {
     hear(from, call.cleared());
-    if (!call.bequest().isEmpty() && peers.hasJoined() && !peers.isAboutToGo()) {
-      inherited.inherit(call.bequest());
-      planInquiry();
-    }
     host.send(from, Lane.LIVE, new Present(call.call(), ownWord()));
   }
 
@@ -420,7 +360,7 @@ public final class Holders {
         peers.view().number(),
         Bytes.copyOf(cleared.toByteArray()),
         Bytes.copyOf(vouched.toByteArray()),
-        inherited.names());
+        ownWriters);
   }
 
   private List<NodeId> holders(int shard, long sinceCall) {
@@ -459,9 +399,7 @@ public final class Holders {
   private void make(Call call) {
     lastMade = call.number;
     lastMadeAt = host.nanoTime();
-    List<String> bequest = peers.isAboutToGo() ? doubts() : List.of();
-    inherited.onCall(call.number, bequest);
-    var message = new RollCall(call.number, ownWord(), bequest);
+    var message = new RollCall(call.number, ownWord());
     peers.othersInReach().forEach(member -> host.send(member, Lane.LIVE, message));
     host.schedule(PATIENCE, () -> endUpTo(open, call.number));
     endAnsweredCalls();

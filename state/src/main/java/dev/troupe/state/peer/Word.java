@@ -9,7 +9,7 @@ final class Word {
   long view;
   BitSet cleared = new BitSet();
   BitSet vouched = new BitSet();
-  List<String> inherited = List.of();
+  List<Long> writers = List.of();
 
   /** The last of this node's calls that it has answered. */
   long answeredCall;
@@ -21,7 +21,7 @@ final class Word {
     view = told.view();
     cleared = shards;
     vouched = BitSet.valueOf(told.vouched().toArray());
-    inherited = told.inherited();
+    writers = told.writers();
     return isNews;
   }
 }

@@ -1,5 +1,6 @@
 package dev.troupe.state.protocol;
 
+import dev.troupe.cluster.protocol.Custody;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.view.Group;
@@ -15,7 +16,6 @@ import dev.troupe.state.message.StateMessage.Ask;
 import dev.troupe.state.message.StateMessage.Census;
 import dev.troupe.state.message.StateMessage.CloseShares;
 import dev.troupe.state.message.StateMessage.Covered;
-import dev.troupe.state.message.StateMessage.Excused;
 import dev.troupe.state.message.StateMessage.Follow;
 import dev.troupe.state.message.StateMessage.Holdings;
 import dev.troupe.state.message.StateMessage.Keys;
@@ -41,11 +41,14 @@ import dev.troupe.state.read.Lister;
 import dev.troupe.state.read.Mirrors;
 import dev.troupe.state.read.Reader;
 import dev.troupe.state.repair.CatchUp;
+import dev.troupe.state.repair.Custodian;
 import dev.troupe.state.repair.Donor;
 import dev.troupe.state.repair.FenceCollector;
 import dev.troupe.state.repair.Offerer;
 import dev.troupe.state.repair.Orphans;
 import dev.troupe.state.repair.Puller;
+import dev.troupe.state.repair.Retirements;
+import dev.troupe.state.repair.Salvage;
 import dev.troupe.state.repair.SurveyResponder;
 import dev.troupe.state.repair.Traffic;
 import dev.troupe.state.replica.Baselines;
@@ -55,6 +58,7 @@ import dev.troupe.state.replica.Settler;
 import dev.troupe.state.replica.StoreQueue;
 import dev.troupe.state.replica.Sweeper;
 import dev.troupe.state.store.KeyChange;
+import dev.troupe.state.store.StoreStamp.Content;
 import dev.troupe.state.write.Admission;
 import dev.troupe.state.write.Attendance;
 import dev.troupe.state.write.Decoder;
@@ -97,6 +101,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final Offerer offerer;
   private final Puller puller;
   private final Donor donor;
+  private final Custodian custodian;
+  private final Retirements retirements;
 
   private final Reader reader;
   private final Lister lister;
@@ -108,8 +114,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final Alarm review;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private int reviewsAsMember;
-  private boolean refilling;
-  private volatile List<Long> viewsWithoutStore = List.of();
+  private volatile boolean hasStaleStore;
+  private volatile Custody custody = Custody.NONE;
   private volatile long settledView;
   private volatile boolean handedOver;
   private volatile List<Integer> shardsBehind = List.of();
@@ -140,7 +146,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     holders = new Holders(host, peers, copies);
     queue = new StoreQueue(host, storage, copies > 1, new StoreListener());
     traffic = new Traffic(host);
-    catchUp = new CatchUp(host, peers, traffic);
+    catchUp = new CatchUp(host, peers, traffic, queue, new Salvage(host, storage, queue));
     replica = new Replica(host, peers, holders, queue, catchUp::isCaughtUp);
     feeds = new Feeds(host, peers, queue, catchUp::isCaughtUp);
     baselines = new Baselines(host, peers, queue);
@@ -155,9 +161,12 @@ public final class StateProtocol implements Protocol<StateMessage> {
     mirrors = new Mirrors(host, peers);
     writer = new Writer(host, peers, copies);
     fenceCollector = new FenceCollector(host, peers, queue);
-    surveys = new SurveyResponder(host, peers, queue, writer);
+    custodian = new Custodian(peers, holders, queue, writer, offerer, catchUp);
+    retirements = new Retirements(host, peers, holders, queue);
+    surveys = new SurveyResponder(host, peers, queue, writer, custodian);
     attendance = new Attendance(host, peers, writer, watch);
-    mutator = new Mutator(host, peers, reader, writer, attendance, reach, copies);
+    mutator = new Mutator(host, peers, reader, writer, attendance, reach, queue.clients(), copies);
+    holders.onWriters(List.of(mutator.firstWriter(), attendance.firstWriter()));
     admission = new Admission(host, mutator);
     review = new Alarm(host, BETWEEN_REVIEWS, this::review);
   }
@@ -166,6 +175,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     @Override
     public void onOpened() {
       settledView = 0;
+      hasStaleStore |= queue.content() == Content.AFTER_STALE;
       catchUp.onStore(true);
     }
 
@@ -177,9 +187,11 @@ public final class StateProtocol implements Protocol<StateMessage> {
     }
 
     @Override
-    public void onSetAside() {
+    public void onSetAside(boolean isDamaged) {
       holders.onSetAside();
-      refilling = true;
+      if (isDamaged) {
+        custodian.onDamage();
+      }
     }
 
     @Override
@@ -232,9 +244,25 @@ public final class StateProtocol implements Protocol<StateMessage> {
 
   /** These former members have yet to hand over, and some of them may still run. */
   public void onAwaited(List<NodeId> removed, List<NodeId> running) {
-    surveys.onAwaited(removed);
     mutator.onAwaited(removed);
     holders.onFormerMembers(removed, running);
+  }
+
+  /** Before the first view: the store may lack writes that an earlier start has confirmed. */
+  public void onOldFolder() {
+    if (queue.content() == Content.WHOLE) {
+      queue.restamp(Content.OLD);
+    }
+  }
+
+  /** As of a moment ago. Thread-safe. */
+  public Custody custody() {
+    return custody;
+  }
+
+  /** Whether this start has set a stale store aside, or has found that done. Thread-safe. */
+  public boolean hasStaleStore() {
+    return hasStaleStore;
   }
 
   /** The newest view. Thread-safe. */
@@ -283,6 +311,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
     settler.start();
     orphans.start();
     fenceCollector.start();
+    retirements.start();
+    mutator.start();
     review.set();
   }
 
@@ -294,7 +324,6 @@ public final class StateProtocol implements Protocol<StateMessage> {
       case NotStored failure -> writer.onNotStored(from, failure);
       case RollCall call -> holders.onRollCall(from, call);
       case Present answer -> holders.onPresent(from, answer);
-      case Excused excused -> holders.onExcused(excused);
       case CloseShares request -> mutator.onCloseShares(from, request);
       case SharesClosed answer -> baselines.onClosed(answer);
       case Ask(var queries) -> queries.forEach(query -> replica.onQuery(from, query));
@@ -332,7 +361,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   public void onPeerUp(Member peer) {
     peers.onUp(peer);
     reach.onUp(peer.id(), peers.view());
-    holders.onPeerUp(peer.id());
+    holders.onPeerUp();
     mirrors.onPeerUp();
     baselines.onPeerUp(peer.id());
     offerer.onPeerUp(peer.id());
@@ -357,6 +386,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
   public void onView(View view) {
     View last = peers.view();
     peers.onView(view);
+    queue.onHorizon(view.horizon().passed());
+    custodian.onView();
     holders.onView(last);
     reach.onView(view);
     catchUp.onView();
@@ -375,25 +406,10 @@ public final class StateProtocol implements Protocol<StateMessage> {
     return shardsLagging;
   }
 
-  /**
-   * The first and the last view in which this node had set a damaged store aside and had yet to
-   * catch up, or none. Thread-safe.
-   */
-  public List<Long> viewsWithoutStore() {
-    return viewsWithoutStore;
-  }
-
-  private void reviewRefill(View view) {
-    if (refilling && peers.hasJoined()) {
-      long first = viewsWithoutStore.isEmpty() ? view.number() : viewsWithoutStore.getFirst();
-      viewsWithoutStore = List.of(first, view.number());
-      refilling = queue.isFailing() || !catchUp.isDone();
-    }
-  }
-
   private void review() {
     View view = peers.view();
-    reviewRefill(view);
+    catchUp.review();
+    custody = custodian.review(retirements.wantsHorizon());
     if (view.number() > settledView && isSettled()) {
       settledView = view.number();
     }
@@ -435,7 +451,6 @@ public final class StateProtocol implements Protocol<StateMessage> {
   }
 
   private boolean isSettled() {
-    return catchUp.isDone()
-        && (!peers.isAboutToGo() || (offerer.hasHandedOver() && holders.hasPassedOnDoubts()));
+    return catchUp.isDone() && (!peers.isAboutToGo() || offerer.hasHandedOver());
   }
 }

@@ -3,6 +3,7 @@ package dev.troupe.state.repair;
 import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
@@ -10,6 +11,8 @@ import dev.troupe.state.message.Holding;
 import dev.troupe.state.message.StateMessage.Census;
 import dev.troupe.state.peer.Alarm;
 import dev.troupe.state.peer.Peers;
+import dev.troupe.state.replica.StoreQueue;
+import dev.troupe.state.store.StoreStamp.Content;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -29,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * an operator can excuse one. Only an answer given in the view that made this node a home, or a
  * later one, counts: after that view nobody lets go of a fact before this node has it.
  *
+ * <p>If no home has caught up or has a whole store, acknowledged writes may be gone. The shard then
+ * waits until the view records that {@link Loss}, and takes what a stale store had of it.
+ *
  * <p>A founder has nothing to catch up on in the shards that the first view gave it. If it waited
  * all the same, one death in the cluster's first second would leave them to an operator.
  */
@@ -45,6 +51,8 @@ public final class CatchUp {
     final long sinceView;
     final Set<NodeId> absorbed = new HashSet<>();
     boolean absorbedCaughtUpHome;
+    boolean absorbedWholeHome;
+    boolean isSalvaged;
 
     /** Homes that had not caught up when they were absorbed, and are due to be asked again. */
     final Set<NodeId> askAgain = new HashSet<>();
@@ -61,6 +69,8 @@ public final class CatchUp {
   private final Host<?> host;
   private final Peers peers;
   private final Traffic traffic;
+  private final StoreQueue queue;
+  private final Salvage salvage;
   private final Alarm nextRound;
   private final Alarm nextComplaint;
   private final Alarm nextSecondLook;
@@ -68,16 +78,19 @@ public final class CatchUp {
   private final Map<Integer, Progress> pending = new TreeMap<>();
   private final Set<NodeId> asked = new HashSet<>();
   private final Set<NodeId> withoutDisk = new HashSet<>();
+  private final Set<NodeId> whole = new HashSet<>();
   private boolean open;
   private boolean founder;
   private boolean storeHasFailed;
   private long graceEnds;
 
   /** Caught up on nothing. */
-  public CatchUp(Host<?> host, Peers peers, Traffic traffic) {
+  public CatchUp(Host<?> host, Peers peers, Traffic traffic, StoreQueue queue, Salvage salvage) {
     this.host = host;
     this.peers = peers;
     this.traffic = traffic;
+    this.queue = queue;
+    this.salvage = salvage;
     nextRound = new Alarm(host, BETWEEN_ROUNDS, this::round);
     nextComplaint = new Alarm(host, BETWEEN_COMPLAINTS, this::complain);
     nextSecondLook = new Alarm(host, BETWEEN_SECOND_LOOKS, this::askHomesAgain);
@@ -142,6 +155,7 @@ public final class CatchUp {
   public void onPeerDown(NodeId peer) {
     asked.remove(peer);
     withoutDisk.remove(peer);
+    whole.remove(peer);
   }
 
   /** Whether a shard that is catching up has yet to absorb what a member holds of it. */
@@ -156,7 +170,12 @@ public final class CatchUp {
   }
 
   /** A member has answered in a view, which is 0 if it could not use its disk. */
-  void onAnswer(NodeId peer, long view) {
+  void onAnswer(NodeId peer, long view, boolean isWhole) {
+    if (isWhole) {
+      whole.add(peer);
+    } else {
+      whole.remove(peer);
+    }
     if (view == 0) {
       withoutDisk.add(peer);
     } else {
@@ -167,10 +186,14 @@ public final class CatchUp {
   /** This node has synced all that a member held of a shard in a view. */
   void onAbsorbed(NodeId peer, long view, Holding holding) {
     Progress progress = pending.get(holding.shard());
-    if (progress != null && view >= progress.sinceView) {
+    // A later view than this node's may record a loss, to which its stale store must contribute.
+    boolean isEarly = queue.content() == Content.AFTER_STALE && view > peers.view().number();
+    if (progress != null && view >= progress.sinceView && !isEarly) {
       progress.absorbed.add(peer);
       progress.askAgain.remove(peer);
       progress.absorbedCaughtUpHome |= holding.caughtUp();
+      progress.absorbedWholeHome |=
+          whole.contains(peer) && peers.isHome(peer.name(), holding.shard());
       if (isEnough(holding.shard(), progress)) {
         pending.remove(holding.shard());
         caughtUp.set(holding.shard());
@@ -180,7 +203,15 @@ public final class CatchUp {
 
   private void round() {
     for (int shard : List.copyOf(pending.keySet())) {
-      if (isEnough(shard, requireNonNull(pending.get(shard)))) {
+      Progress progress = requireNonNull(pending.get(shard));
+      if (mustSalvage(shard, progress)) {
+        salvage.copy(
+            shard,
+            () -> {
+              progress.isSalvaged = true;
+              round();
+            });
+      } else if (isEnough(shard, progress)) {
         pending.remove(shard);
         caughtUp.set(shard);
       }
@@ -217,8 +248,47 @@ public final class CatchUp {
   }
 
   private boolean isEnough(int shard, Progress progress) {
+    return hasAllSources(shard, progress)
+        && !mustSalvage(shard, progress)
+        && (!lacksCurrentCopy(progress) || isOnRecord(shard, progress));
+  }
+
+  private boolean hasAllSources(int shard, Progress progress) {
     return hasAllInReach(progress)
         && (progress.absorbedCaughtUpHome || missingSeats(shard, progress).findAny().isEmpty());
+  }
+
+  private boolean lacksCurrentCopy(Progress progress) {
+    return queue.content() != Content.WHOLE
+        && !progress.absorbedCaughtUpHome
+        && !progress.absorbedWholeHome;
+  }
+
+  private boolean isOnRecord(int shard, Progress progress) {
+    return peers.view().loss().isRecordedAfter(shard, progress.sinceView);
+  }
+
+  private boolean mustSalvage(int shard, Progress progress) {
+    return queue.content() == Content.AFTER_STALE
+        && !progress.isSalvaged
+        && isOnRecord(shard, progress);
+  }
+
+  /** The shards that wait for their loss to be recorded. */
+  List<Integer> lostShards() {
+    return pending.entrySet().stream()
+        .filter(it -> lacksCurrentCopy(it.getValue()) && !isOnRecord(it.getKey(), it.getValue()))
+        .filter(it -> hasAllSources(it.getKey(), it.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Once it has caught up on all its shards, an old store is whole again. */
+  public void review() {
+    if (isDone() && peers.hasJoined() && !peers.isRemoved()) {
+      queue.restamp(Content.WHOLE);
+      salvage.end();
+    }
   }
 
   private Stream<NodeId> missingSeats(int shard, Progress progress) {

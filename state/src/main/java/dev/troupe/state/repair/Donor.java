@@ -11,6 +11,7 @@ import dev.troupe.state.message.StateMessage.Supplies;
 import dev.troupe.state.peer.Peers;
 import dev.troupe.state.replica.StoreQueue;
 import dev.troupe.state.store.Store;
+import dev.troupe.state.store.StoreStamp.Content;
 import dev.troupe.state.store.Supply;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -41,6 +42,7 @@ public final class Donor {
   /** Tells the hash of each shard asked for. */
   public void onCensus(NodeId from, Census census) {
     long view = peers.view().number();
+    boolean isWhole = queue.content() == Content.WHOLE;
     var served = new HashSet<>(census.shards().stream().filter(caughtUp::test).toList());
     queue
         .repair()
@@ -52,13 +54,14 @@ public final class Donor {
                         shard ->
                             new Holding(shard, store.ledger(shard).hash(), served.contains(shard)))
                     .toList(),
-            holdings -> traffic.send(from, new Holdings(view, holdings)),
-            () -> traffic.send(from, new Holdings(0, List.of())));
+            holdings -> traffic.send(from, new Holdings(view, isWhole, holdings)),
+            () -> traffic.send(from, new Holdings(0, false, List.of())));
   }
 
   /** Sends as many of the missing facts as fit one answer. */
   public void onPull(NodeId from, Pull pull) {
     long view = peers.view().number();
+    boolean isWhole = queue.content() == Content.WHOLE;
     List<Integer> served =
         pull.wants().stream().map(Pull.Want::shard).filter(caughtUp::test).toList();
     queue
@@ -68,9 +71,10 @@ public final class Donor {
             store -> supply(store, pull.wants()),
             supplies -> {
               traffic.noteSupplies(supplies);
-              traffic.send(from, new Supplies(view, supplies, served));
+              traffic.send(
+                  from, new Supplies(view, queue.stamp().view(), isWhole, supplies, served));
             },
-            () -> traffic.send(from, new Supplies(0, List.of(), List.of())));
+            () -> traffic.send(from, new Supplies(0, 0, false, List.of(), List.of())));
   }
 
   private static List<Supply> supply(Store store, List<Pull.Want> wants) {

@@ -37,9 +37,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>Each says which dots it has seen. Once repair has brought them all here, the fences go.
  * </ol>
  *
- * <p>So fences last for seconds in a calm cluster, and otherwise for as long as a member is away,
- * or a former one has not handed over. A dead machine never does, so an operator must give it up.
- * Without its fence a late add looks like an acknowledged one, so no fence may go any sooner.
+ * <p>That covers the members' present stores, so all others must be behind the horizon. Fences
+ * therefore last for seconds in a calm cluster, and otherwise until the horizon is current. Without
+ * its fence a late add looks like an acknowledged one, so no fence may go any sooner.
  */
 public final class FenceCollector {
   private static final Duration BETWEEN_STEPS = Duration.ofSeconds(1);
@@ -113,9 +113,9 @@ public final class FenceCollector {
     if (!collection.answers.keySet().containsAll(view.members().keySet())) {
       return;
     }
-    // The list of former members belongs to the view, so it holds for the whole collection.
+    // The horizon belongs to the view, so it holds for the whole collection.
     if (collection.answers.values().stream()
-        .anyMatch(each -> each.awaitsFormerMembers() || each.view() != view.number())) {
+        .anyMatch(each -> each.awaitsHorizon() || each.view() != view.number())) {
       end();
     } else if (collection.phase == Phase.COMPARING) {
       collection.phase = Phase.REMOVING;
@@ -188,7 +188,10 @@ public final class FenceCollector {
               return new Collection(epoch, fences);
             },
             noted -> {
-              if (current == null && reachesAll && !noted.fences.isEmpty()) {
+              if (current == null
+                  && reachesAll
+                  && view.horizon().isCurrent()
+                  && !noted.fences.isEmpty()) {
                 current = noted;
                 ask(current, List.of());
               }

@@ -66,6 +66,9 @@ public final class Offerer {
   private Stock stock = new Stock(Map.of(), Map.of(), 0);
   private long stockView;
 
+  /** Of the first stock in this view, the homes that have yet to get each shard. */
+  private final Map<Integer, Set<String>> owed = new HashMap<>();
+
   /** No shard is forgotten while it has fewer homes than {@code copies}. */
   public Offerer(
       Host<?> host, Peers peers, Holders holders, StoreQueue queue, Traffic traffic, int copies) {
@@ -93,6 +96,14 @@ public final class Offerer {
     return stockView == peers.view().number() && shardsToHandOver() == 0;
   }
 
+  /**
+   * Whether all homes have what it held when this view came, and it has let go of what it then held
+   * of other shards than its own.
+   */
+  public boolean hasReachedAllHomes() {
+    return stockView == peers.view().number() && owed.isEmpty();
+  }
+
   /** Makes offers now, and from now on. */
   public void round() {
     nextRound.set();
@@ -112,12 +123,32 @@ public final class Offerer {
           taken -> {
             takingStock = false;
             stock = taken;
+            if (view != stockView) {
+              noteDebts();
+            }
             stockView = view;
+            owed.keySet().retainAll(stock.hashes.keySet());
+            payCovered();
             holders.onStock(taken.hashes.keySet());
             offer();
             forgetNext();
           },
           () -> takingStock = false);
+    }
+  }
+
+  private void noteDebts() {
+    owed.clear();
+    for (int shard : stock.hashes.keySet()) {
+      owed.put(shard, new HashSet<>(peers.view().group(shard).homes()));
+      pay(shard, peers.self().name());
+    }
+  }
+
+  private void pay(int shard, String home) {
+    Set<String> homes = owed.get(shard);
+    if (homes != null && peers.isHome(shard) && homes.remove(home) && homes.isEmpty()) {
+      owed.remove(shard);
     }
   }
 
@@ -142,8 +173,27 @@ public final class Offerer {
   public void onCovered(NodeId from, Covered confirmation) {
     if (confirmation.view() == peers.view().number()) {
       Map<Integer, Long> ofPeer = covered.computeIfAbsent(from, _ -> new HashMap<>());
-      confirmation.holdings().forEach(holding -> ofPeer.put(holding.shard(), holding.hash()));
+      for (Holding holding : confirmation.holdings()) {
+        ofPeer.put(holding.shard(), holding.hash());
+        if (stockView == confirmation.view() && confirmation.heldIn() == stockView) {
+          pay(holding.shard(), from.name());
+        }
+      }
+      payCovered();
       forgetNext();
+    }
+  }
+
+  /** A confirmation of just what is in stock counts whenever that was held. */
+  private void payCovered() {
+    if (stockView == peers.view().number()) {
+      for (int shard : List.copyOf(owed.keySet())) {
+        for (Member home : peers.homesInReach(shard)) {
+          if (isCovered(home, shard, stock.hashes.getOrDefault(shard, 0L))) {
+            pay(shard, home.name());
+          }
+        }
+      }
     }
   }
 
@@ -239,6 +289,7 @@ public final class Offerer {
     forgetting = false;
     if (rest.hash == 0) {
       stock.hashes.remove(shard);
+      owed.remove(shard);
       covered.values().forEach(ofPeer -> ofPeer.remove(shard));
     } else {
       stock.hashes.put(shard, rest.hash);

@@ -82,7 +82,7 @@ public final class Puller {
 
   /** The same, for the answer to a census. */
   public void onHoldings(NodeId from, Holdings answer) {
-    catchUp.onAnswer(from, answer.view());
+    catchUp.onAnswer(from, answer.view(), answer.isWhole());
     compare(from, answer.view(), answer.holdings());
   }
 
@@ -92,9 +92,11 @@ public final class Puller {
     if (source == null || source.pulling.isEmpty()) {
       return;
     }
-    catchUp.onAnswer(from, answer.view());
+    catchUp.onAnswer(from, answer.view(), answer.isWhole());
     // The answer to the outline of a store that has failed since may leave out what that one had.
-    if (answer.view() == 0 || source.storeFailures != queue.failures()) {
+    if (answer.view() == 0
+        || source.storeFailures != queue.failures()
+        || answer.stamp() < peers.view().horizon().passed()) {
       giveUp(source);
       return;
     }
@@ -114,7 +116,7 @@ public final class Puller {
             store -> merge(store, answer.supplies()),
             merged -> {
               traffic.countRepaired(merged.newBytes);
-              merged(source, view, new Supplies(answer.view(), merged.supplies, answer.caughtUp()));
+              merged(source, view, answer, merged.supplies);
             },
             () -> giveUp(source));
   }
@@ -323,9 +325,9 @@ public final class Puller {
         });
   }
 
-  private void merged(Source source, long view, Supplies answer) {
+  private void merged(Source source, long view, Supplies answer, List<Supply> taken) {
     var complete = new ArrayList<Holding>();
-    for (Supply supply : answer.supplies()) {
+    for (Supply supply : taken) {
       int shard = supply.facts().shard();
       source.wanted.remove(shard);
       // A request for a finer outline says nothing of how much is missing.
@@ -370,7 +372,7 @@ public final class Puller {
     holdings.forEach(holding -> catchUp.onAbsorbed(from, theirView, holding));
     List<Holding> covered = holdings.stream().filter(holding -> holding.hash() != 0).toList();
     if (!covered.isEmpty() && view == peers.view().number()) {
-      traffic.send(from, new Covered(view, covered));
+      traffic.send(from, new Covered(view, theirView, covered));
     }
   }
 }

@@ -14,30 +14,22 @@ import dev.troupe.state.write.Writer;
 import java.util.List;
 import java.util.TreeSet;
 
-/**
- * Answers the surveys of a {@link FenceCollector}.
- *
- * <p>A former member that has not handed over can yet bring old writes that no other node has. The
- * members agree on a list of those, so it outlives any restart.
- */
+/** Answers the surveys of a {@link FenceCollector}. */
 public final class SurveyResponder {
   private final Host<StateMessage> host;
   private final Peers peers;
   private final StoreQueue queue;
   private final Writer writer;
-  private boolean awaitsFormerMembers;
+  private final Custodian custodian;
 
   /** It tells of this node's writes and of its store. */
-  public SurveyResponder(Host<StateMessage> host, Peers peers, StoreQueue queue, Writer writer) {
+  public SurveyResponder(
+      Host<StateMessage> host, Peers peers, StoreQueue queue, Writer writer, Custodian custodian) {
     this.host = host;
     this.peers = peers;
     this.queue = queue;
     this.writer = writer;
-  }
-
-  /** These former members have yet to hand over, as of the next view. */
-  public void onAwaited(List<NodeId> removed) {
-    awaitsFormerMembers = !removed.isEmpty();
+    this.custodian = custodian;
   }
 
   /** The dots are read behind all the writes that have arrived here. A failed disk is silent. */
@@ -51,7 +43,7 @@ public final class SurveyResponder {
             writer.begun(),
             writer.arrived(),
             List.copyOf(outOfReach),
-            awaitsFormerMembers);
+            !custodian.isHorizonCurrent());
     queue
         .clients()
         .run(

@@ -73,11 +73,11 @@ public final class Traffic {
   private static int bytes(StateMessage message) {
     return switch (message) {
       case Offers(var holdings) -> bytes(holdings);
-      case Holdings(var _, var holdings) -> bytes(holdings);
-      case Covered(var _, var holdings) -> bytes(holdings);
+      case Holdings(var _, var _, var holdings) -> bytes(holdings);
+      case Covered(var _, var _, var holdings) -> bytes(holdings);
       case Census(var shards) -> shards.size() * Integer.BYTES;
       case Pull(var wants) -> wants.stream().mapToInt(Pull.Want::bytes).sum();
-      case Supplies(var _, var supplies, var _) ->
+      case Supplies(var _, var _, var _, var supplies, var _) ->
           supplies.stream()
               .mapToInt(
                   supply -> HOLDING_BYTES + supply.facts().bytes() + supply.toOutline().length())

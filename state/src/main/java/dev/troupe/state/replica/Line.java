@@ -37,7 +37,7 @@ public final class Line {
   }
 
   /** The same, for work that may wait to share a sync. */
-  <T> void change(
+  public <T> void change(
       Urgency urgency, int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
     queue.add(this, new Job<>(true, weight, work, done, failed), urgency);
   }

@@ -67,8 +67,9 @@ public final class Replica {
 
   /** Syncs writes, and only then says so. */
   public void onPut(NodeId from, Put put) {
-    if (!peers.hasJoined() || peers.isAboutToGo()) {
-      // The copy might leave the cluster with this node.
+    if (!peers.view().holds(from) || peers.isAboutToGo()) {
+      // The horizon does not wait for a former member's writes. And the copy might leave the
+      // cluster with this node.
       host.send(from, Lane.LIVE, new NotStored(put.batch()));
       return;
     }
@@ -90,10 +91,8 @@ public final class Replica {
     BitSet stranded = stranded(put);
     if (stranded.isEmpty()) {
       host.send(to, Lane.LIVE, stored);
-    } else if (holders.mayStandInFor(to)) {
-      holders.announce(stranded, () -> host.send(to, Lane.LIVE, stored));
     } else {
-      host.send(to, Lane.LIVE, new NotStored(put.batch()));
+      holders.announce(stranded, () -> host.send(to, Lane.LIVE, stored));
     }
   }
 

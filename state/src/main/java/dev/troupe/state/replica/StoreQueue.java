@@ -10,6 +10,8 @@ import dev.troupe.state.peer.BatchTimer;
 import dev.troupe.state.replica.Line.Job;
 import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.store.Store;
+import dev.troupe.state.store.StoreStamp;
+import dev.troupe.state.store.StoreStamp.Content;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: a job's result is handed over only after the sync. If the disk fails or hangs, all
  * jobs fail until the store has been opened anew.
+ *
+ * <p>Invariant: once the horizon is known, no turn runs on a store that is stale.
  *
  * <p>There are two lines, and each has a share of every turn. So repair keeps its pace however many
  * clients wait, and they keep theirs while a replica is filled.
@@ -45,14 +49,14 @@ public final class StoreQueue {
     /** The store has failed. */
     void onLost();
 
-    /** The store is damaged, and is about to be replaced by an empty one. */
-    void onSetAside();
+    /** The store is damaged, or else stale, and is about to be replaced by an empty one. */
+    void onSetAside(boolean isDamaged);
 
     /** A turn has synced changes under watched keys. This precedes the results of its jobs. */
     void onCommitted(List<KeyChange> changes);
   }
 
-  private record Turn(List<KeyChange> changes, List<Runnable> results) {}
+  private record Turn(List<KeyChange> changes, List<Runnable> results, StoreStamp stamp) {}
 
   private final Host<?> host;
   private final Storage storage;
@@ -72,6 +76,14 @@ public final class StoreQueue {
   private int failures;
   private boolean failing;
   private boolean damaged;
+  private boolean stale;
+  private long horizon;
+
+  /** The store's, as it is on disk. */
+  private StoreStamp stamp = StoreStamp.NONE;
+
+  /** What the next turn stamps it with. A view of 0 leaves that as it is. */
+  private StoreStamp nextStamp = StoreStamp.NONE;
 
   /** Unless there are other copies to fill it from, a damaged store is left to the operator. */
   public StoreQueue(Host<?> host, Storage storage, boolean hasOtherCopies, Listener listener) {
@@ -92,22 +104,69 @@ public final class StoreQueue {
     }
     opening = true;
     watchForHang();
-    boolean setAside = damaged && hasOtherCopies;
+    boolean isDamaged = damaged && hasOtherCopies;
+    boolean isStale = stale;
     damaged = false;
-    if (setAside) {
-      listener.onSetAside();
+    stale = false;
+    if (isDamaged || isStale) {
+      nextStamp = new StoreStamp(0, isStale ? Content.AFTER_STALE : Content.OLD);
+      listener.onSetAside(isDamaged);
     }
     long random = host.random().nextLong();
     host.offload(
         () -> {
-          if (setAside) {
+          if (isDamaged) {
             storage.setAside();
             LOG.error("The damaged store was set aside; its data is fetched from other nodes");
+          } else if (isStale) {
+            storage.setAsideAsStale();
+            LOG.warn(
+                "The store was older than the cluster's horizon, and was set aside as"
+                    + " 'state.stale-TIME'. Delete that once 'status' reports no loss");
           }
           return new Store(storage.open(), cells, random);
         },
         this::opened,
         this::fail);
+  }
+
+  /** A store with an older stamp than this view's number is set aside, unless it is empty. */
+  public void onHorizon(long passed) {
+    if (passed > horizon) {
+      horizon = passed;
+      takeTurn();
+    }
+  }
+
+  /** The store's, as it is on disk. */
+  public StoreStamp stamp() {
+    return stamp;
+  }
+
+  /** What the store is known to hold, even if its stamp has yet to say so. */
+  public Content content() {
+    return nextStamp.content();
+  }
+
+  /** Has the store stamped with this view's number. */
+  public void restamp(long view) {
+    restamp(new StoreStamp(view, content()));
+  }
+
+  /** Has the store stamped with what it holds. */
+  public void restamp(Content content) {
+    restamp(new StoreStamp(nextStamp.view(), content));
+  }
+
+  private void restamp(StoreStamp next) {
+    if (!next.equals(nextStamp)) {
+      nextStamp = next;
+      takeTurn();
+    }
+  }
+
+  private void takeTurn() {
+    repair.change(0, store -> store, _ -> {}, () -> {});
   }
 
   /** Whether the store has failed and is not open again yet. */
@@ -159,11 +218,17 @@ public final class StoreQueue {
     }
     opening = false;
     failing = false;
+    stamp = store.stamp();
+    nextStamp = new StoreStamp(0, content() == Content.WHOLE ? stamp.content() : content());
     listener.onOpened();
     startTurn(store);
   }
 
   private void startTurn(Store store) {
+    if (isStale(store)) {
+      setAsideAsStale();
+      return;
+    }
     if (!isTurnDue) {
       idle = store;
       return;
@@ -177,7 +242,19 @@ public final class StoreQueue {
     isTurnDue = !clients.isEmpty() || !repair.isEmpty();
     running = jobs;
     watchForHang();
-    host.offload(() -> runTurn(store, jobs), turn -> endTurn(store, turn), this::fail);
+    long view = nextStamp.view() > 0 ? nextStamp.view() : store.stamp().view();
+    var next = new StoreStamp(Math.max(view, horizon), content());
+    host.offload(() -> runTurn(store, jobs, next), turn -> endTurn(store, turn), this::fail);
+  }
+
+  private boolean isStale(Store store) {
+    return store.stamp().view() < horizon && !store.hashes().isEmpty();
+  }
+
+  private void setAsideAsStale() {
+    stale = true;
+    failJobs();
+    open();
   }
 
   private void endTurn(Store store, Turn turn) {
@@ -186,7 +263,12 @@ public final class StoreQueue {
       open();
       return;
     }
+    if (isStale(store)) {
+      setAsideAsStale();
+      return;
+    }
     running = List.of();
+    stamp = turn.stamp;
     // The next turn cannot end before this step does, so results stay in order.
     startTurn(store);
     listener.onCommitted(turn.changes);
@@ -210,13 +292,14 @@ public final class StoreQueue {
     }
   }
 
-  private Turn runTurn(Store store, List<Job<?>> jobs) {
+  private Turn runTurn(Store store, List<Job<?>> jobs, StoreStamp next) {
+    store.restamp(next);
     allowance.renew();
     var results = new ArrayList<Runnable>(jobs.size());
     run(store, jobs, true, results);
     List<KeyChange> changes = store.commit();
     run(store, jobs, false, results);
-    return new Turn(changes, results);
+    return new Turn(changes, results, next);
   }
 
   private static void run(Store store, List<Job<?>> jobs, boolean changes, List<Runnable> results) {
@@ -240,6 +323,10 @@ public final class StoreQueue {
     if (!failing) {
       LOG.error("This node stores no shared state until its disk works again: {}", why);
     }
+    failJobs();
+  }
+
+  private void failJobs() {
     failing = true;
     failures++;
     listener.onLost();

@@ -1,5 +1,6 @@
 package dev.troupe.state.service;
 
+import dev.troupe.cluster.protocol.Custody;
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.view.View;
@@ -48,6 +49,11 @@ public final class StateHandover implements Handover, AutoCloseable {
   @Override
   public void onView(View view) {
     protocolThread.execute(() -> protocol.onView(view));
+  }
+
+  @Override
+  public Custody custody() {
+    return protocol.custody();
   }
 
   @Override

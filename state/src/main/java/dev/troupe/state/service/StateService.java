@@ -2,6 +2,7 @@ package dev.troupe.state.service;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.PidMapping;
+import dev.troupe.cluster.protocol.Custody;
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.view.View;
@@ -13,6 +14,7 @@ import dev.troupe.state.disk.RocksStorage;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.fact.Baseline;
 import dev.troupe.state.fact.Fence;
+import dev.troupe.state.fact.Retirement;
 import dev.troupe.state.fact.Trace;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.gateway.ProcessPort;
@@ -119,7 +121,8 @@ public final class StateService implements AutoCloseable {
   public CompletableFuture<Glimpse> glimpse(String key, int limit) {
     var _ = ownState().flag(key); // Checks the key.
     // These lie in the shard of the key that they are about, and their rows are no entries.
-    if (Stream.of(Fence.KEYS, Trace.KEYS, Baseline.KEYS).anyMatch(key::startsWith)) {
+    if (Stream.of(Fence.KEYS, Trace.KEYS, Baseline.KEYS, Retirement.KEYS)
+        .anyMatch(key::startsWith)) {
       throw new IllegalArgumentException(
           "'%s' is among Troupe's own records of removals, which cannot be shown".formatted(key));
     }
@@ -146,6 +149,16 @@ public final class StateService implements AutoCloseable {
       }
 
       @Override
+      public void onOldFolder() {
+        protocolThread.execute(gateway.protocol()::onOldFolder);
+      }
+
+      @Override
+      public Custody custody() {
+        return gateway.protocol().custody();
+      }
+
+      @Override
       public void onView(View view) {
         protocolThread.execute(() -> gateway.protocol().onView(view));
       }
@@ -167,9 +180,9 @@ public final class StateService implements AutoCloseable {
     return gateway.protocol().holders().vouchesForAll();
   }
 
-  /** The first and the last view in which this node lacked what a store that was set aside had. */
-  public List<Long> viewsWithoutStore() {
-    return gateway.protocol().viewsWithoutStore();
+  /** See {@link StateProtocol#hasStaleStore}. */
+  public boolean hasStaleStore() {
+    return gateway.protocol().hasStaleStore();
   }
 
   /** See {@link StateProtocol#shardsBehind}. */

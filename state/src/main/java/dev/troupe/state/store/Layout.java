@@ -20,6 +20,8 @@ import java.util.Arrays;
  * d shard writer counter   the row's entry the dot of a settled row
  * k key                    types, counts   a key that has settled rows
  * u                        shards, dots    the rows that are {@link Unchecked}
+ * h                        view, content   the {@link StoreStamp}
+ * x key NUL place          note            the {@link Scratch}
  * </pre>
  *
  * A dot that was seen and has no row is removed, so a removed row needs no entry. If the top bit of
@@ -29,7 +31,9 @@ final class Layout {
   static final byte[] ALL_DOTS = {'d'};
   static final byte[] ALL_PAGES = {'p'};
   static final byte[] ALL_SEEN = {'s'};
+  static final byte[] ALL_SCRATCH = {'x'};
   static final byte[] UNCHECKED = {'u'};
+  static final byte[] STAMP = {'h'};
 
   /** Where an earlier version kept a log for each shard. */
   static final byte[] ALL_OLD_PAGES = {'l'};
@@ -51,6 +55,12 @@ final class Layout {
     entry[0] = 'r';
     System.arraycopy(text, 0, entry, 1, text.length);
     position.copyTo(entry, text.length + 2);
+    return entry;
+  }
+
+  static byte[] scratch(String key, Bytes place) {
+    byte[] entry = row(key, place);
+    entry[0] = ALL_SCRATCH[0];
     return entry;
   }
 

@@ -25,6 +25,7 @@ final class Shard {
   final RowTree recent;
   final Settled settled;
   private Ledger ledger;
+  private Dots retired = new Dots();
   private int seenBytes;
   private @Nullable Overflow overflow;
 
@@ -149,7 +150,7 @@ final class Shard {
    *     it back
    */
   boolean add(Row row, List<Row> displaced) {
-    if (!ledger.see(row.writer(), row.counter())) {
+    if (retired.contains(row.writer(), row.counter()) || !ledger.see(row.writer(), row.counter())) {
       return false;
     }
     byte[] entry = Layout.entry(row);
@@ -188,12 +189,22 @@ final class Shard {
   /** Takes in the removal of some encoded dots. */
   void remove(Bytes dots) {
     Dots news = ledger.notRemovedAmong(Dots.decode(dots));
+    if (!retired.isEmpty()) {
+      news.removeAll(retired);
+    }
     if (!news.isEmpty()) {
       log.addRemoval(number, news.encode());
       for (var live = ledger.remove(news).cursor(); live.advance(); ) {
         delete(live.writer(), live.counter());
       }
     }
+  }
+
+  /** See {@link Store#retire}. Returns by how many bytes the note of the dots seen has grown. */
+  int retire(Dots dots) {
+    // Only a copy that was salvaged can have brought a row of them.
+    retired = dots.without(ledger.liveAmong(dots));
+    return ledger.forget(retired) ? saveSeenUnlessNewerThan(Long.MAX_VALUE) : 0;
   }
 
   private void delete(long writer, int counter) {
@@ -257,6 +268,7 @@ final class Shard {
     }
     recent.clear();
     ledger = Ledger.of(kept);
+    retired = new Dots();
     return saveSeen(Bytes.EMPTY);
   }
 }

@@ -136,6 +136,11 @@ final class Shards {
     log.writePage();
   }
 
+  /** See {@link Store#retire}. */
+  void retire(int number, Dots dots) {
+    seenBytes += get(number).retire(dots);
+  }
+
   private Shard add(int number, Dots settled) {
     var recent = new RowTree(cells, Layout.RESERVED_ROWS, seed);
     var shard = new Shard(number, settled, recent, log, batch, watched);

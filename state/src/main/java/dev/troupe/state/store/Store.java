@@ -23,7 +23,8 @@ import java.util.function.Predicate;
  * The facts that one node holds, for the shards that it is home to and for any others.
  *
  * <p>Invariant: after each {@link #commit}, opening the table again gives the same ledgers and the
- * same rows. After any exception the two may differ, so this object must be thrown away.
+ * same rows, but for dots that were {@linkplain #retire retired}. After any exception the two may
+ * differ, so this object must be thrown away.
  */
 public final class Store {
   /** So many recent rows are deleted in the time that one settled row takes. */
@@ -36,9 +37,11 @@ public final class Store {
   private final Batch batch;
   private final Shards shards;
   private final Rows rows;
+  private final Scratch scratch;
   private final Fences fences;
   private final Unchecked unchecked;
   private final Watched watched = new Watched();
+  private StoreStamp stamp;
 
   /**
    * Rebuilds the ledgers and the recent rows, which takes one pass over the settled dots and one
@@ -50,11 +53,39 @@ public final class Store {
   public Store(Table table, Cells cells, long random) {
     this.cells = cells;
     batch = new Batch(table);
+    stamp = StoreStamp.decode(table.get(Layout.STAMP));
     shards = new Shards(table, batch, cells, watched, new SplittableRandom(random).nextLong());
     rows = new Rows(table, shards);
+    scratch = new Scratch(table, batch);
     fences = new Fences(rows, new Mint(random, false));
     unchecked = new Unchecked(batch);
     fences.recover(unchecked, shards);
+  }
+
+  /** What it says of itself. */
+  public StoreStamp stamp() {
+    return stamp;
+  }
+
+  /** Changes the stamp, up to the next commit. */
+  public void restamp(StoreStamp next) {
+    if (!next.equals(stamp)) {
+      stamp = next;
+      batch.put(Layout.STAMP, next.encode());
+    }
+  }
+
+  /**
+   * Forgets these dots of a shard, up to the next commit, and takes no fact about them until the
+   * next call. A store that is opened again may recall some of their removals from its log.
+   */
+  public void retire(int shard, Dots dots) {
+    shards.retire(shard, dots);
+  }
+
+  /** This node's own notes. */
+  public Scratch scratch() {
+    return scratch;
   }
 
   /** What is committed. */

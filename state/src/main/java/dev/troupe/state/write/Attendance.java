@@ -74,6 +74,11 @@ public final class Attendance {
     topics = new SecretHash(random);
   }
 
+  /** The id of its writer. */
+  public long firstWriter() {
+    return mint.writer(0);
+  }
+
   /** Removes the entries of a process. */
   public void onDeath(Pid<?> process) {
     for (Entry entry = entries.remove(process); entry != null; entry = entry.next) {

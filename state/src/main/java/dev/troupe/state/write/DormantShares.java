@@ -1,80 +1,98 @@
 package dev.troupe.state.write;
 
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Mint;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Share;
+import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.ByteSink;
+import dev.troupe.state.message.Urgency;
+import dev.troupe.state.replica.Line;
+import dev.troupe.state.store.Scratch;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
- * This node's shares of counters that are still open, but whose totals only their rows have. Of
- * each, two dots are kept: at most 16 bytes, and about what its row costs a home's ledger.
+ * This node's shares of counters that are open, but have no room on the heap. They lie in its
+ * store's {@link Scratch}, one for each counter.
  *
- * <p>Invariant: a share wakes only from its newest row, and never once it has been closed. So it
- * goes on just as if its total had been remembered, however old the rows that a node may show.
+ * <p>Invariant: a share wakes only as it was last put here, and never once its counter's note has
+ * been dropped. Each note has a <em>generation</em>, which ends with this start and with any change
+ * that may have failed. A share that does not wake merely costs its counter another row.
  */
 final class DormantShares {
-  /** Any more are closed, so that their next increment opens another share. */
-  private static final int MOST = 8_000_000;
+  private static final int CLEANED_PER_JOB = 512;
 
-  private static final class InShard {
-    final Dots firstRows = new Dots();
-    final Dots newestRows = new Dots();
+  private final Line line;
+
+  /** The look-up that counts, for each counter that has one under way. */
+  private final Map<Spot, Object> waking = new HashMap<>();
+
+  private long generation;
+  private boolean hasAny;
+
+  /** {@code random} is a number that no earlier start has had. */
+  DormantShares(Line line, long random) {
+    this.line = line;
+    generation = random;
   }
 
-  private final Map<Integer, InShard> byShard = new HashMap<>();
-  private int count;
+  /** Deletes what earlier starts have left. */
+  void start() {
+    cleanFrom(Bytes.EMPTY);
+  }
 
-  /** The share's newest row, with this counter, must have been acknowledged. */
-  void add(int shard, Share share, int newest) {
-    if (count < MOST) {
-      count++;
-      InShard dormant = byShard.computeIfAbsent(shard, _ -> new InShard());
-      dormant.firstRows.add(share.writer(), first(share));
-      dormant.newestRows.add(share.writer(), newest);
+  private void cleanFrom(Bytes from) {
+    long current = generation;
+    line.change(
+        CLEANED_PER_JOB,
+        store -> store.scratch().clean(from, CLEANED_PER_JOB, it -> generationOf(it) != current),
+        next -> next.ifPresent(this::cleanFrom),
+        () -> {});
+  }
+
+  void put(Spot counter, Bytes share) {
+    hasAny = true;
+    Bytes note = new ByteSink().writeLong(generation).write(share).toBytes();
+    change(counter, scratch -> scratch.put(counter.key(), counter.place(), note));
+  }
+
+  void drop(Spot counter) {
+    if (hasAny) {
+      change(counter, scratch -> scratch.delete(counter.key(), counter.place()));
     }
   }
 
-  boolean hasAnyIn(int shard) {
-    return byShard.containsKey(shard);
+  private void change(Spot counter, Consumer<Scratch> change) {
+    waking.remove(counter);
+    line.change(
+        Urgency.LINGERING,
+        1,
+        store -> {
+          change.accept(store.scratch());
+          return store;
+        },
+        _ -> {},
+        () -> generation++);
   }
 
-  /** Finds the newest row of a dormant share among a counter's rows, and lets go of that share. */
-  Optional<Row> wake(int shard, List<Row> observed) {
-    InShard dormant = byShard.get(shard);
-    for (Row row : observed) {
-      if (dormant != null
-          && dormant.newestRows.contains(row.writer(), row.counter())
-          && forget(shard, Share.of(row), row.counter())) {
-        return Optional.of(row);
-      }
+  /** Gives {@code found} the counter's share, if it has one, before any later read of the store. */
+  void wake(Spot counter, Consumer<Bytes> found) {
+    var lookUp = new Object();
+    if (hasAny && waking.putIfAbsent(counter, lookUp) == null) {
+      line.run(
+          1,
+          store -> store.scratch().get(counter.key(), counter.place()),
+          (Optional<Bytes> note) -> {
+            if (waking.remove(counter, lookUp)) {
+              note.filter(it -> generationOf(it) == generation)
+                  .map(it -> Bytes.copyOf(it.toArray(), Long.BYTES, it.length() - Long.BYTES))
+                  .ifPresent(found);
+            }
+          },
+          () -> waking.remove(counter, lookUp));
     }
-    return Optional.empty();
   }
 
-  /** Returns whether the share was dormant. {@code counter} is that of any of its rows. */
-  boolean forget(int shard, Share share, int counter) {
-    InShard dormant = byShard.get(shard);
-    if (dormant == null) {
-      return false;
-    }
-    // A share that was closed from an older row keeps its room until its newest is removed too.
-    if (dormant.newestRows.contains(share.writer(), counter)) {
-      dormant.newestRows.removeAll(Dots.of(share.writer(), counter));
-      count--;
-    }
-    boolean wasDormant = dormant.firstRows.contains(share.writer(), first(share));
-    if (wasDormant) {
-      dormant.firstRows.removeAll(Dots.of(share.writer(), first(share)));
-    }
-    return wasDormant;
-  }
-
-  /** A share's place ends with the serial number of its first row. */
-  private static int first(Share share) {
-    return Mint.counter(share.place().asBuffer().getLong(share.place().length() - Long.BYTES));
+  private static long generationOf(Bytes note) {
+    return note.asBuffer().getLong();
   }
 }

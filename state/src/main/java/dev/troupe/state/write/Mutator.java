@@ -23,6 +23,7 @@ import dev.troupe.state.peer.Peers;
 import dev.troupe.state.peer.Reach;
 import dev.troupe.state.read.Reader;
 import dev.troupe.state.read.Scan;
+import dev.troupe.state.replica.Line;
 import dev.troupe.state.store.Slice;
 import dev.troupe.state.write.Mutation.*;
 import java.util.ArrayList;
@@ -84,6 +85,7 @@ public final class Mutator {
       Writer writer,
       Attendance attendance,
       Reach reach,
+      Line store,
       int copies) {
     this.host = host;
     this.peers = peers;
@@ -93,16 +95,26 @@ public final class Mutator {
     this.copies = copies;
     mint = new Mint(host.random().nextLong(), false);
     traces = new Traces(host, writer, mint);
-    tallies = new Tallies(host, peers, mint, traces);
+    tallies = new Tallies(host, peers, mint, traces, store);
     classChecks = new ClassChecks(reader);
     ownWrites = new OwnWrites(mint);
     rechecks = new Rechecks(host, peers, reach, reader, writer, mint);
     clearings = new Clearings(reader, mint, rechecks::mayMissRows);
   }
 
+  /** Clears away what earlier starts have left in the store. */
+  public void start() {
+    tallies.start();
+  }
+
   /** The size of all deltas so far, each counted once. */
   public long writtenBytes() {
     return writtenBytes;
+  }
+
+  /** The id of its writer. */
+  public long firstWriter() {
+    return mint.writer(0);
   }
 
   /** A home asks for some of this node's shares of counters to be closed. */
@@ -343,25 +355,20 @@ public final class Mutator {
     return new Fence.Point(by.token(), mint.writer(serial), Mint.counter(serial));
   }
 
-  /**
-   * Only an increment with no open share observes: to check the type, and to find a dormant one.
-   */
+  /** Only an increment with no open share observes: to check the type. */
   private void increment(int shard, Increment increment, Attempt attempt) {
     if (tallies.isOpen(increment)) {
       addToShare(shard, increment, attempt);
     } else {
-      int rows = tallies.mayBeDormant(shard) ? Integer.MAX_VALUE : 1;
-      var scan = new Scan(increment.key(), increment.place(), Bytes.EMPTY, rows);
+      tallies.wake(increment);
+      var scan = new Scan(increment.key(), increment.place(), Bytes.EMPTY, 1);
       observe(
           increment,
           scan,
           Bytes.EMPTY,
           Bytes.EMPTY,
           attempt,
-          seen -> {
-            tallies.wake(shard, increment, seen.slice().rows());
-            addToShare(shard, increment, attempt);
-          });
+          _ -> addToShare(shard, increment, attempt));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.fact.Baseline;
+import dev.troupe.state.fact.ByteSink;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Mint;
@@ -14,6 +15,8 @@ import dev.troupe.state.fact.Share;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.SharesClosed;
 import dev.troupe.state.peer.Peers;
+import dev.troupe.state.replica.Line;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,21 +38,31 @@ final class Tallies {
   private static final Duration BEFORE_ANSWERING = Duration.ofSeconds(1);
 
   private static final class Tally {
-    final int shard;
     final Share share;
     long total;
-
-    /** The counter in the dot of its newest row. */
-    int newest;
-
-    boolean isNewestAcknowledged;
 
     /** Rows of the share, and their traces, that are not yet known to be removed on three disks. */
     final Dots standing = new Dots();
 
-    Tally(int shard, Share share) {
-      this.shard = shard;
+    Tally(Share share) {
       this.share = share;
+    }
+
+    /** A share's place is its counter's and a number. */
+    Bytes encode() {
+      long number = share.place().asBuffer().getLong(share.place().length() - Long.BYTES);
+      var out = new ByteSink().writeLong(number).writeLong(share.writer()).writeLong(total);
+      return out.write(standing.encode()).toBytes();
+    }
+
+    static Tally decode(Spot counter, Bytes note) {
+      ByteBuffer in = note.asBuffer();
+      Bytes place = Places.withNumber(counter.place(), in.getLong());
+      var tally = new Tally(new Share(counter.key(), place, in.getLong()));
+      tally.total = in.getLong();
+      tally.standing.addAll(
+          Dots.decode(Bytes.copyOf(note.toArray(), in.position(), in.remaining())));
+      return tally;
     }
   }
 
@@ -58,13 +71,18 @@ final class Tallies {
   private final Mint mint;
   private final Traces traces;
   private final LinkedHashMap<Spot, Tally> open = new LinkedHashMap<>(16, 0.75f, true);
-  private final DormantShares dormant = new DormantShares();
+  private final DormantShares dormant;
 
-  Tallies(Host<StateMessage> host, Peers peers, Mint mint, Traces traces) {
+  Tallies(Host<StateMessage> host, Peers peers, Mint mint, Traces traces, Line store) {
     this.host = host;
     this.peers = peers;
     this.mint = mint;
     this.traces = traces;
+    dormant = new DormantShares(store, mint.writer(0));
+  }
+
+  void start() {
+    dormant.start();
   }
 
   /** Whether this node has an open share of the counter. */
@@ -72,28 +90,23 @@ final class Tallies {
     return open.containsKey(counter(increment));
   }
 
-  /** Whether all of a counter's rows must be observed, as one may be that of a dormant share. */
-  boolean mayBeDormant(int shard) {
-    return dormant.hasAnyIn(shard);
-  }
-
-  /** Goes on with this node's share of a counter, if it is dormant and its row was observed. */
-  void wake(int shard, Mutation.Increment increment, List<Row> observed) {
-    if (!isOpen(increment) && dormant.wake(shard, observed).orElse(null) instanceof Row row) {
-      var tally = new Tally(shard, Share.of(row));
-      tally.total = Share.total(row);
-      tally.standing.add(row.writer(), row.counter());
-      remember(increment, tally);
-    }
+  /** Opens this node's share of a counter if it is dormant, before an observation can end. */
+  void wake(Mutation.Increment increment) {
+    Spot counter = counter(increment);
+    dormant.wake(
+        counter,
+        note -> {
+          if (!open.containsKey(counter)) {
+            remember(increment, Tally.decode(counter, note));
+          }
+        });
   }
 
   private void remember(Mutation.Increment increment, Tally tally) {
     open.put(counter(increment), tally);
     if (open.size() > REMEMBERED) {
-      Tally oldest = open.pollFirstEntry().getValue();
-      if (oldest.isNewestAcknowledged) {
-        dormant.add(oldest.shard, oldest.share, oldest.newest);
-      }
+      var oldest = open.pollFirstEntry();
+      dormant.put(oldest.getKey(), oldest.getValue().encode());
     }
   }
 
@@ -105,11 +118,9 @@ final class Tallies {
         || tally.share.writer() != mint.writer(serial)
         || !Share.hasRoom(tally.total, increment.amount())) {
       Bytes place = Places.withNumber(increment.place(), serial);
-      tally = new Tally(shard, new Share(increment.key(), place, mint.writer(serial)));
+      tally = new Tally(new Share(increment.key(), place, mint.writer(serial)));
       remember(increment, tally);
     }
-    tally.newest = Mint.counter(serial);
-    tally.isNewestAcknowledged = false;
     tally.total += increment.amount();
     Bytes value = Share.value(tally.total, peers.self().name());
     Row row = mint.row(increment.key(), tally.share.place(), serial, value);
@@ -127,9 +138,6 @@ final class Tallies {
     Tally tally = open.get(counter(increment));
     if (tally != null) {
       tally.standing.removeAll(Dots.decode(delta.removed()));
-      Row row = delta.rows().getFirst();
-      tally.isNewestAcknowledged |=
-          row.writer() == tally.share.writer() && row.counter() == tally.newest;
     }
   }
 
@@ -150,11 +158,10 @@ final class Tallies {
   }
 
   private SharesClosed.Entry close(Share share, int observed) {
-    open.computeIfPresent(
-        new Spot(share.key(), share.counterPlace()),
-        (_, tally) -> tally.share.equals(share) ? null : tally);
+    var counter = new Spot(share.key(), share.counterPlace());
+    open.computeIfPresent(counter, (_, tally) -> tally.share.equals(share) ? null : tally);
+    dormant.drop(counter);
     int shard = peers.view().shardOf(share.key());
-    dormant.forget(shard, share, observed);
     Dots later = mint.dotsFrom(shard, share.writer(), observed);
     return new SharesClosed.Entry(shard, share, later.encode());
   }

@@ -165,6 +165,11 @@ public final class Writer {
 
   /** A node has synced a batch. */
   public void onStored(NodeId from, Stored stored) {
+    if (!peers.view().holds(from)) {
+      // It may be a former start, whose disk the horizon passes without a look.
+      onNotStored(from, new NotStored(stored.batch()));
+      return;
+    }
     peers.setLate(from, false);
     List<Copy> batch = answered(from, stored.batch());
     if (!batch.isEmpty()) {

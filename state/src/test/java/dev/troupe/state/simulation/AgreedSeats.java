@@ -2,6 +2,7 @@ package dev.troupe.state.simulation;
 
 import dev.troupe.cluster.placement.Conditions;
 import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.protocol.Custody;
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedNode;
@@ -45,6 +46,16 @@ public final class AgreedSeats implements Seats {
       public void onView(View view) {
         removed.add(node.id());
         state.onView(view);
+      }
+
+      @Override
+      public void onOldFolder() {
+        state.onOldFolder();
+      }
+
+      @Override
+      public Custody custody() {
+        return state.custody();
       }
 
       @Override

@@ -7,12 +7,14 @@ import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.cluster.view.Loss;
+import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.service.StateService;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +36,7 @@ class FormerMembersTest {
       replace(simulation.machine(index));
       simulation.runFor(ofSeconds(60));
     }
-    assertThat(simulation.machine(8).node().part(Membership.class).status().removed()).hasSize(4);
+    assertThat(simulation.machine(8).node().part(Membership.class).status().removed()).isEmpty();
     simulation.machines().forEach(reader -> assertThat(read(reader).byAllHomes()).isTrue());
 
     Machine restarted = simulation.machine(8);
@@ -152,13 +154,46 @@ class FormerMembersTest {
     assertThat(read(others().getFirst()).byAllHomes()).isFalse();
   }
 
-  /** What is left of D5: no disk has the write any more. */
+  /** D5. No disk has the write any more, so all that can be done is to say so. */
   @Test
-  @KnownBug("D5")
-  void aWriteOutlivesTheRollbackOfAllItsHomes() {
-    rollBackAllHomesAfterAWrite();
+  void theirLossStaysOnRecordUntilAnOperatorAcceptsIt() {
+    List<Machine> rolledBack = rollBackAllHomesAfterAWrite();
+    for (Machine machine : simulation.machines()) {
+      machine.kill();
+      machine.start();
+      simulation.runFor(ofSeconds(10));
+    }
+    View view = others().getFirst().node().view().orElseThrow();
+    assertThat(view.loss().shards()).containsKey(view.shardOf(KEY));
+    assertThat(view.loss().homes())
+        .containsExactlyInAnyOrderElementsOf(rolledBack.stream().map(Machine::name).toList());
 
-    assertThat(read(others().getFirst()).value()).containsOnly("hall");
+    others().getFirst().node().part(Membership.class).acceptLoss(view.number());
+    simulation.runFor(ofSeconds(5));
+
+    assertThat(simulation.nodes()).allMatch(it -> it.view().orElseThrow().loss().equals(Loss.NONE));
+  }
+
+  /** D5. Nobody has anything newer, so their stale stores are better than nothing. */
+  @Test
+  void threeHomesFromBeforeTheHorizonKeepWhatTheyHadAndTheLossIsRecorded() {
+    start();
+    List<Machine> homes = homes();
+    await(rooms(homes.getFirst()).add("old"));
+    homes.forEach(Machine::backUpDisk);
+    await(rooms(homes.getFirst()).add("new"));
+    replace(others().getFirst());
+    simulation.runFor(ofSeconds(30));
+
+    homes.forEach(Machine::crash);
+    homes.forEach(Machine::restoreOldDisk);
+    homes.forEach(Machine::start);
+    Machine reader = others().getLast();
+
+    assertThat(await(rooms(reader).read())).as("the first read").containsOnly("old");
+    simulation.runFor(ofSeconds(5));
+    assertThat(homes).allMatch(it -> it.node().part(StateService.class).hasStaleStore());
+    assertThat(reader.node().view().orElseThrow().loss().homes()).hasSize(3);
   }
 
   @Test
@@ -173,6 +208,7 @@ class FormerMembersTest {
 
     assertThat(homes).noneMatch(it -> it.node().part(Membership.class).hasOldFolder());
     assertThat(read(others().getFirst())).isEqualTo(new Agreed<>(Set.of("hall"), true));
+    assertThat(homes.getFirst().node().view().orElseThrow().loss()).isEqualTo(Loss.NONE);
   }
 
   private List<Machine> rollBackAllHomesAfterAWrite() {
@@ -188,17 +224,23 @@ class FormerMembersTest {
     return homes;
   }
 
-  /** Or it and two members could have a write alone, long after it had ceased to count. */
+  /** Or it and two members could have a write alone, long after the horizon had passed it. */
   @Test
-  void noMemberStandsInForAFormerOne() {
-    var story = new Story(1, 7);
-    Machine former = story.others(KEY).getFirst();
-    List<NodeId> listed = List.of(former.node().id());
+  void noMemberStoresTheWriteOfAFormerOne() {
+    var story = new Story(1, 7, 1);
+    View view = story.seating.view();
+    Machine former =
+        story.others(KEY).stream()
+            .filter(it -> !view.group(0).seats().contains(it.name()))
+            .findFirst()
+            .orElseThrow();
+    var members = new HashMap<>(view.members());
+    members.remove(former.name());
+    View next = view.followedBy(view.number() + 1, members, Set.of(), view.groups());
     story.simulation.nodes().stream()
         .filter(node -> node != former.node())
-        .forEach(node -> node.part(StateService.class).handover().onAwaited(listed, listed));
-    story.isolate(story.homes(KEY));
-    story.pass(5_000);
+        .forEach(node -> node.publish(next));
+    story.pass(100);
 
     assertThat(story.await(rooms(former).add("hall").outcome()))
         .isInstanceOf(WriteOutcome.Unknown.class);

@@ -9,7 +9,6 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.View;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.protocol.StateProtocol;
@@ -81,7 +80,7 @@ class GivenUpTest {
     machine.emptyDisk();
 
     var _ = membership().declareDown(earlier);
-    simulation.runFor(ofMillis(325));
+    simulation.runFor(ofMillis(100));
     machine.start();
     awaitListed(2);
     long unlistedIn = membership().status().view();
@@ -92,7 +91,6 @@ class GivenUpTest {
   }
 
   @Test
-  @KnownBug("D53")
   void soDoesOneThatDiesInItsHandoverAndIsGivenUpAtOnce() {
     Machine machine = zone.getFirst();
     Damage cut = leaveTwoBeyondTheCut();

@@ -3,7 +3,6 @@ package dev.troupe.state.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.State;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
@@ -67,7 +66,6 @@ class OldWritersTest {
 
   /** S8. Each still takes 12 bytes of heap on the homes of every shard that it wrote to. */
   @Test
-  @KnownBug("S8")
   void writersThatHaveEndedAndLeftNoRowAreForgotten() {
     restartWithOldWriters();
 

@@ -1,15 +1,22 @@
 package dev.troupe.state.simulation;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.troupe.cluster.membership.Horizons;
 import dev.troupe.cluster.placement.Conditions;
 import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.protocol.Custody;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Horizon;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
 import dev.troupe.state.service.StateService;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +41,9 @@ final class Seating implements Seats {
   private final Set<String> declared = new TreeSet<>();
   private final Map<String, Long> stoppedAt = new TreeMap<>();
   private final Map<String, Long> seatlessSince = new TreeMap<>();
+  private final List<NodeId> listed = new ArrayList<>();
+  private final List<NodeId> givenUp = new ArrayList<>();
+  private final Map<NodeId, Long> published = new HashMap<>();
   private View view = new View(0, Map.of(), Set.of(), List.of());
 
   Seating(Simulation simulation, int shards) {
@@ -54,6 +64,7 @@ final class Seating implements Seats {
     }
     members.put(node.id().name(), node.member());
     stoppedAt.remove(node.id().name());
+    listed.removeIf(former -> former.name().equals(node.id().name()));
     if (view.number() > 0) {
       announce(view.groups());
     } else if (members.size() == simulation.machines().size()) {
@@ -96,6 +107,7 @@ final class Seating implements Seats {
   @Override
   public boolean isSteady() {
     return leaving.isEmpty()
+        && view.horizon().isCurrent()
         && members.size() == simulation.machines().size()
         && simulation.machines().stream()
             .allMatch(
@@ -109,7 +121,12 @@ final class Seating implements Seats {
     boolean removed = false;
     for (String name : List.copyOf(members.keySet())) {
       if (mayRemove(name, groups, conditions)) {
-        members.remove(name);
+        NodeId node = requireNonNull(members.remove(name)).id();
+        if (conditions.lost().contains(name)) {
+          listed.add(node);
+        } else if (told().getOrDefault(node, Custody.NONE).inDoubt() || conditions.isGone(name)) {
+          givenUp.add(node);
+        }
         stoppedAt.remove(name);
         if (leaving.remove(name)) {
           simulation.count("node left");
@@ -124,7 +141,31 @@ final class Seating implements Seats {
     if (removed || !declared.equals(view.declared()) || !groups.equals(view.groups())) {
       simulation.count("views that moved seats");
       announce(groups);
+    } else if (view.number() > 0 && hasNews(next(groups))) {
+      announce(groups);
     }
+  }
+
+  private boolean hasNews(View next) {
+    return !next.horizon().equals(view.horizon()) || !next.loss().equals(view.loss());
+  }
+
+  private Map<NodeId, Custody> told() {
+    var told = new HashMap<NodeId, Custody>();
+    for (SimulatedNode node : simulation.nodes()) {
+      told.put(node.id(), node.part(StateService.class).handover().custody());
+    }
+    return told;
+  }
+
+  private View next(List<Group> groups) {
+    if (view.number() == 0) {
+      return new View(1, members, leaving, groups);
+    }
+    View next = view.followedBy(view.number() + 1, members, leaving, declared, Map.of(), groups);
+    Horizon it = next.horizon();
+    next = next.with(new Horizon(it.passed(), it.earlier(), it.due(), it.quiet(), givenUp));
+    return Horizons.advance(view, next, told());
   }
 
   private boolean mayRemove(String name, List<Group> next, Conditions conditions) {
@@ -158,15 +199,29 @@ final class Seating implements Seats {
   }
 
   private void announce(List<Group> groups) {
-    View next = new View(view.number() + 1, members, leaving, declared, Map.of(), groups);
+    View next = next(groups);
+    if (next.horizon().passed() > view.horizon().passed()) {
+      simulation.count("horizons");
+      listed.clear();
+      givenUp.clear();
+    }
+    List<NodeId> awaited = List.copyOf(listed);
     view = next;
     simulation.note("view " + next.number(), groups.stream().map(Group::seats).toList());
     for (SimulatedNode node : simulation.nodes()) {
       if (next.holds(node.id())) {
         simulation.after(
             Duration.ofMillis(simulation.random().nextInt(1, 500)),
-            () -> node.execute(() -> node.publish(next)));
+            () -> node.execute(() -> publish(node, next, awaited)));
       }
+    }
+  }
+
+  private void publish(SimulatedNode node, View next, List<NodeId> awaited) {
+    if (next.number() > published.getOrDefault(node.id(), 0L)) {
+      published.put(node.id(), next.number());
+      node.part(StateService.class).handover().onAwaited(awaited, List.of());
+      node.publish(next);
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for one node's processes: a message is handled at once, in the sender's step. */
@@ -24,6 +25,7 @@ final class StandIns implements ProcessPort {
   private final Map<Long, Consumer<Object>> handlers = new HashMap<>();
   private final Map<Long, List<Consumer<Pid<?>>>> watchers = new HashMap<>();
   private long lastNumber;
+  private @Nullable Author caller;
 
   StandIns(NodeId node) {
     this.node = node;
@@ -129,7 +131,15 @@ final class StandIns implements ProcessPort {
 
   @Override
   public <T> T asCaller(Function<@Nullable Author, T> write) {
-    return write.apply(null);
+    return write.apply(caller);
+  }
+
+  /** Makes a write as an entity would, or else as any other process. */
+  <T> T as(@Nullable Author author, Supplier<T> write) {
+    caller = author;
+    T made = write.get();
+    caller = null;
+    return made;
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.troupe.names.simulation.node.TwoWritersScenario;
 import dev.troupe.names.simulation.stack.StackScenario;
 import dev.troupe.names.simulation.tokens.RestoreScenario;
 import dev.troupe.names.simulation.tokens.TokenScenario;
+import dev.troupe.state.simulation.HorizonScenario;
 import dev.troupe.state.simulation.ReplacedZoneScenario;
 import dev.troupe.state.simulation.SiegeScenario;
 import dev.troupe.state.simulation.StandInsScenario;
@@ -43,6 +44,7 @@ final class Scenarios {
     all.put("siege", SiegeScenario::new);
     all.put("zones", ZonesScenario::new);
     all.put("replaced-zone", ReplacedZoneScenario::new);
+    all.put("horizon", HorizonScenario::new);
     all.put("stand-ins", StandInsScenario::new);
     all.put("upgrade", UpgradeScenario::new);
     all.put("names", NamesScenario::new);

@@ -9,6 +9,7 @@ import dev.troupe.cluster.membership.MembershipSettings;
 import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.placement.Conditions;
 import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.protocol.Custody;
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.simulation.Fault;
 import dev.troupe.cluster.simulation.Machine;
@@ -155,6 +156,16 @@ public final class MembershipScenario implements Scenario {
     @Override
     public void onView(View view) {
       ofTenants.onView(view);
+    }
+
+    @Override
+    public void onOldFolder() {
+      ofTenants.onOldFolder();
+    }
+
+    @Override
+    public Custody custody() {
+      return ofTenants.custody();
     }
 
     @Override

@@ -98,6 +98,7 @@ class EntityWritesTest {
     assertThat(shown).contains("kept").doesNotContain("left");
   }
 
+  /** The horizon has passed that disk, so no part of its unconfirmed add is merged. */
   @Test
   void anAddOnTheDiskOfANodeThatWasRemovedDoesNotUndoARemoveThatCameLongAfter() {
     Damage cut = strand(state -> rooms(state).addAll(List.of("left", "kept")));
@@ -109,7 +110,7 @@ class EntityWritesTest {
     simulation.runFor(ofSeconds(40));
     cluster.machine(OLD).start();
 
-    assertThat(cluster.await(rooms(settled()).read())).containsOnly("first", "kept");
+    assertThat(cluster.await(rooms(settled()).read())).containsOnly("first");
   }
 
   /** After 90 s the old node has been removed, and after 6 s it has not. */
@@ -130,7 +131,7 @@ class EntityWritesTest {
     simulation.runFor(ofSeconds(60));
     cut.heal();
 
-    assertThat(cluster.await(rooms(settled()).read())).containsOnly("first", "kept");
+    assertThat(cluster.await(rooms(settled()).read())).containsOnly("first");
   }
 
   @Test
@@ -148,7 +149,7 @@ class EntityWritesTest {
     successor.restoreSnapshotOf(old);
     successor.start();
 
-    assertThat(cluster.await(rooms(settled()).read())).containsOnly("first", "kept");
+    assertThat(cluster.await(rooms(settled()).read())).containsOnly("first");
   }
 
   @Test

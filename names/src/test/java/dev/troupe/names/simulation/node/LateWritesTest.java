@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.process.Behavior;
@@ -48,13 +47,12 @@ class LateWritesTest {
   /** S9. The members remember a removed node only in memory. */
   @Test
   void anAddOnARemovedNodesDiskDoesNotUndoARemoveAfterARollingRestart() {
-    assertThat(afterARemovedNodeReturns(true, ofSeconds(30))).containsOnly("first", "kept");
+    assertThatTheLateAddWasSetAside(afterARemovedNodeReturns(true, ofSeconds(30)));
   }
 
   @Test
   void norDoesItAfterMoreThanAnHour() {
-    assertThat(afterARemovedNodeReturns(false, Duration.ofMinutes(61)))
-        .containsOnly("first", "kept");
+    assertThatTheLateAddWasSetAside(afterARemovedNodeReturns(false, Duration.ofMinutes(61)));
   }
 
   /** S9. No fence is given up to make room. */
@@ -77,18 +75,18 @@ class LateWritesTest {
     simulation.runFor(Duration.ofMinutes(63));
     cluster.machine(OLD).start();
 
-    assertThat(settledRooms()).containsOnly("first", "kept");
+    assertThatTheLateAddWasSetAside(settledRooms());
   }
 
   @Test
   void control_norDoesItWithoutTheRollingRestart() {
-    assertThat(afterARemovedNodeReturns(false, ofSeconds(120))).containsOnly("first", "kept");
+    assertThatTheLateAddWasSetAside(afterARemovedNodeReturns(false, ofSeconds(120)));
   }
 
   /** S10. As when a volume is not mounted at one start, and is at the next. */
   @Test
   void anAddOnADiskThatComesBackAfterAnEmptyOneDoesNotUndoARemove() {
-    assertThat(afterItsDiskReturns(true)).containsOnly("first", "kept");
+    assertThatTheLateAddWasSetAside(afterItsDiskReturns(true));
   }
 
   @Test
@@ -99,19 +97,18 @@ class LateWritesTest {
   /** S10. The others have heard of the folder since its snapshot, so they know it to be older. */
   @Test
   void norDoesItIfItsFolderWasRolledBackToAnOlderSnapshotAndThenForwardAgain() {
-    assertThat(afterARollback(ofSeconds(7), false)).containsOnly("first", "kept");
+    assertThatTheLateAddWasSetAside(afterARollback(ofSeconds(7), false));
   }
 
   @Test
   void norIfTheNodeRestartedOnTheOlderContentInBetween() {
-    assertThat(afterARollback(ofSeconds(7), true)).containsOnly("first", "kept");
+    assertThatTheLateAddWasSetAside(afterARollback(ofSeconds(7), true));
   }
 
-  /** What is left of S10: nobody has heard anything of the node that its snapshot lacks. */
+  /** S10. Nobody has heard anything of the node that its snapshot lacks. */
   @Test
-  @KnownBug("S10")
   void norDoesItIfItsFolderWasRolledBackInPlaceAndThenForwardAgain() {
-    assertThat(afterARollback(Duration.ZERO, false)).containsOnly("first", "kept");
+    assertThatTheLateAddWasSetAside(afterARollback(Duration.ZERO, false));
   }
 
   /** S3. The entity's add takes the place of the other writer's row, and its fence drops that. */
@@ -123,6 +120,12 @@ class LateWritesTest {
   @Test
   void control_itWinsIfTheEntityDidNot() {
     assertThat(afterAnotherWriterAdds(false)).containsOnly("first", "invited");
+  }
+
+  /** It was never acknowledged, and its disk has come back from before the horizon. */
+  private void assertThatTheLateAddWasSetAside(Set<String> rooms) {
+    assertThat(rooms).containsOnly("first");
+    assertThat(cluster.node(OLD).state.hasStaleStore()).isTrue();
   }
 
   private Set<String> afterARemovedNodeReturns(boolean rollingRestart, Duration later) {

@@ -27,7 +27,8 @@ public final class CheckState implements Callable<Integer> {
     steady(folder -> new Costs(folder).steady()),
     million(folder -> new Costs(folder).million()),
     heal(folder -> new Costs(folder).heal()),
-    churn(folder -> new Costs(folder).churn());
+    churn(folder -> new Costs(folder).churn()),
+    restarts(folder -> new Restarts(folder, 200).levelOff());
 
     private final Function<Path, String> run;
 
@@ -55,7 +56,7 @@ public final class CheckState implements Callable<Integer> {
     return held ? 0 : 1;
   }
 
-  private static void delete(Path folder) throws IOException {
+  static void delete(Path folder) throws IOException {
     try (Stream<Path> files = Files.walk(folder)) {
       for (Path file : files.toList().reversed()) {
         Files.delete(file);

@@ -51,6 +51,10 @@ final class StateProgram implements NodeProgram {
           load.stop();
           return "stopped";
         });
+    console.on(
+        "turnover",
+        words ->
+            Thread.ofPlatform().daemon().start(new Turnover(node, number(words, 0))).getName());
     console.on("slowest", _ -> load.takeSlowestMillis());
     console.on(
         "add", words -> node.state().set(words.get(0), String.class).add(words.get(1)).outcome());
