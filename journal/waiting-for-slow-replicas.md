@@ -9,14 +9,18 @@ remove could do nothing ([S60](bugs/S60-a-remove-on-a-slow-link-has-no-effect.md
 | One slow node, after asking every member | that is unacknowledged, or whose other two disks are lost or beyond a cut | under 0.25 s | acknowledged |
 | None | only beyond a cut | up to 3.0 s, until the stream ends | refused, for 20 s |
 
-The times are from the simulator, with five nodes. Both of the last two were built; they differ in one number, in `Query.Purpose.slowNodesLeftOut`.
+The times are from the simulator, with five nodes. Both of the last two were built; they differ in [one number](../experiments/slow-replicas/leave-out-one.patch).
 
 **A removal leaves out none.** Its miss undoes what the caller asked for, with no sign. **A `set` leaves out one.** Its miss leaves two values, which readers must expect anyway,
 and a kept process's fence takes away its own. An increment takes nothing away, and waits for nobody who is slow. Presence observes nothing.
+
+Removals from the ledger of kept processes leave out one too. A passivation holds its name until that removal has ended, so at first a silent node would have delayed
+messages for processes on healthy ones. A start that is missed there only revives a process that then passivates again.
 
 ## What that changed
 
 - The observation had 3 s, just what a stream needs to end. A remove that was made as a home fell silent was therefore at risk of being refused. While it lacks an answer that it needs, it has 4 s.
 - A full queue, and too many traces, were answered like a failed disk, with "cannot say". They are now "busy", and are asked again. A failed disk counts like a cut.
+- A store that is still opening counts so too. At first its queries waited, so each restart of a large node would have had removes refused.
 - `WritesTest#theSilentDeathOfAHomeDelaysNoWriteByMoreThanAQuarterOfASecond` held removes to 250 ms, which this rule cannot meet. Their 250 ms now count from the end of the streams. Adds are held as before.
 - In `HalfDoneRemovalsTest` a write is now sent 3 s later, so it was still being sent at the heal, and was no longer half done. The tests wait for its delivery to end.

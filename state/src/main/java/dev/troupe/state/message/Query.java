@@ -27,7 +27,7 @@ public record Query(
     ADD,
     /** A write that takes away what it finds, and so needs the traces too. */
     REMOVE,
-    /** A {@code set}, which takes away what it finds too. */
+    /** One that may do without a slow node: a {@code set}, or a removal of Troupe's own. */
     OVERWRITE,
     /** One that keeps parts of the old values, and so needs those. */
     REPLACE,

@@ -131,7 +131,8 @@ public final class Replica {
   /** Answers one query. */
   public void onQuery(NodeId from, Query query) {
     Runnable decline = () -> answers.add(from, Answer.declined(query.id()), 1);
-    if (!peers.hasJoined()) {
+    // Removals wait for every answer, and a large store takes long to open.
+    if (!peers.hasJoined() || queue.isOpening()) {
       decline.run();
       return;
     }

@@ -174,6 +174,10 @@ public final class StoreQueue {
     return failing;
   }
 
+  boolean isOpening() {
+    return opening;
+  }
+
   /** How often the store has failed. What was learnt of it holds only while this stays the same. */
   public int failures() {
     return failures;

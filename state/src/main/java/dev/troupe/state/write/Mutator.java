@@ -4,6 +4,7 @@ import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
+import dev.troupe.state.State;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
@@ -43,9 +44,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a mutation is refused only while nothing of it has been stored anywhere. Once it
  * has a delta, the only retry is that same delta.
  *
- * <p>Invariant: a removal is made only if every replica in reach was observed, among them a home
- * that has caught up, and they have between them seen every row of the shard that was acknowledged
- * to this node.
+ * <p>Invariant: an application's removal is made only if every replica in reach was observed, among
+ * them a home that has caught up, and they have between them seen every row of the shard that was
+ * acknowledged to this node.
  *
  * <p>Invariant: a removal names each row that the nodes observed have ever had in its scope, unless
  * that is removed on three disks already. So every delta that takes a row away has a {@link Trace},
@@ -408,7 +409,9 @@ public final class Mutator {
         switch (mutation) {
           case Increment _ -> Purpose.ADD;
           case Replace replace -> replace.codec() != null ? Purpose.REPLACE : Purpose.OVERWRITE;
-          default -> Purpose.REMOVE;
+          // A name is held until its start is off Troupe's own ledger, and messages wait for that.
+          default ->
+              mutation.key().startsWith(State.RESERVED_PREFIX) ? Purpose.OVERWRITE : Purpose.REMOVE;
         },
         probe,
         expected,

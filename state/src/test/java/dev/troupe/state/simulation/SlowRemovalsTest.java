@@ -7,6 +7,7 @@ import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.service.StateService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -83,6 +84,35 @@ class SlowRemovalsTest {
         .isInstanceOfSatisfying(
             WriteOutcome.Refused.class, it -> assertThat(it.detail()).contains("too slow"));
     assertThat(story.await(set.read())).containsExactly("ada");
+  }
+
+  @Test
+  void norIsARemovalFromTheLedgerOfKeptProcesses() {
+    var story = new Story(1, 5);
+    String key = State.RESERVED_PREFIX + "kept/0";
+    State own = story.homes(key).getFirst().node().part(StateService.class).ownState();
+    story.await(own.set(key, String.class).add("ada").outcome());
+    story.homes(key).getLast().hangDisk(Duration.ofSeconds(10));
+
+    var removal = own.set(key, String.class).remove("ada").outcome();
+
+    story.pass(500);
+    assertThat(removal).isCompletedWithValue(new WriteOutcome.Acknowledged());
+  }
+
+  @Test
+  void aHomeThatRestartsHoldsUpNoRemoveWhileItOpensItsStore() {
+    var story = new Story(1, 5);
+    var set = story.on(story.homes(KEY).getFirst()).set(KEY, String.class);
+    story.await(set.add("ada").outcome());
+    Machine home = story.homes(KEY).getLast();
+    home.kill();
+    home.hangDisk(Duration.ofSeconds(15));
+    home.start();
+    story.pass(5_000);
+
+    assertThat(story.await(set.remove("ada").outcome()))
+        .isInstanceOf(WriteOutcome.Acknowledged.class);
   }
 
   @Test
