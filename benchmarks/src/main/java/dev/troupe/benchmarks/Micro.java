@@ -21,6 +21,7 @@ public final class Micro {
     MEASUREMENTS.put("remote_round_trip_us", RoundTrip::remote);
     MEASUREMENTS.put("remote_one_way_per_s", RemoteOneWay::take);
     MEASUREMENTS.put("durable_writes_per_s", DurableWrites::take);
+    MEASUREMENTS.put("saves_per_s", Saves::take);
     MEASUREMENTS.put("keys_to_joiner_s", KeysToJoiner::take);
     MEASUREMENTS.put("registrations_per_s", Registrations::rate);
     MEASUREMENTS.put("replica_bytes_per_name", Registrations::replicaBytes);

@@ -70,6 +70,7 @@ final class Nodes implements AutoCloseable {
       node.cluster().define(RoundTrip.ECHO, _ -> RoundTrip.echo());
       node.cluster().define(RemoteOneWay.SINK, _ -> new RemoteOneWay.Sink());
       node.cluster().define(Registrations.REGISTRAR, _ -> Registrations.registrar(node));
+      node.cluster().define(Saves.DRIVER, _ -> new Saves.Driver(node));
       node.awaitReady(PATIENCE);
       IO.println("ready");
       while ("fill".equals(IO.readln())) {
@@ -93,6 +94,12 @@ final class Nodes implements AutoCloseable {
 
   <M> Pid<M> startFar(Factory<String, M> factory) {
     return near().cluster().start(far.getFirst().name(), factory, "", PATIENCE);
+  }
+
+  <M> List<Pid<M>> startOnAllFar(Factory<String, M> factory) {
+    return far.stream()
+        .map(it -> near().cluster().start(it.name(), factory, "", PATIENCE))
+        .toList();
   }
 
   <M> Pid<M> startFar(Context<?> self, Factory<String, M> factory, SpawnOptions options) {

@@ -53,6 +53,16 @@ class ExamplesTest {
   }
 
   @Test
+  void aWalletKeepsItsBalanceAndItsLastOrder() {
+    assertThat(run(Wallets.class, 4))
+        .containsExactly(
+            "Order 1: paid; 70 left",
+            "Order 2: paid; 20 left",
+            "Order 2: paid already; 20 left",
+            "Order 3: refused; 20 left");
+  }
+
+  @Test
   void oneLimiterRunsOutOfTokens() {
     assertThat(run(OneProcess.class, 3)).containsExactly("allowed", "allowed", "denied");
   }

@@ -196,6 +196,7 @@ final class Assembly {
         admission.membership,
         state,
         names,
+        log,
         topics,
         stalls::count,
         () -> phase(lifetime),

@@ -57,7 +57,7 @@ public final class Acceptor {
     }
   }
 
-  private static Verdict apply(Entries entries, int shard, Operation operation) {
+  static Verdict apply(Entries entries, int shard, Operation operation) {
     Entry entry = entries.get(shard, operation.name());
     Ballot ballot =
         switch (operation) {

@@ -32,7 +32,7 @@ public final class Entries {
       new TreeMap<>(Arrays::compareUnsigned);
   private long bytesTouched;
 
-  Entries(Table table) {
+  public Entries(Table table) {
     this.table = table;
   }
 

@@ -3,6 +3,7 @@ package dev.troupe.node.inspect;
 import dev.troupe.cluster.Cluster;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.stream.StreamStatistics;
+import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.stall.Cause;
 import dev.troupe.process.runtime.Engine;
@@ -25,6 +26,7 @@ public record Subject(
     Membership membership,
     StateService state,
     NamesService names,
+    LogService log,
     TopicsService topics,
     ToLongFunction<Cause> stalls,
     Supplier<Phase> phase,

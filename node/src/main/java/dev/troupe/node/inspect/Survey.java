@@ -246,6 +246,13 @@ public final class Survey {
     } else if (vitals.catchingUp() > 0) {
       ailments.add(" is catching up on " + vitals.catchingUp() + " shards");
     }
+    if (!vitals.savedAwaited().isEmpty()) {
+      ailments.add(
+          " cannot catch up with saved state until %s are back, or declared down"
+              .formatted(vitals.savedAwaited()));
+    } else if (vitals.savedMerging() > 0) {
+      ailments.add(" is catching up on the saved state of " + vitals.savedMerging() + " shards");
+    }
     if (!vitals.lagging().isEmpty()) {
       ailments.add(
           " is still fetching what it has missed of " + vitals.lagging().size() + " shards");

@@ -2,6 +2,7 @@ package dev.troupe.node.inspect;
 
 import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.log.runtime.LogStatus;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.state.StateMetrics;
 import java.time.Instant;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param lagging shards that it answers for, but of which it is still fetching much that it missed
  * @param awaited nodes that do not answer, and may have the only current copy of such a shard
  * @param handingOver shards of which it has data that their homes may lack
- * @param diskHealthy whether it can store both shared state and the view
+ * @param savedMerging shards in which it does not count for saved state yet
+ * @param savedAwaited nodes without which it cannot catch up with saved state
+ * @param diskHealthy whether it can store shared state, saved state and the view
  * @param diskInDoubt whether a crash or damage may have cost it a write that no home has
  * @param staleStore whether this start has set aside a store from before the horizon
  * @param givenUp its kept processes that are down after too many restarts, by kind
@@ -38,6 +41,8 @@ public record Vitals(
     Set<Integer> lagging,
     List<String> awaited,
     int handingOver,
+    int savedMerging,
+    List<String> savedAwaited,
     boolean diskHealthy,
     boolean diskInDoubt,
     boolean staleStore,
@@ -55,6 +60,7 @@ public record Vitals(
     var counts = subject.engine().counts();
     MembershipStatus membership = subject.membership().status();
     StateMetrics state = subject.state().state().metrics();
+    LogStatus log = subject.log().status();
     return new Vitals(
         subject.phase().get(),
         counts.processes(),
@@ -67,7 +73,9 @@ public record Vitals(
         new TreeSet<>(subject.state().shardsLagging()),
         subject.state().awaited(),
         state.shardsToHandOver(),
-        state.diskHealthy() && !membership.diskFailing(),
+        log.seatsMerging(),
+        log.awaited(),
+        state.diskHealthy() && !membership.diskFailing() && !log.diskFailing(),
         !subject.state().vouchesForDisk(),
         subject.state().hasStaleStore(),
         subject.names().givenUp(),

@@ -4,6 +4,7 @@ import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.stream.Ending;
 import dev.troupe.cluster.stream.StreamStatistics;
+import dev.troupe.log.runtime.LogStatus;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.inspect.Subject;
 import dev.troupe.node.stall.Cause;
@@ -44,6 +45,7 @@ public final class Meters implements MeterBinder {
     subject.streams().ifPresent(streams -> streams(new Source<>(registry, streams)));
     state(new Source<>(registry, subject.state().state()::metrics));
     names(registry);
+    saved(new Source<>(registry, subject.log()::status));
     topics(new Source<>(registry, subject.topics()::counts));
   }
 
@@ -101,7 +103,12 @@ public final class Meters implements MeterBinder {
     state.gauge("shards.to.hand.over", StateMetrics::shardsToHandOver);
     state.gauge(
         "disk.healthy",
-        it -> it.diskHealthy() && !subject.membership().status().diskFailing() ? 1 : 0);
+        it ->
+            it.diskHealthy()
+                    && !subject.log().status().diskFailing()
+                    && !subject.membership().status().diskFailing()
+                ? 1
+                : 0);
   }
 
   private void names(MeterRegistry registry) {
@@ -115,6 +122,12 @@ public final class Meters implements MeterBinder {
     kept.gauge(
         "kept.given.up", it -> it.givenUp().stream().mapToInt(NamesService.GivenUp::count).sum());
     kept.counter("kept.escalations", NamesService::escalations);
+  }
+
+  private static void saved(Source<LogStatus> log) {
+    log.counter("saved.saves", LogStatus::saves);
+    log.counter("saved.failures", LogStatus::failures);
+    log.gauge("saved.shards.merging", LogStatus::seatsMerging);
   }
 
   private static void topics(Source<TopicsService.Counts> topics) {

@@ -43,6 +43,8 @@ class SurveyAilmentsTest {
             lagging,
             List.of(),
             0,
+            0,
+            List.of(),
             true,
             false,
             false,

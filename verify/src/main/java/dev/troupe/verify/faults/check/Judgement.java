@@ -28,6 +28,7 @@ public record Judgement(List<Verdict> verdicts, String summary) {
             new StateCheck(history, circumstances, weather).judge(),
             new ValueCheck(history, circumstances, weather).judge(),
             new EntityWriteCheck(history, circumstances, weather).judge(),
+            new SaveCheck(history, circumstances, weather).judge(),
             new WriteDeadlineCheck().judge(history),
             new LimitCheck().judge(history),
             disasters.judgeCrowds(),

@@ -229,6 +229,15 @@ public sealed interface Fact {
   /** A read of an entity's key, as a list of {@code element=value}. */
   record EntityRead(String key, long began, String values) implements Fact {}
 
+  /** An entity is about to save a new value in place of another. At first it has 0. */
+  record Saving(String id, long replaced, long value) implements Fact {}
+
+  /**
+   * A value of that entity is among the acknowledged {@code saves}, {@code loads} or {@code
+   * replies}.
+   */
+  record SawSaved(String id, String how, long began, long value) implements Fact {}
+
   /** A supervisor is about to start, whose child will fail {@code crashes} times. */
   record Supervising(long trial, String style, int limit, int crashes) implements Fact {}
 

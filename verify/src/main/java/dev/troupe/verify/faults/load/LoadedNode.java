@@ -13,6 +13,8 @@ import dev.troupe.tidewire.gateway.Tokens;
 import dev.troupe.verify.faults.history.Fact;
 import dev.troupe.verify.faults.history.Recorder;
 import dev.troupe.verify.faults.history.RunClock;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,6 +29,7 @@ public final class LoadedNode {
   private final Recorder recorder;
   private final Masses masses;
   private final Offices offices;
+  private final MeterRegistry meters = new SimpleMeterRegistry();
   private Fact.Health health = new Fact.Health(false, "");
   private long viewNumber;
 
@@ -35,6 +38,7 @@ public final class LoadedNode {
     this.node = node;
     this.recorder = recorder;
     masses = new Masses(node, recorder);
+    node.metrics().bindTo(meters);
   }
 
   /** Starts the node and its load, which run until the JVM ends. */
@@ -48,7 +52,11 @@ public final class LoadedNode {
     var recording = new CompletableFuture<Recorder>();
     var builder = Node.fromFile(settings).onFailure(failure -> fail(recording.join(), failure));
     builder.messages(
-        Letters.Letter.class, Jobs.Job.class, Parcels.Parcel.class, Parcels.Watch.class);
+        Letters.Letter.class,
+        Jobs.Job.class,
+        Parcels.Parcel.class,
+        Parcels.Watch.class,
+        Saves.Order.class);
     Server server =
         load.basic()
             ? Server.start(builder, tokens, listen, Limits.DEFAULT)
@@ -81,6 +89,7 @@ public final class LoadedNode {
     new Vigils(node, recorder).start(working);
     new Visits(node, recorder).start(working);
     new Writes(node.state(), recorder).start(working);
+    new Saves(node, recorder).start(working);
     if (!load.basic()) {
       new Values(node, recorder).start(working, watching);
       new Jobs(node, recorder).start(working);
@@ -129,6 +138,7 @@ public final class LoadedNode {
   private String status() {
     StateMetrics state = node.state().metrics();
     int owed = state.shardsCatchingUp() + state.shardsShortOfCopies() + state.shardsToHandOver();
+    owed += (int) meters.get("troupe.saved.shards.merging").gauge().value();
     int members = node.cluster().view().map(view -> view.members().size()).orElse(0);
     int reachable = node.cluster().reachable().size() + 1;
     boolean confirmed = node.cluster().view().filter(it -> it.unconfirmed().isEmpty()).isPresent();

@@ -1,0 +1,63 @@
+package dev.troupe.log.seat;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.log.store.Entries;
+import dev.troupe.log.wire.Ballot;
+import dev.troupe.log.wire.Entry;
+import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.Operation;
+import dev.troupe.log.wire.Verdict;
+import dev.troupe.log.wire.Version;
+import dev.troupe.process.Bytes;
+import dev.troupe.state.disk.MemoryStorage;
+import org.junit.jupiter.api.Test;
+
+/** What one seat does with requests in any order. */
+class AcceptorTest {
+  private static final Bytes NAME = Bytes.copyOf(new byte[] {1});
+  private static final Ballot LOW = new Ballot(1, 9);
+  private static final Ballot HIGH = new Ballot(2, -9);
+
+  private final Entries entries = new Entries(new MemoryStorage());
+
+  @Test
+  void aCommitThatArrivesLateLeavesTheHigherHead() {
+    commit(LOW, 2);
+    commit(LOW, 1);
+
+    assertThat(promise(HIGH)).isEqualTo(new Verdict.Promised(head(LOW, 2)));
+  }
+
+  @Test
+  void aPromiseFencesOffLowerBallots() {
+    promise(HIGH);
+
+    assertThat(commit(LOW, 1)).isEqualTo(new Verdict.Outbid(HIGH));
+    assertThat(promise(LOW)).isEqualTo(new Verdict.Outbid(HIGH));
+    assertThat(promise(HIGH)).isEqualTo(new Verdict.Promised(Head.NONE));
+  }
+
+  @Test
+  void aPromiseWithoutAHeadIsMergedToo() {
+    commit(LOW, 1);
+    var promised = new Entry(NAME, HIGH, head(LOW, 1));
+    assertThat(promised.digest().addsTo(entries.get(0, NAME).digest())).isTrue();
+
+    entries.put(0, entries.get(0, NAME).merge(promised));
+
+    assertThat(commit(LOW, 2)).isEqualTo(new Verdict.Outbid(HIGH));
+  }
+
+  private Verdict promise(Ballot ballot) {
+    return Acceptor.apply(entries, 0, new Operation.Promise(NAME, ballot));
+  }
+
+  private Verdict commit(Ballot ballot, long number) {
+    return Acceptor.apply(entries, 0, new Operation.Commit(NAME, head(ballot, number)));
+  }
+
+  private static Head head(Ballot ballot, long number) {
+    return new Head(new Version(ballot, number), Bytes.copyOf(new byte[] {(byte) number}));
+  }
+}

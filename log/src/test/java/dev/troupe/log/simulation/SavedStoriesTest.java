@@ -1,0 +1,251 @@
+package dev.troupe.log.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.membership.Membership;
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.View;
+import dev.troupe.log.Saved;
+import dev.troupe.log.runtime.LogService;
+import dev.troupe.log.runtime.LogStatus;
+import dev.troupe.names.Kept;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.names.simulation.node.WholeNode;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.Outcome;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.state.disk.MemoryStorage.Condition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Saved state on simulated nodes, under chosen faults. */
+class SavedStoriesTest {
+  private static final Duration TIMEOUT = ofSeconds(30);
+
+  /** A sum of 0 only reads. */
+  record Add(long sum, Pid<Long> reply) {}
+
+  record Total(long sum, Bytes ballast) {}
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, ofMinutes(10), this::declare);
+  private int ballastBytes;
+
+  @Test
+  void aMoveOnSlowDisksLosesNoMessageAndNoSave() {
+    start(5);
+    add(0, "ada", 1);
+    simulation.machines().forEach(machine -> machine.slowDisk(ofMinutes(2)));
+    List<Outcome<Long>> outcomes = new ArrayList<>();
+
+    Behavior<Integer> sender =
+        (self, _) ->
+            self.<Add, Long>ask(counter(0, "ada"), it -> new Add(1, it), TIMEOUT, outcomes::add);
+    Pid<Integer> pid = cluster.node(0).processes().spawn(sender);
+    for (int step = 0; step < 30; step++) {
+      pid.send(step);
+      if (step % 6 == 0) {
+        var _ = counter(0, "ada").moveTo("n" + step / 6);
+      }
+      simulation.runFor(ofMillis(1500));
+    }
+    simulation.runFor(TIMEOUT);
+
+    assertThat(outcomes)
+        .isEqualTo(LongStream.rangeClosed(2, 31).mapToObj(Outcome.Replied::new).toList());
+  }
+
+  @Test
+  void inAGroupOfThreeWithOneDeadAnEntityLoadsButNoSaveIsAcknowledged() {
+    start(3);
+    add(0, "ada", 5);
+    cluster.await(counter(0, "ada").moveTo("n2"));
+    cluster.machine(2).crash();
+    simulation.runFor(ofSeconds(8));
+
+    assertThat(add(0, "ada", 0)).isEqualTo(new Outcome.Replied<>(5L));
+    assertThat(add(0, "ada", 1)).isEqualTo(new Outcome.Failed<>(Reason.NAME_LOST));
+  }
+
+  @Test
+  void afterAPowerCutFourOfFiveServeAlthoughOneHasAnOldDisk() {
+    start(6);
+    Machine absent = nonVoter();
+    String id = idWithHome(absent);
+    Machine old = seats(id).stream().filter(seat -> seat != absent).findFirst().orElseThrow();
+    add(old.index(), id, 1);
+    old.backUpDisk();
+    add(old.index(), id, 1);
+
+    simulation.machines().forEach(Machine::crash);
+    old.restoreOldDisk();
+    simulation.machines().stream().filter(machine -> machine != absent).forEach(Machine::start);
+    simulation.runFor(ofSeconds(30));
+    assertThat(add(old.index(), id, 1)).isEqualTo(new Outcome.Replied<>(3L));
+
+    absent.start();
+    cluster.awaitReady();
+    cluster.await(counter(absent.index(), id).moveTo(absent.name()));
+    assertThat(add(absent.index(), id, 1)).isEqualTo(new Outcome.Replied<>(4L));
+  }
+
+  @Test
+  void twoSeatsWithEmptyStoresWaitForTheThirdHomeIfItIsOnlyCutOff() {
+    start(7);
+    Machine third = nonVoter();
+    String id = idWithHome(third);
+    List<Machine> lost = seats(id).subList(0, 3).stream().filter(it -> it != third).toList();
+    int asker = seats(id).getLast().index();
+    saveOnlyOnTheHomes(asker, id);
+
+    var cut = simulation.network().isolate(third);
+    for (Machine machine : lost) {
+      machine.kill();
+      LogDisk.of(machine).setAside();
+      machine.start();
+    }
+    simulation.runFor(ofSeconds(40));
+    assertThat(add(asker, id, 0)).isInstanceOf(Outcome.Failed.class);
+    assertThat(status(lost.getFirst()).awaited()).containsExactly(third.name());
+
+    cut.heal();
+    cluster.awaitReady();
+    assertThat(add(asker, id, 0)).isEqualTo(new Outcome.Replied<>(7L));
+  }
+
+  @Test
+  void storesThatRotWhileTheirNodesRunVoteOnlyOnceTheyHaveMerged() {
+    start(7);
+    Machine third = nonVoter();
+    String id = idWithHome(third);
+    int asker = seats(id).getLast().index();
+    saveOnlyOnTheHomes(asker, id);
+
+    var cut = simulation.network().isolate(third);
+    simulation.runFor(ofSeconds(5));
+    seats(id).subList(0, 3).stream()
+        .filter(home -> home != third)
+        .forEach(home -> LogDisk.of(home).become(Condition.DAMAGED));
+    assertThat(add(asker, id, 0)).isInstanceOf(Outcome.Failed.class);
+
+    cut.heal();
+    simulation.runFor(ofSeconds(15));
+    assertThat(add(asker, id, 0)).isEqualTo(new Outcome.Replied<>(7L));
+  }
+
+  @Test
+  void anEmptyStoreIsFilledAPageAtATime() {
+    start(3);
+    ballastBytes = 200_000;
+    IntStream.range(0, 40).forEach(id -> add(0, "large " + id, 1));
+    List<byte[]> before = LogDisk.of(cluster.machine(1)).rows();
+
+    cluster.machine(1).kill();
+    LogDisk.of(cluster.machine(1)).setAside();
+    cluster.machine(1).start();
+    cluster.awaitReady();
+    simulation.runUntil(TIMEOUT, () -> status(cluster.machine(1)).seatsMerging() == 0);
+
+    assertThat(LogDisk.of(cluster.machine(1)).rows()).hasSameSizeAs(before).hasSize(40);
+  }
+
+  @Test
+  void statesFollowTheirSeatsAndFormerSeatsForgetThem() {
+    start(3);
+    IntStream.range(0, 40).forEach(id -> add(0, "" + id, 1));
+    IntStream.range(0, 5).forEach(_ -> simulation.join());
+    simulation.runFor(ofMinutes(16));
+
+    int rows = simulation.machines().stream().mapToInt(it -> LogDisk.of(it).rows().size()).sum();
+    assertThat(rows).isEqualTo(40 * Group.SEATS);
+    cluster.machine(0).crash();
+    cluster.machine(1).crash();
+    simulation.runFor(ofSeconds(10));
+    for (int id = 0; id < 40; id++) {
+      assertThat(add(7, "" + id, 1)).isEqualTo(new Outcome.Replied<>(2L));
+    }
+  }
+
+  private void start(int nodes) {
+    simulation.start(cluster, nodes);
+    cluster.awaitReady();
+  }
+
+  private void declare(WholeNode node) {
+    node.cluster().register(Add.class);
+    SavingNode.install(simulation, node)
+        .keepSaved("counter", Total.class, new Total(0, Bytes.EMPTY), this::counter);
+  }
+
+  private Behavior<Add> counter(Saved<Total> total) {
+    return (self, add) -> {
+      if (add.sum() == 0) {
+        add.reply().send(total.get().sum());
+      } else {
+        var next = new Total(total.get().sum() + add.sum(), Bytes.copyOf(new byte[ballastBytes]));
+        self.onComplete(total.save(next), saved -> add.reply().send(saved.sum()));
+      }
+    };
+  }
+
+  private Kept<Add> counter(int node, String id) {
+    return cluster.node(node).kept("counter", id);
+  }
+
+  private Outcome<Long> add(int node, String id, long sum) {
+    var outcome = new CompletableFuture<Outcome<Long>>();
+    Behavior<Long> asker =
+        (self, _) ->
+            self.<Add, Long>ask(
+                counter(node, id), it -> new Add(sum, it), TIMEOUT, outcome::complete);
+    cluster.node(node).processes().spawn(asker).send(sum);
+    return cluster.await(outcome);
+  }
+
+  private void saveOnlyOnTheHomes(int asker, String id) {
+    add(asker, id, 7);
+    cluster.await(counter(asker, id).stop());
+    seats(id).subList(3, 5).forEach(spare -> assertThat(LogDisk.of(spare).rows()).isEmpty());
+  }
+
+  /** The cluster can do without it, also when it restarts. */
+  private Machine nonVoter() {
+    var voters = cluster.machine(0).node().part(Membership.class).status().voters();
+    return simulation.machines().stream()
+        .filter(machine -> !voters.contains(machine.node().id()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private String idWithHome(Machine home) {
+    return IntStream.range(0, 1000)
+        .mapToObj(Integer::toString)
+        .filter(id -> seats(id).subList(0, 3).contains(home))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<Machine> seats(String id) {
+    View view = simulation.nodes().getFirst().view().orElseThrow();
+    return view.group(view.shardOf("counter/" + id)).seats().stream()
+        .map(simulation::machine)
+        .toList();
+  }
+
+  private static LogStatus status(Machine machine) {
+    return machine.node().part(LogService.class).status();
+  }
+}
