@@ -46,6 +46,9 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Resting after too many crashes](resting-after-too-many-crashes.md): why a kept process is not given up for good.
 - [Keeping a process stopped](keeping-a-process-stopped.md): ordering what is late instead of clearing it away.
 
+**Saved state**
+- [One log for each name](one-log-for-each-name.md): no leader, no trusted disk, and four of five after a power cut.
+
 **Shared state**
 - [Storing shared state](storing-shared-state.md): a row for each writer, and removals that leave nothing.
 - [Repairing replicas](repairing-replicas.md): one round trip, and the wrong answers that the simulator found.

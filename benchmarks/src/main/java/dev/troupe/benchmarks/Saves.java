@@ -47,7 +47,7 @@ final class Saves {
   static Map<String, Number> take(String key) throws Exception {
     try (Nodes nodes = Nodes.withFar(NODES - 1)) {
       List<Pid<Order>> drivers = new ArrayList<>(nodes.startOnAllFar(DRIVER));
-      drivers.add(nodes.near().start(new Driver(nodes.near())));
+      drivers.add(nodes.near().spawn(new Driver(nodes.near())));
       order(drivers, false);
       order(drivers, false);
       List<Result> results = order(drivers, false);

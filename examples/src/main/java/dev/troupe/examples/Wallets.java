@@ -7,6 +7,7 @@ import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
+import dev.troupe.process.TypeName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ public final class Wallets {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /** The last order is saved with the balance, so a payer that got no answer may repeat it. */
+  @TypeName("wallets.Account")
   record Account(long balance, long lastOrder) {}
 
   record Pay(long order, long sum, Pid<String> reply) {}

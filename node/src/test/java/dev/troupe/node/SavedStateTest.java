@@ -14,6 +14,7 @@ import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.TypeName;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,12 @@ class SavedStateTest {
   record Run(int task, Pid<String> reply) {}
 
   record Note(String text) {}
+
+  @TypeName("test.Profile")
+  record OldProfile(String name) {}
+
+  @TypeName("test.Profile")
+  record NewProfile(String name, int age) {}
 
   @TempDir Path folder;
   private final List<Task<?>> tasks = new CopyOnWriteArrayList<>();
@@ -153,6 +160,28 @@ class SavedStateTest {
     try (Node node = start()) {
       assertThat(read(declare(node, Note.class, new Note("")).get("ada")))
           .isEqualTo("Note[text=hi]");
+    }
+  }
+
+  @Test
+  void aSaveKeepsWhatOnlyAnotherVersionKnowsAndAnOverwriteDoesNot() {
+    var nobody = new NewProfile("", 0);
+    try (Node node = start()) {
+      KeepAlive<Run> all = declare(node, NewProfile.class, nobody);
+      for (String id : List.of("kept", "overwritten")) {
+        this.<NewProfile>run(all.get(id), it -> it.save(new NewProfile("Ada", 36)));
+      }
+    }
+    try (Node node = start()) {
+      KeepAlive<Run> all = declare(node, OldProfile.class, new OldProfile(""));
+      this.<OldProfile>run(all.get("kept"), it -> it.save(new OldProfile("Bob")));
+      this.<OldProfile>run(all.get("kept"), it -> it.save(new OldProfile("Cy")));
+      this.<OldProfile>run(all.get("overwritten"), it -> it.overwrite(new OldProfile("Di")));
+    }
+    try (Node node = start()) {
+      KeepAlive<Run> all = declare(node, NewProfile.class, nobody);
+      assertThat(read(all.get("kept"))).isEqualTo(new NewProfile("Cy", 36).toString());
+      assertThat(read(all.get("overwritten"))).isEqualTo(new NewProfile("Di", 0).toString());
     }
   }
 

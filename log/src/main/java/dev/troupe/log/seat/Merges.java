@@ -39,7 +39,8 @@ public final class Merges {
   private static final Duration TO_REACH_THE_OTHERS = Duration.ofSeconds(10);
 
   private static final int COPYING_AT_ONCE = 16;
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+  private static final long FIRST_PAUSE_MILLIS = 25;
+  private static final long LONGEST_PAUSE_MILLIS = 800;
   private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private record Question(long id, Merge merge, NodeId to, long asked, Consumer<Compared> then) {}
@@ -65,7 +66,8 @@ public final class Merges {
   private final Set<String> excused = new TreeSet<>();
   private boolean hasWaited;
   private long lastId;
-  private boolean isLookDue;
+  private long pauseMillis;
+  private Host.@Nullable Scheduled nextLook;
 
   /** {@code onProgress} runs now and then while any merge is owed, and after the last. */
   public Merges(Host<LogMessage> host, Seats seats, Store store, Runnable onProgress) {
@@ -94,6 +96,11 @@ public final class Merges {
 
   /** Call it whenever the seats have changed. */
   public void review() {
+    pauseMillis = FIRST_PAUSE_MILLIS;
+    look();
+  }
+
+  private void look() {
     for (Merge merge : List.copyOf(running.values())) {
       if (!seats.serves(merge.shard, merge.roster.number())) {
         end(merge);
@@ -116,10 +123,11 @@ public final class Merges {
       }
     }
     copyMore();
-    if (owesAny && !isLookDue) {
-      isLookDue = true;
-      host.schedule(BETWEEN_LOOKS, this::look);
+    if (nextLook != null) {
+      nextLook.cancel();
     }
+    nextLook = owesAny ? host.schedule(Duration.ofMillis(pauseMillis), this::look) : null;
+    pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
     onProgress.run();
   }
 
@@ -235,17 +243,13 @@ public final class Merges {
   void onDone(Merge merge) {
     seats.onMerged(merge.shard, merge.roster.number());
     end(merge);
+    pauseMillis = FIRST_PAUSE_MILLIS;
     host.execute(running.isEmpty() ? onProgress : this::copyMore);
   }
 
   /** The next look begins another. */
   void onFailed(Merge merge) {
     end(merge);
-  }
-
-  private void look() {
-    isLookDue = false;
-    review();
   }
 
   private void copyMore() {

@@ -26,6 +26,7 @@ public final class Store {
   private static final Logger LOG = LoggerFactory.getLogger(Store.class);
   private static final int BATCH_JOBS = 4096;
   private static final long BATCH_BYTES = 4 << 20;
+  private static final long HUNG_NANOS = Duration.ofSeconds(20).toNanos();
   private static final Duration BEFORE_REOPENING = Duration.ofSeconds(1);
 
   private final Host<?> host;
@@ -40,7 +41,8 @@ public final class Store {
 
   private boolean isDamaged;
 
-  private boolean isBusy;
+  private volatile long batchBegan;
+  private volatile boolean isBusy;
   private boolean isResting;
   private volatile boolean isFailing;
 
@@ -59,17 +61,19 @@ public final class Store {
     }
     waiting.add(new Job<>(work, done, failed));
     if (!isBusy) {
+      batchBegan = host.nanoTime();
       isBusy = true;
       host.execute(this::runNext); // So that the rest of a message joins this batch.
     }
   }
 
-  /** Whether the last use of the disk has failed. Thread-safe. */
+  /** Whether the last use of the disk has failed, or does not return. Thread-safe. */
   public boolean isFailing() {
-    return isFailing;
+    return isFailing || (isBusy && host.nanoTime() - batchBegan > HUNG_NANOS);
   }
 
   private void runNext() {
+    batchBegan = host.nanoTime();
     isBusy = !waiting.isEmpty();
     if (isBusy) {
       List<Job<?>> batch = waiting.stream().limit(BATCH_JOBS).toList();

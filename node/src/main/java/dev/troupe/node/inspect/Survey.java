@@ -101,6 +101,12 @@ public final class Survey {
                 last == 0
                     ? "Each of those has another home in reach, which has caught up."
                     : last + " of those have no current copy in reach: THEIR DATA MAY BE LOST."));
+    int unsaved =
+        count(group -> !Collections.disjoint(group.seats(), names) && mayHaveLostSaves(group));
+    if (view.logsSince() > 0 && unsaved > 0) {
+      warnings.add(
+          unsaved + " shards have three seats away or catching up: SAVED STATE MAY BE LOST.");
+    }
     List<NodeId> earlier =
         membership.removed().stream()
             .filter(node -> names.contains(node.name()) && view.members().containsKey(node.name()))
@@ -226,6 +232,14 @@ public final class Survey {
             .filter(name -> !view.unconfirmed().containsKey(name))
             .count();
     return staying < Group.SEATS ? 0 : count(group -> group.seats().size() < Group.SEATS);
+  }
+
+  /** A save is on any three seats, and one that has yet to merge may have an old disk. */
+  private boolean mayHaveLostSaves(Group group) {
+    return group.seats().stream()
+            .filter(seat -> !(answers.get(seat) instanceof Vitals it && it.savedMerging() == 0))
+            .count()
+        >= Group.HOMES;
   }
 
   static List<String> ailments(Vitals vitals) {

@@ -1,6 +1,6 @@
 package dev.troupe.verify.faults.check;
 
-import dev.troupe.log.wire.Entry;
+import dev.troupe.verify.faults.history.Entry;
 import dev.troupe.verify.faults.history.Fact;
 import dev.troupe.verify.faults.history.History;
 import dev.troupe.verify.faults.history.RunClock;
