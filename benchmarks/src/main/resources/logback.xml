@@ -1,0 +1,12 @@
+<!-- The standard output carries the figures, and is read only once a measurement has ended. -->
+<configuration>
+  <appender name="err" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>%d{HH:mm:ss.SSS} %level %logger{0}: %msg%n</pattern>
+    </encoder>
+  </appender>
+  <root level="WARN">
+    <appender-ref ref="err"/>
+  </root>
+</configuration>
