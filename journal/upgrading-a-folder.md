@@ -30,6 +30,8 @@ registers, and a `set` copies old bytes into a new writer's row. It was dropped 
 No byte shows that a field which is left out is a box, so a conversion needs the classes. It runs no constructor and keeps unknown fields. Rows keep their dots, so the
 nodes convert by themselves and still agree. Presence is dropped, as all its nodes have restarted.
 
+On three cores a store of a million elements took 7.5 s longer to start than one of a thousand, and grew from 8 to 25 MB, since its rows go to the table and not to the log.
+
 ## Format 2
 
 Its log and its view differ too. Its last six commits wrote traces in a form that cannot be told from the first, so traces of format 2 are dropped; repair still spreads their removals.

@@ -17,6 +17,19 @@ and a kept process's fence takes away its own. An increment takes nothing away, 
 Removals from the ledger of kept processes leave out one too. A passivation holds its name until that removal has ended, so at first a silent node would have delayed
 messages for processes on healthy ones. A start that is missed there only revives a process that then passivates again.
 
+## What it costs the chat
+
+Five real nodes on three cores, with about 100 posts a second and one sick disk, as the clients of the four healthy nodes saw it. Each figure is from one run.
+
+| The sick node's sync | The slowest join or leave, before | Now | Unconfirmed, before | Now |
+| --- | --- | --- | --- | --- |
+| as usual | 0.07 s | 0.06 s | 0 | 0 of 180 |
+| 450 ms | 0.19 s | 1.1 s | 0 | 0 of 165 |
+| 3 s | 0.17 s | 5.8 s | 0 | 82 of 323 |
+
+A query waits behind its store's sync, so **one sick disk now stops the leaves whose home it is**, for as long as it is sick. Posts and sign-ins did not change.
+Leaving out one node would avoid that. On a link with a round trip of 0.5 s, 0 of 13 removes were without effect, where 8 of 18 had been.
+
 ## What that changed
 
 - The observation had 3 s, just what a stream needs to end. A remove that was made as a home fell silent was therefore at risk of being refused. While it lacks an answer that it needs, it has 4 s.
