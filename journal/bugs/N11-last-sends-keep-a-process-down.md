@@ -15,7 +15,7 @@ Otherwise a `Vigil` looks after the senders. It drops the last sends once sender
 
 **What failed on the way.** The first fix had only the `Vigil`, and left the process down for 7 to 10 s. It also dropped sends that only waited for room ([N41](N41-a-move-drops-messages-for-a-slow-receiver.md)).
 
-**What is left.** Since the second fix of [N54](N54-a-consumer-that-calls-back-waits-in-a-cycle.md), one that was stopped or has ended by its own wish starts here too (`#norDoesAStop`, which failed without that). After a move the successor starts on another node, which has no markers. So it still waits for 7 to 10 s. `#norDoesAMoveKeepTheCallerWaiting` shows that, and is expected to fail.
+**What was left.** Since the second fix of [N54](N54-a-consumer-that-calls-back-waits-in-a-cycle.md), one that was stopped or has ended by its own wish starts here too (`#norDoesAStop`, which failed without that). After a move the successor starts on another node, which has no markers. So it still waits for 7 to 10 s. `#norDoesAMoveKeepTheCallerWaiting` shows that, and is expected to fail.
 A shorter wait would drop last sends whose receiver is only moving or being revived.
 
 **Two cures for moves were built, and failed.** With each the caller was answered in time, and each broke something worse. Their tests stay.
@@ -26,3 +26,5 @@ A shorter wait would drop last sends whose receiver is only moving or being revi
 The first could be made safer if the old node dropped such sends whenever a stream ends. That was not built: it would lose, in each change of a partition, messages that are delivered now.
 
 **Cost.** In those cases, last sends that would have found their holder between the seventh and the tenth second are dropped, if others are waiting.
+
+**The last fix.** A process dies when its [outbox](../the-outbox.md) is empty, or 3.5 s after its last hook. So an unreachable name keeps it down for that long, and a slow receiver not at all. `RestartBehindLastSendsTest#norDoesAMoveKeepTheCallerWaiting` passes. A shorter time would drop more goodbyes.

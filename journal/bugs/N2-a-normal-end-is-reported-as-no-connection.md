@@ -24,7 +24,7 @@ demand the signal within 5 s when the message is later still, also when the news
 
 **What failed on the way.** At first the fetch began only after 2 s, so one stall of the link was enough to defeat it. And a kept process had to get a turn before it could promise to stay.
 
-**What is left.** The messages have not arrived 3 to 4 s after the death. The receiver then gets `NO_CONNECTION`, and they may follow. That takes one of these:
+**What was left.** The messages have not arrived 3 to 4 s after the death. The receiver then gets `NO_CONNECTION`, and they may follow. That takes one of these:
 - They wait for room in its mailbox, and the link stalls for the 2 s in which they are fetched.
 - The look-up fails, and the link stalls twice in a row, or once for nearly as long as a stream survives.
 - They are part of a crowd, and the look-up fails and the link stalls once, or the nodes need that long for all of its messages.
@@ -45,3 +45,5 @@ What is left is shown by `BacklogByNameTest#noRowFollowsTheNewsOfTheJobsEndIfThe
 **At the brim.** A tester filled a node to the brim with unrelated offers. A watcher there got `NO_CONNECTION` after 21 of a job's 50 rows, and the rest followed. Before N47 it had got the true reason. `ManySlowConsumersTest#andBeyondTheBrim` is expected to fail.
 No fix is possible there either. When the signal is due, the rows are in the mailbox or they are not. To put them there regardless of the budget was built, and ended the node's other processes (N47).
 If they are not, the true reason would overtake them, and to wait for them would break P2's 5 s for as long as the receiver is slow. That leaves `NO_CONNECTION`. [A third node](N52-a-stop-drops-last-sends-for-a-half-full-node.md) can keep such rows, but cannot make room for them.
+
+**The last fix.** A process now dies only when its [outbox](../the-outbox.md) is empty, so the signal follows its messages on one stream, and none waits for room. `NO_CONNECTION` means that a message was really dropped, and none follows it. The true reason under a longer stall cannot be had, as shown above. `UnfoundHolderTest` has the stories.

@@ -29,7 +29,7 @@ They go sooner only if the receiver has had no room for 25 s, since after 30 s t
 **The third fix.** A close without a drain waited only a second for last sends whose receiver had been down for 2 s. It now waits until they have arrived or expired, within its 40 s for the kept processes. Their successor starts meanwhile, and keeps their place (N44).
 `StragglersTest#theyAreNotLostIfTheirNodeIsClosed` failed without that. The cost is a longer close, also if that receiver can start nowhere and the sends must expire.
 
-**What is left.** They are still dropped, with that error and `NO_CONNECTION` for a watcher, in these cases:
+**What was left.** They are still dropped, with that error and `NO_CONNECTION` for a watcher, in these cases:
 - No third node hosts both kinds, or none has room: each takes them only while all that waits in its lobbies stays under 128 MiB. `CourierTest#norAreTheyLostIfTheyAreTooHeavyForIt` is expected to fail.
   Some such bound must exist, since messages are kept only in memory and a stop must end. To share one backlog among several nodes would raise it, and was not built.
 - Their order with the process's other sends could not be kept from another node: a send by pid is queued behind them, there are several names and one is a registered one, or they are themselves queued behind those of an earlier run.
@@ -46,3 +46,5 @@ The names have one more question on the wire.
 **Review of the test.** The new set-up of `LastSendsOfAClosingNodeTest` was read. It keeps the consumer down while the rows are sent, and still demands every row, once and in order, within the same time. In the first story the consumer still takes nothing until the node has closed, so that is as strict as before.
 
 **Review of the third fix.** Three real nodes had kept processes whose stop hooks sent to other kept names and to a vacant one. Closed one after another they took 0.7, 3.1 and 3.1 s, as before. With SIGTERM for all at once, when no receiver can start, they took 11 s instead of 4.4 s. Each was run once.
+
+**The last fix.** No process has last sends any more: a producer is held back by its [outbox](../the-outbox.md) while it lives, and its rows wait in their receiver's mailbox. Rows that the receiver cannot hold overflow it, as by pid, so use `offer`. `StopOfAProducersNodeTest` has the stories, and the third node is gone.

@@ -26,8 +26,10 @@ In `SlowConsumerTest`, `#andOneThatIsMoved`, `#andOneWhoseNodeIsDrainedOnceTheRo
 **What failed on the way.** At first a drain put a move off at each try. A waiting sender need not be a cycle: a consumer that only *sent* a request for each row had every new run fill the backlog again.
 On three real nodes that drain had not ended after 100 s, in two runs of two. Before the second fix it took 23 s. `#aDrainEndsAlthoughTheConsumerAsksForMoreAllTheTime` failed without the bound.
 
-**What is left.** If the new run leaves such rows again, and their consumer does call back, the drain's second try meets the cycle. `#andAlsoCallsBack` is expected to fail. The holder's node cannot tell a waiting call from a waiting send.
+**What was left.** If the new run leaves such rows again, and their consumer does call back, the drain's second try meets the cycle. `#andAlsoCallsBack` is expected to fail. The holder's node cannot tell a waiting call from a waiting send.
 
 **Cost.** If such a successor ends while its predecessor's rows still wait, a consumer that watches it gets `NO_CONNECTION`, as one that watches the predecessor does ([N2](N2-a-normal-end-is-reported-as-no-connection.md)). That is by reading.
 A move that is put off can make a drain take twice as long. It costs one more run with its hooks, after watchers have heard `Kept.MOVED`. A `moveTo` then fails unless the rows leave within its 10 s, and the process stays.
 A call back waits up to 2 s for a process that is being moved, and 10 s if it comes by way of another node, so one with a shorter timeout can still fail. Nothing starts on a node that is closing, so there a call back waits until the rows are gone ([N52](N52-a-stop-drops-last-sends-for-a-half-full-node.md)).
+
+**The last fix.** Messages leave the [outbox](../the-outbox.md) without waiting for their receiver's room, so no successor waits for a consumer, and there is no cycle. No move is put off. `SlowConsumerTest#andAlsoCallsBack` passes.

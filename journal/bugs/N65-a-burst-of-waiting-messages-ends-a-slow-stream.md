@@ -1,6 +1,6 @@
 # N65. A burst of messages that have waited ends a slow stream
 
-**Found by** a tester of the fix of [N52](N52-a-stop-drops-last-sends-for-a-half-full-node.md), on real nodes with slow TLS and no fault. It is partly open.
+**Found by** a tester of the fix of [N52](N52-a-stop-drops-last-sends-for-a-half-full-node.md), on real nodes with slow TLS and no fault.
 
 **How it showed.** A kept producer sent rows of 128 KB by name to a slow consumer, and its node was drained. The stream to the consumer's node ended, and 54 and 65 rows were lost.
 On three real nodes in one JVM, on two cores with `-XX:TieredStopAtLevel=1`, 729 of 1,000 rows arrived, and the log said "messages waited 4 s behind others".
@@ -22,7 +22,7 @@ Now a message of over 4 KiB always needs a turn on a congested stream, and the t
 
 **What failed on the way.** At first offers waited for a turn too, and `ManySlowConsumersTest#norDoOfferedOnes` got 244 of 300 rows. They wait for the room of the holder's node already.
 
-**What is left.** These bursts are still not paced, and end a stream that cannot carry them in 4 s. That loss is signalled, as at any end of a stream.
+**What was left.** These bursts are still not paced, and end a stream that cannot carry them in 4 s. That loss is signalled, as at any end of a stream.
 - What is still queued in a sender when it ends, since the news of that cannot wait. `SlowLinkTest#norIfTheirSenderEndsMeanwhile` is expected to fail.
 - Sends by name that are queued in their sender, as behind an earlier run's sends. No pacing was tried there.
 - The hand-over to a third node (N52), for which a closing node has only 6 s anyway.
@@ -37,3 +37,5 @@ A light message waits for the turn of a heavy one that is ahead of it in its lob
 
 **Review of the second and third fix.** On that link, 400 rows of 64 KB by pid behind a send by name all arrived in order, where 326 did before. In a cut their sender was held for 3.9 s and its monitor fired after 4 s, both as before. Beside a bulk sender, calls of 8 KB starved ([N89](N89-calls-by-name-starve-beside-a-bulk-sender.md)). Each was run once.
 By the code, a sender that is held back for such a queue stays so until all its queues are empty, also one that waits for a look-up.
+
+**The last fix.** A sender is held back once 256 KiB wait in its [outbox](../the-outbox.md), and an entry leaves only when its stream would take a send by pid. `SlowLinkTest#norIfTheirSenderEndsMeanwhile` passes. A crowd of senders can still fill a slow link, as by pid, and so can a process that ends with a large backlog for a name that has just come back into reach.

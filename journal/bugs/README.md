@@ -94,7 +94,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`
-- [N2](N2-a-normal-end-is-reported-as-no-connection.md). A process that ends normally can kill those that are linked to it, or be run again (*open*)
+- [N2](N2-a-normal-end-is-reported-as-no-connection.md). A process that ends normally can kill those that are linked to it, or be run again
 - [N3](N3-giving-up-a-large-kind-costs-all-names.md). Giving up a large kind costs the node all its names
 - [N4](N4-a-backlog-overflows-the-successor.md). After a move, the messages that have waited overflow the successor's mailbox
 - [N5](N5-a-link-ends-a-kept-process-for-good.md). A kept process that is killed through a link on its own node is forgotten for good
@@ -103,7 +103,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N8](N8-monitors-use-up-the-room-for-messages.md). Monitors of a name use up the room for messages
 - [N9](N9-a-stale-cache-after-a-pause.md). After a pause, a node can send by name to the former holder for good
 - [N10](N10-an-old-view-calls-a-held-name-vacant.md). A node with an old view calls a held name vacant
-- [N11](N11-last-sends-keep-a-process-down.md). A last send to an unreachable name keeps a kept process down, and its own mail is dropped (*open*)
+- [N11](N11-last-sends-keep-a-process-down.md). A last send to an unreachable name keeps a kept process down, and its own mail is dropped
 - [N12](N12-a-long-stop-hook-drops-messages.md). A stop hook of over 10 s makes a move drop messages
 - [N13](N13-a-drain-outruns-its-heirs.md). A drain stops processes faster than their heirs start them
 - [N14](N14-a-long-reason-stops-the-node.md). A long exit reason of a process that was given up stops its node
@@ -138,9 +138,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N49](N49-given-up-last-sends-follow-the-successor.md). Last sends that were given up are delivered behind those of the successor
 - [N50](N50-a-note-to-its-own-name-slows-a-drain.md). A last message to the process's own name holds up a drain
 - [N51](N51-a-slow-receiver-costs-a-producer-its-own-mail.md). A kept process whose last sends wait for a slow receiver loses its own mail
-- [N52](N52-a-stop-drops-last-sends-for-a-half-full-node.md). A stop drops last sends that wait for a half-full node (*open*)
+- [N52](N52-a-stop-drops-last-sends-for-a-half-full-node.md). A stop drops last sends that wait for a half-full node
 - [N53](N53-a-leave-beside-a-stop-keeps-a-process-down.md). A leave beside a stop keeps an unused process down for over 5 s
-- [N54](N54-a-consumer-that-calls-back-waits-in-a-cycle.md). A consumer that calls back a passivated producer waits in a cycle (*open*)
+- [N54](N54-a-consumer-that-calls-back-waits-in-a-cycle.md). A consumer that calls back a passivated producer waits in a cycle
 - [N55](N55-given-up-last-sends-are-reported-as-sent.md). A watcher gets the true reason although its messages were given up
 - [N56](N56-a-loss-just-after-a-revival-keeps-processes-down.md). Kept processes whose node dies just after the ledger revived them stay down for 70 s
 - [N57](N57-a-call-that-was-turned-away-fails-late.md). A call by name that a leaving holder turned away waits for over 15 s
@@ -152,12 +152,12 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N63](N63-a-lost-first-publish-is-not-signalled.md). The loss of a node's first publish to a group is not signalled
 - [N64](N64-a-move-ends-a-local-transient-child.md). The move of a kept process ends a linked transient child on its own node for good
 - [N70](N70-a-stop-overtakes-a-monitor.md). A stop overtakes an earlier monitor, which then starts the process again and never fires
-- [N71](N71-a-send-by-pid-overtakes-a-monitor-of-the-name.md). A send by pid overtakes its sender's monitor of the name, which then misses the death (*open*)
+- [N71](N71-a-send-by-pid-overtakes-a-monitor-of-the-name.md). A send by pid overtakes its sender's monitor of the name, which then misses the death
 - [N72](N72-last-sends-are-dropped-for-a-receiver-in-reach.md). Last sends are dropped although their receiver is in reach
 - [N73](N73-a-long-onidle-drops-messages.md). An `onIdle` of over 10 s drops messages by name
 - [N74](N74-a-move-loses-messages-by-a-registered-name.md). A move or passivation loses messages sent by a name that the kept process has registered
 - [N75](N75-an-unwanted-search-restarts-a-stopped-process.md). After a cut, a search that nobody wants any more restarts a stopped process
-- [N76](N76-a-first-publish-is-overtaken.md). A node's first publish to a group is overtaken by its sender's later messages and its end (*open*)
+- [N76](N76-a-first-publish-is-overtaken.md). A node's first publish to a group is overtaken by its sender's later messages and its end
 - [N77](N77-a-move-that-runs-out-of-time-counts-in-full.md). A move that runs out of time counts in full for each linked child on its node
 - [N80](N80-many-monitors-hold-up-sends-by-pid.md). Thousands of waiting monitors hold up their maker's sends by pid for many seconds
 - [N81](N81-the-stop-timeout-drops-last-sends.md). The end of the stop timeout drops last sends for a receiver in reach
@@ -178,7 +178,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N101](N101-a-monitor-in-a-move-fires-no-process.md). A monitor that is made in a slow move fires `NO_PROCESS`
 - [N107](N107-senders-by-a-registered-name-give-up-in-a-long-move.md). Messages and monitors by a registered name give up in a move that has earned more time
 - [N113](N113-a-goodbye-loses-its-place-when-another-is-given-up.md). A last send loses its place when another one is given up
-- [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
+- [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream
+- [N134](N134-one-callback-holds-up-all-others.md). One callback's send by a registered name holds up all other callbacks
 - [N89](N89-calls-by-name-starve-beside-a-bulk-sender.md). Calls by names that are not cached time out beside a bulk sender
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error
 

@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 public interface Kept<M> extends Named<M> {
   /**
    * Why a process stops when it is handed to another node. It has handled all that was sent to it
-   * by name. This says nothing of its own last messages by name, which may still be waiting.
+   * by name.
    */
   Reason MOVED = Moves.MOVED;
 

@@ -2,6 +2,7 @@ package dev.troupe.node;
 
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.names.runtime.NamesService;
+import dev.troupe.process.runtime.Outbox;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,19 +25,16 @@ final class Departure {
   /** As long as a supervisor gives its children by default. */
   private static final Duration TO_FINISH_WORK = Duration.ofSeconds(5);
 
-  /** A program may close its node as soon as a process has ended. This allows for a look-up. */
-  private static final Duration FOR_LAST_SENDS = Duration.ofSeconds(1);
+  /** A program may close its node right after a send. This outlasts a process that has ended. */
+  private static final Duration FOR_LAST_SENDS = Outbox.AFTER_THE_END.plusMillis(500);
 
   /** A message does not wait for the start that it causes to be written. */
   private static final Duration FOR_LAST_STARTS = Duration.ofSeconds(5);
 
   private static final Duration TO_STOP_ALL = Duration.ofSeconds(40);
 
-  /** This allows for finding a third node, and for the 4 s that a stream lets messages wait. */
-  private static final Duration TO_RELAY = Duration.ofSeconds(6);
-
   /** The longest that {@link #finishLastSends} waits. */
-  static final Duration FINAL_PATIENCE = FOR_LAST_SENDS.plus(TO_RELAY);
+  static final Duration FINAL_PATIENCE = FOR_LAST_SENDS;
 
   /** The longest that {@link #stopKeptProcesses} waits. */
   static final Duration PATIENCE = FOR_LAST_SENDS.plus(FOR_LAST_STARTS).plus(TO_STOP_ALL);
@@ -62,8 +60,6 @@ final class Departure {
   private volatile boolean undoingHasFailed;
 
   private volatile CompletableFuture<Void> drained = CompletableFuture.completedFuture(null);
-
-  private volatile CompletableFuture<?> keptAreStopped = CompletableFuture.completedFuture(null);
 
   /**
    * {@code absentWhileInDoubt} names the nodes that are away, if this one cannot vouch for its
@@ -189,28 +185,22 @@ final class Departure {
     }
     names.beginClosing();
     if (lifetime.wasAskedToStop()) {
-      keptAreStopped = names.stopKept(TO_FINISH_WORK);
-      Lifetime.await(keptAreStopped, TO_STOP_ALL, "Stopping the kept processes");
+      Lifetime.await(names.stopKept(TO_FINISH_WORK), TO_STOP_ALL, "Stopping the kept processes");
     }
   }
 
-  /**
-   * Stop hooks send too, so this waits again once the supervised processes have ended. Only what is
-   * left after all these waits goes to a third node, in a burst that a slow stream may not survive.
-   */
+  /** Stop hooks send too, so this waits again once the supervised processes have ended. */
   void finishLastSends() {
     awaitLastSends();
-    if (!keptAreStopped.isDone()) {
-      names.relayLastSends();
-      Lifetime.await(keptAreStopped, TO_RELAY, "Giving last messages to other nodes");
+    if (!names.whenOutboxesAreEmpty().isDone()) {
+      LOG.error("This node ends while messages still wait for their receivers. They are lost");
     }
-    names.reportLastSends();
   }
 
   private void awaitLastSends() {
     if (lifetime.wasAskedToStop()) {
       Lifetime.await(
-          names.whenLastSendsHaveLeft(), FOR_LAST_SENDS, "Sending the last messages of processes");
+          names.whenOutboxesAreEmpty(), FOR_LAST_SENDS, "Sending the messages that are waiting");
     }
   }
 

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** N52. A producer's node is closed while rows wait that weigh too much for the consumer's. */
+/** N52. A producer's node is closed while its rows wait for a slow consumer. */
 class LastSendsOfAClosingNodeTest {
   record Row(int number, Bytes padding) {}
 
@@ -49,11 +49,10 @@ class LastSendsOfAClosingNodeTest {
   }
 
   @Test
-  void aThirdNodeDeliversThem(@TempDir Path folder) {
+  void allArriveAheadOfItsSuccessors(@TempDir Path folder) {
     assertThatAllArrive(folder, 200);
   }
 
-  /** The consumer never stalls for long, so only the last step of the close gives them away. */
   @Test
   void alsoIfTheConsumerTakesSomeAllTheTime(@TempDir Path folder) {
     perRow = Duration.ofSeconds(1);
@@ -65,14 +64,13 @@ class LastSendsOfAClosingNodeTest {
     var cluster = ClusterFolder.init(folder, plans);
     for (var plan : plans) {
       var builder = Node.fromFile(cluster.configuration(plan.name())).messages(Row.class);
-      nodes.add(builder.set("mailbox-budget-mb", "64").start());
+      nodes.add(builder.start());
     }
     Handles first = nodes.stream().map(it -> declare(it.awaitReady(PATIENCE))).toList().getFirst();
     Pid<Row> consumer = first.consumer().start(Placement.on("n0")).join();
     Kept<Integer> producer = first.producer();
     producer.start(Placement.on("n1")).join();
-    // Rows are paced only if they have waited for their holder, so that is down while they are
-    // sent.
+    // The consumer is down while they are sent.
     var down = nodes.getFirst().whenDown(consumer);
     nodes.getFirst().kill(consumer);
     down.join();
@@ -100,7 +98,7 @@ class LastSendsOfAClosingNodeTest {
                       handled.add(row.number());
                     },
                 options
-                    .withMailbox(new MailboxLimit(200, 8 << 20))
+                    .withMailbox(new MailboxLimit(1_000, 64 << 20))
                     .withBackoff(new Backoff(DOWN, DOWN, 0)))
             .get("main");
     Kept<Integer> producer =

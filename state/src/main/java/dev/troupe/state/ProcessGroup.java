@@ -14,12 +14,10 @@ public interface ProcessGroup<M> extends Shared<Set<Pid<M>>, SharedSet.Change<Pi
 
   /**
    * Sends to every member that this node knows of, and completes with their number. The first
-   * message waits for the members to be fetched; later ones leave at once. One sender's messages
-   * stay in order. A message counts as sent when the result completes: until then, one that is sent
-   * to a member in another way may overtake it, and so may the news of its sender's end. So a
-   * process is held back here until then, but for 1 s at most, and not at all if such a wait has
-   * run out on its node in the last 10 s. A plain thread is never held back. A message overtakes no
-   * earlier one. It fails if 10,000 messages or 128 MiB are waiting already.
+   * message waits for the members to be fetched, and all that its process or thread sends next
+   * waits behind it. Later ones leave at once. It fails if the members cannot be fetched within 5
+   * s, at once if no node that has them is in reach, and if 10,000 messages or 128 MiB are waiting
+   * already.
    */
   CompletableFuture<Integer> publish(M message);
 }

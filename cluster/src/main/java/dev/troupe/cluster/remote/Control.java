@@ -1,9 +1,6 @@
 package dev.troupe.cluster.remote;
 
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.Addressees;
-import dev.troupe.process.runtime.Urgency;
-import java.util.List;
 import java.util.Objects;
 
 /**
@@ -56,6 +53,13 @@ sealed interface Control {
   /** A message between the two could not be read, or not be written. */
   record Lost(long from, long to) implements Control {}
 
+  /**
+   * A message for this name was dropped before its holder was found. That is a {@link Lost} for
+   * {@code to} if it holds the name, and if {@code to} is 0, for any watcher of the sender that
+   * does.
+   */
+  record Dropped(long from, long to, String name) implements Control {}
+
   /** A message had a type that is not registered here, and only its id is on the wire. */
   record AskTypeName(int type) implements Control {}
 
@@ -80,24 +84,6 @@ sealed interface Control {
   record Room(long from, long messages, long bytes, long nodeBytes, long belowBrim, boolean isIdle)
       implements Control {}
 
-  /**
-   * Precedes messages that have had to wait. If its id is 0, it wants no answer. For no messages,
-   * it renews what has been granted.
-   */
-  record AskOverdraft(long to, int messages, long bytes, Urgency urgency, long id)
-      implements Control {}
-
-  record Overdraft(long id, boolean granted) implements Control {}
-
-  /** Precedes the signals of a process that has died with sends waiting. It may come in parts. */
-  record SendsWait(long from, long nanosSinceDeath, Addressees waiting) implements Control {}
-
-  /** A watcher asks for what the dead process {@code to} has yet to send it. */
-  record Fetch(long from, long to, List<String> names, boolean stays) implements Control {}
-
-  /** Follows the last send for each of these. */
-  record Sent(long from, Addressees done) implements Control {}
-
-  /** Follows the last send of all. */
-  record AllSent(long from) implements Control {}
+  /** Precedes messages that have had to wait. */
+  record Overdraft(long to, int messages, long bytes) implements Control {}
 }

@@ -1,7 +1,6 @@
 package dev.troupe.cluster.remote;
 
 import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Urgency;
 import dev.troupe.process.schedule.GatedLock;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -85,7 +84,7 @@ final class Credits {
         return false;
       }
       if (weight > bytes && weight >= AnyPid.HEAVY_BYTES) {
-        out.accept(new Control.AskOverdraft(receiver, 1, weight, Urgency.ON_THEIR_WAY, 0));
+        out.accept(new Control.Overdraft(receiver, 1, weight));
       }
       spendOnNode(weight);
       messages--;
@@ -166,17 +165,6 @@ final class Credits {
     }
   }
 
-  /** Takes credit for one message, if there is some now. */
-  boolean spendAtOnce(long receiver, int weight) {
-    return lock.get(() -> closed || open(receiver).spend(weight));
-  }
-
-  /** Takes credit only below the brim of the node's budget, if there is some now. */
-  boolean spendOnNodeAtOnce(long receiver, int weight) {
-    return !AnyPid.isBudgeted(weight)
-        || lock.get(() -> closed || spendOnNodeOrAsk(open(receiver), weight));
-  }
-
   void onRoom(Control.Room room) {
     lock.run(
         () -> {
@@ -221,15 +209,6 @@ final class Credits {
       account.waiting = new Crowd();
     }
     return new Attempt.Waiting(account, account.waiting);
-  }
-
-  private boolean spendOnNodeOrAsk(Account account, int weight) {
-    if (!account.fitsNode(weight)) {
-      ask(account);
-      return false;
-    }
-    account.spendOnNode(weight);
-    return true;
   }
 
   private void onUnanswered(Account account, Crowd crowd) {

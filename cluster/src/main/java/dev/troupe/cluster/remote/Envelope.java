@@ -59,7 +59,7 @@ final class Envelope {
     put(receiver.peer.peers.codec, message);
     Session session = receiver.session();
     if (session != null) {
-      session.transmitMessage(out.writeVarint(sender).writeVarint(receiver.number()));
+      session.transmitMessage(sender, out.writeVarint(sender).writeVarint(receiver.number()));
     }
     out.clear();
   }
@@ -85,7 +85,7 @@ final class Envelope {
         }
       }
       if (session != null && out.size() > unaddressed) {
-        session.transmitMessage(out);
+        session.transmitMessage(sender, out);
         out.truncate(unaddressed);
       }
     }

@@ -5,9 +5,7 @@ import dev.troupe.process.runtime.AnyPid;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +32,9 @@ final class LinkTable {
    * @param unlinkId {@link #ACTIVE}, or the unlink that awaits its acknowledgement
    * @param madeHere whether the local process has asked for the link
    */
-  private record End(
-      AnyPid<?> local, AnyPid<?> remote, long unlinkId, long madeAt, boolean madeHere) {
+  private record End(AnyPid<?> local, AnyPid<?> remote, long unlinkId, boolean madeHere) {
     End awaiting(long unlink) {
-      return new End(local, remote, unlink, madeAt, madeHere);
+      return new End(local, remote, unlink, madeHere);
     }
 
     void breakIfActive() {
@@ -56,20 +53,16 @@ final class LinkTable {
   }
 
   private final Consumer<Control> out;
-  private final LongSupplier clock;
   private final Map<Pair, End> ends = new LinkedHashMap<>();
   private long lastUnlinkId;
 
-  LinkTable(Consumer<Control> out, LongSupplier clock) {
+  LinkTable(Consumer<Control> out) {
     this.out = out;
-    this.clock = clock;
   }
 
   void link(AnyPid<?> local, AnyPid<?> remote) {
     if (active(local.number(), remote.number()) == null && local.linkFrom(remote)) {
-      ends.put(
-          new Pair(local.number(), remote.number()),
-          new End(local, remote, ACTIVE, clock.getAsLong(), true));
+      ends.put(new Pair(local.number(), remote.number()), new End(local, remote, ACTIVE, true));
       out.accept(new Control.Link(local.number(), remote.number()));
     }
   }
@@ -109,25 +102,13 @@ final class LinkTable {
     out.accept(new Control.Unlinked(local, remote, id));
   }
 
-  /** When the two were linked, or null if they are not. */
-  @Nullable Long madeAt(long local, long remote) {
-    return active(local, remote) instanceof End end ? end.madeAt : null;
-  }
-
-  /** Tells later whether the two have been linked from now until then, without a break. */
-  @SuppressWarnings("ReferenceEquality") // A new link between the same two is equal.
-  BooleanSupplier staysAsItIs(long local, long remote) {
-    End end = active(local, remote);
-    return () -> end != null && active(local, remote) == end;
-  }
-
   void onLink(AnyPid<?> local, AnyPid<?> remote) {
     Pair pair = new Pair(local.number(), remote.number());
     if (ends.containsKey(pair)) {
       return;
     }
     if (local.linkFrom(remote)) {
-      ends.put(pair, new End(local, remote, ACTIVE, clock.getAsLong(), false));
+      ends.put(pair, new End(local, remote, ACTIVE, false));
     } else {
       out.accept(new Control.LinkBroken(pair.local, pair.remote, Reason.NO_PROCESS, false));
     }

@@ -2,15 +2,10 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.Addressees;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.LastWords;
-import dev.troupe.process.runtime.Urgency;
 import dev.troupe.process.runtime.Watch;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A process on another node. It hands each request to the session of the moment. */
@@ -120,24 +115,6 @@ sealed class RemotePid<M> extends AnyPid<M> {
   }
 
   @Override
-  public void announceLastWords(
-      long sender,
-      long nanosSinceDeath,
-      Supplier<Addressees> waiting,
-      Consumer<LastWords.Fetch> fetch) {
-    if (session() instanceof Session open) {
-      open.lastWords.announce(sender, nanosSinceDeath, waiting, fetch);
-    }
-  }
-
-  @Override
-  public void reportLastWords(long sender, @Nullable Addressees done) {
-    if (session() instanceof Session open) {
-      open.lastWords.report(sender, done);
-    }
-  }
-
-  @Override
   public void deliverAll(long sender, List<AnyPid<M>> receivers, M message, int bytes) {
     Envelope.ofThread().sendAll(receivers, sender, message);
   }
@@ -171,8 +148,8 @@ sealed class RemotePid<M> extends AnyPid<M> {
   }
 
   @Override
-  public boolean isLinkCongested() {
-    return session() instanceof Session open && open.throttle.isCongested();
+  public boolean holdsBack(long sender) {
+    return session() instanceof Session open && open.throttle.holdsBack(sender);
   }
 
   @Override
@@ -191,27 +168,14 @@ sealed class RemotePid<M> extends AnyPid<M> {
         || (!session.throttle.isCongested() && session.credits.spend(number, bytes));
   }
 
-  /**
-   * It ignores the throttle, or other senders could starve it. The round trip of its credit paces
-   * it.
-   */
   @Override
-  public boolean admitShare(int bytes) {
-    Session session = session();
-    return session == null || session.credits.spendAtOnce(number, bytes);
+  public void overdraw(int messages, long bytes) {
+    signal(new Control.Overdraft(number, messages, bytes));
   }
 
   @Override
-  public boolean admitToNode(int bytes) {
-    Session session = session();
-    return session == null || session.credits.spendOnNodeAtOnce(number, bytes);
-  }
-
-  @Override
-  public void overdraw(int messages, long bytes, Urgency urgency, @Nullable Runnable ifGranted) {
-    if (session() instanceof Session open) {
-      open.overdrafts.ask(number, messages, bytes, urgency, ifGranted);
-    }
+  public void onDropped(long sender, String name) {
+    signal(new Control.Dropped(sender, number, name));
   }
 
   @Override

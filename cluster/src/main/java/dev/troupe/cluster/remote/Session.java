@@ -13,20 +13,15 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.message.Messages;
-import dev.troupe.process.runtime.Addressees;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.FanOut;
-import dev.troupe.process.runtime.LastWords;
-import dev.troupe.process.runtime.LinkSignal;
 import dev.troupe.process.runtime.MailboxRoom;
 import dev.troupe.process.schedule.Rank;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** All that the processes of two nodes have to do with each other during one stream. */
@@ -42,12 +37,10 @@ final class Session implements Receiver, HeldFrames.Owner {
   final LinkTable links;
   final WatchedTable watched;
   final Credits credits;
-  final OverdraftRequests overdrafts;
   final Throttle throttle;
   final Turns turns;
   final HeldFrames held;
   final Arrivals arrivals;
-  final LastWordsTable lastWords;
 
   private final Peers peers;
   private final Stream stream;
@@ -64,15 +57,13 @@ final class Session implements Receiver, HeldFrames.Owner {
     this.stream = stream;
     this.node = stream.peer().id();
     this.openedAt = peers.engine.nanoTime();
-    this.links = new LinkTable(this::send, peers.engine::nanoTime);
-    this.watched = new WatchedTable(this::send, this::later, peers.engine::nanoTime);
-    this.watchers = new WatcherTable(node, this::send);
+    this.links = new LinkTable(this::send);
+    this.watched = new WatchedTable(this::send, this::later);
+    this.watchers = new WatcherTable(this::send);
     this.credits = new Credits(this::send, this::later, peers.engine);
-    this.overdrafts = new OverdraftRequests(this::send);
     this.problems = new UnreadableMessages(node, peers.codec, this::send);
     this.held = new HeldFrames(peers, this, problems);
     this.arrivals = new Arrivals(this::send);
-    this.lastWords = new LastWordsTable(peers.engine, this::send);
     this.throttle = new Throttle(stream, peers.engine);
     this.turns = new Turns(stream, peers.engine);
   }
@@ -90,9 +81,9 @@ final class Session implements Receiver, HeldFrames.Owner {
     stream.send(Lane.LIVE, Channel.PROCESSES, frame.array(), 0, frame.size());
   }
 
-  void transmitMessage(Output frame) {
+  void transmitMessage(long sender, Output frame) {
     transmit(frame);
-    throttle.count(frame.size());
+    throttle.count(sender, frame.size());
     turns.count(frame.size());
   }
 
@@ -162,12 +153,7 @@ final class Session implements Receiver, HeldFrames.Owner {
     Runnable down =
         () -> peers.events.publish(new NodeEvent.Down(stream.peer(), ending.detail(), hasEnded));
     var all =
-        List.of(
-            links.breakAll(),
-            watched.fireAll(),
-            lastWords.fireAll(),
-            watchers.dropAll(),
-            List.of(down).iterator());
+        List.of(links.breakAll(), watched.fireAll(), watchers.dropAll(), List.of(down).iterator());
     WorkClass.SIGNAL.run(() -> peer.signals.add(all));
   }
 
@@ -234,8 +220,6 @@ final class Session implements Receiver, HeldFrames.Owner {
       case Control.Exit it -> held.addSignal(it.from(), it.to(), step);
       case Control.Sever it -> held.addSignal(it.from(), it.to(), step);
       case Control.Lost it -> held.addSignal(it.from(), peers.engine.callerOf(it.to()), step);
-      case Control.Sent it -> held.afterMessagesFrom(it.from(), step);
-      case Control.AllSent it -> held.afterMessagesFrom(it.from(), step);
       case Control.AskArrived it -> held.afterMessagesFrom(it.from(), step);
       // These keep their place while they can, but no message is worth losing for them.
       case Control.Link it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
@@ -247,15 +231,13 @@ final class Session implements Receiver, HeldFrames.Owner {
               HeldFrame.NOBODY,
               it.to(),
               () -> send(held.isStuck(it.to()) ? noRoom(it.to()) : shareOfRoom(it.to())));
-      // A watch that comes early misses nothing.
+      // A watch that comes early misses nothing, and a drop finds its own place.
       case Control.Watch _,
           Control.Unwatch _,
-          Control.SendsWait _,
+          Control.Dropped _,
           Control.Arrived _,
           Control.Room _,
-          Control.AskOverdraft _,
           Control.Overdraft _,
-          Control.Fetch _,
           Control.Behind _,
           Control.AskTypeName _,
           Control.TypeName _ ->
@@ -266,11 +248,9 @@ final class Session implements Receiver, HeldFrames.Owner {
   private void onControl(Control control) {
     switch (control) {
       case Control.Watch(long to) -> watchers.add(to, peers.local(to));
-      case Control.SendsWait frame -> onSendsWait(frame);
-      case Control.Sent(long from, Addressees done) -> signal(() -> lastWords.onSent(from, done));
-      case Control.AllSent(long from) -> signal(() -> lastWords.onAllSent(from));
       case Control.Unwatch(long to) -> watchers.remove(to);
-      case Control.Down(long from, Reason reason) -> onDown(from, reason);
+      case Control.Down(long from, Reason reason) ->
+          signal(() -> watched.onDown(remote(from), reason));
       case Control.Link(long from, long to) ->
           whileOpen(() -> links.onLink(peers.local(to), remote(from)));
       case Control.Unlink(long from, long to, long id) ->
@@ -280,7 +260,7 @@ final class Session implements Receiver, HeldFrames.Owner {
       case Control.Unlinked(long from, long to, long id) ->
           whileOpen(() -> links.onUnlinked(to, from, id));
       case Control.LinkBroken(long from, long to, Reason reason, boolean loss) ->
-          whileOpen(() -> onLinkBroken(to, from, reason, loss));
+          whileOpen(() -> links.onBroken(to, from, reason, loss));
       case Control.Exit(long from, long to, Reason reason) ->
           peers.local(to).exitFrom(remote(from), reason);
       case Control.Terminate(long to, Reason reason) -> peers.local(to).terminate(reason);
@@ -292,55 +272,21 @@ final class Session implements Receiver, HeldFrames.Owner {
       case Control.AskRoom(long to) -> send(shareOfRoom(to));
       case Control.Behind(boolean behind) -> throttle.setPeerBehind(behind);
       case Control.Room room -> credits.onRoom(room);
-      case Control.AskOverdraft request -> onAskOverdraft(request);
-      case Control.Overdraft answer -> overdrafts.onAnswer(answer);
-      case Control.Fetch(long from, long to, List<String> names, boolean stays) ->
-          lastWords.onFetch(to, new LastWords.Fetch(remote(from), names, stays));
+      case Control.Overdraft(long to, int messages, long bytes) ->
+          peers.local(to).overdraw(messages, bytes);
+      case Control.Dropped dropped -> onDropped(dropped);
     }
   }
 
-  private void onAskOverdraft(Control.AskOverdraft request) {
-    boolean granted =
-        peers.engine.overdraw(
-            peers.local(request.to()), request.messages(), request.bytes(), request.urgency());
-    if (request.id() != 0) {
-      send(new Control.Overdraft(request.id(), granted));
-    }
-  }
-
-  private void onSendsWait(Control.SendsWait frame) {
-    long diedAfter = peers.engine.nanoTime() - stream.lag() - frame.nanosSinceDeath();
-    whileOpen(() -> lastWords.onSendsWait(remote(frame.from()), diedAfter, frame.waiting()));
-  }
-
-  private void onDown(long number, Reason reason) {
-    signal(
-        () ->
-            watched.onDown(
-                remote(number),
-                reason,
-                (watch, madeAfter) -> lastWords.holdsBack(number, watch, reason, madeAfter)));
-  }
-
-  /**
-   * A link whose signal must wait stays as it is meanwhile, so that it can be removed or severed.
-   */
-  private void onLinkBroken(long local, long remote, Reason reason, boolean loss) {
-    if (lastWords.expects(remote) && links.madeAt(local, remote) instanceof Long madeAt) {
-      BooleanSupplier unbroken = links.staysAsItIs(local, remote);
-      Consumer<Reason> signal =
-          told ->
-              whileOpen(
-                  () -> {
-                    if (unbroken.getAsBoolean()) {
-                      links.onBroken(local, remote, told, loss);
-                    }
-                  });
-      if (lastWords.holdsBack(remote, new LinkSignal(local, signal), reason, madeAt)) {
-        return;
-      }
-    }
-    links.onBroken(local, remote, reason, loss);
+  private void onDropped(Control.Dropped dropped) {
+    long sender = dropped.from();
+    LongStream tied =
+        dropped.to() != 0 ? LongStream.of(dropped.to()) : watched.ownersWatching(remote(sender));
+    tied.map(peers.engine::callerOf)
+        .filter(local -> peers.engine.holds(peers.local(local), dropped.name()))
+        .findAny()
+        .ifPresent(
+            holder -> held.addSignal(sender, holder, () -> signalLossAtBothEnds(holder, sender)));
   }
 
   /** Takes signals from the tables under the peer's lock, and makes them outside it. */
@@ -368,9 +314,7 @@ final class Session implements Receiver, HeldFrames.Owner {
     takeWhileOpen(
             () -> {
               links.sever(local, remote);
-              List<Runnable> signals = new ArrayList<>(watched.onLoss(local, remote(remote)));
-              signals.addAll(lastWords.onLoss(local, remote));
-              return signals;
+              return watched.onLoss(local, remote(remote));
             })
         .forEach(Runnable::run);
   }

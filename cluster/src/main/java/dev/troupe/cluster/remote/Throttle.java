@@ -69,13 +69,13 @@ final class Throttle {
     return stream.isCongested(Lane.LIVE);
   }
 
-  /** The calling thread has sent a frame. */
-  void count(int bytes) {
+  /** The process of this number has sent a frame, or if that is 0, the calling thread. */
+  void count(long process, int bytes) {
     if (isCongested()) {
-      currentSpell().draw(sender(), bytes);
+      currentSpell().draw(sender(process), bytes);
     }
     if (sentSincePause instanceof Map<Long, Long> sent) {
-      sent.merge(sender(), (long) bytes, Long::sum);
+      sent.merge(sender(process), (long) bytes, Long::sum);
       if (sent.size() > MAX_SENDERS_COUNTED) {
         sent.clear();
       }
@@ -85,6 +85,13 @@ final class Throttle {
   /** Whether the stream is congested, and the calling thread has used up its allowance. */
   boolean holdsCallerBack() {
     return spellThatHoldsCaller() != null;
+  }
+
+  /** The same for a number as {@link #count} takes it. */
+  boolean holdsBack(long process) {
+    return spell.get() instanceof Spell current
+        && isCongested()
+        && current.isOverdrawn(sender(process));
   }
 
   /**
@@ -144,7 +151,10 @@ final class Throttle {
   }
 
   private static long sender() {
-    long process = Envelope.sender();
+    return sender(Envelope.sender());
+  }
+
+  private static long sender(long process) {
     return process != 0 ? process : -Thread.currentThread().threadId();
   }
 }

@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,14 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class WatchedTable {
   private static final long LINGER_NANOS = 1_000_000_000;
 
-  /** May keep a signal for later. */
-  interface Holding {
-    boolean holdsBack(Watch watch, long madeAfter);
-  }
-
   private static final class Entry {
     final Pid<?> pid;
-    final long madeAt;
     final BriefLock lock = new BriefLock();
     @Nullable Watch first;
     boolean lingering;
@@ -54,9 +48,8 @@ final class WatchedTable {
 
     @Nullable Entry newer;
 
-    Entry(Pid<?> pid, long madeAt) {
+    Entry(Pid<?> pid) {
       this.pid = pid;
-      this.madeAt = madeAt;
     }
 
     boolean add(Watch watch) {
@@ -133,15 +126,13 @@ final class WatchedTable {
 
   private final Consumer<Control> out;
   private final Later later;
-  private final LongSupplier clock;
   private final Map<Pid<?>, Entry> entries = new ConcurrentHashMap<>();
   private final Queue<Entry> lingering = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDropDue = new AtomicBoolean();
   private @Nullable Entry oldest;
   private @Nullable Entry newest;
 
-  WatchedTable(Consumer<Control> out, Later later, LongSupplier clock) {
-    this.clock = clock;
+  WatchedTable(Consumer<Control> out, Later later) {
     this.out = out;
     this.later = later;
   }
@@ -160,7 +151,7 @@ final class WatchedTable {
 
   void add(Pid<?> target, Watch watch) {
     if (!join(target, watch)) {
-      var entry = new Entry(target, clock.getAsLong());
+      var entry = new Entry(target);
       entry.add(watch);
       // First the frame: whoever joins will send next, and the target must be watched by then.
       out.accept(new Control.Watch(target.number()));
@@ -179,19 +170,26 @@ final class WatchedTable {
     }
   }
 
-  /** Returns the signals that are not held back, to be run outside the lock. */
-  List<Runnable> onDown(Pid<?> target, Reason reason, Holding holding) {
+  /** Returns the signals, to be run outside the lock. */
+  List<Runnable> onDown(Pid<?> target, Reason reason) {
     List<Runnable> signals = new ArrayList<>();
     Entry entry = entries.remove(target);
     if (entry != null) {
       delist(entry);
     }
     while (entry != null && entry.take() instanceof Watch watch) {
-      if (!holding.holdsBack(watch, entry.madeAt)) {
-        signals.add(() -> watch.fire(entry.pid, reason));
-      }
+      signals.add(() -> watch.fire(entry.pid, reason));
     }
     return signals;
+  }
+
+  /** The {@linkplain Watch#owner owners} of the watches on a process. */
+  LongStream ownersWatching(Pid<?> target) {
+    List<Watch> watches = new ArrayList<>();
+    if (entries.get(target) instanceof Entry entry) {
+      entry.lock.run(() -> watches.addAll(Watch.listOf(entry.first)));
+    }
+    return watches.stream().mapToLong(Watch::owner);
   }
 
   /** The signals for a message lost between two processes. An unknown sender, 0, may be anyone. */

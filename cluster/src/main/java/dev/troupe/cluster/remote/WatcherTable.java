@@ -1,6 +1,5 @@
 package dev.troupe.cluster.remote;
 
-import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
@@ -32,17 +31,15 @@ final class WatcherTable {
     }
 
     @Override
-    protected NodeId remoteNode() {
-      return node;
+    protected void onDropped(String name) {
+      out.accept(new Control.Dropped(number, 0, name));
     }
   }
 
-  private final NodeId node;
   private final Consumer<Control> out;
   private final Map<Long, Agent> agents = new ConcurrentHashMap<>();
 
-  WatcherTable(NodeId node, Consumer<Control> out) {
-    this.node = node;
+  WatcherTable(Consumer<Control> out) {
     this.out = out;
   }
 

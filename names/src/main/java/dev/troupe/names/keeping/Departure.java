@@ -35,7 +35,6 @@ final class Departure implements Phase {
   private final Consumer<Boolean> then;
   private @Nullable NodeId heir;
   private @Nullable NameRelease release;
-  private boolean awaitsTransit;
   private boolean releasing;
   private boolean over;
 
@@ -78,11 +77,6 @@ final class Departure implements Phase {
     shutdown.onHurriedBy(node);
   }
 
-  /** Whether the process is dead, and only what it has sent or written is still on its way. */
-  boolean awaitsTransit() {
-    return awaitsTransit;
-  }
-
   /** One that has {@code ended} by its own wish is not started again. */
   void onDeath(boolean ended) {
     if (ended) {
@@ -118,31 +112,11 @@ final class Departure implements Phase {
     then.accept(false);
   }
 
-  /** Whether the process may run here again instead. See {@link Comeback}. */
-  boolean mayGiveWay(boolean mayBeCycle) {
-    return heir != null
-        ? mayBeCycle && keeper.mover.mayPutOff(ward.name())
-        : ending == Ending.STOP || ending == Ending.RETIREMENT;
-  }
-
-  /** A move has then failed. A stop is done, and the use that follows it needs the same starts. */
-  void giveWay() {
-    over = true;
-    shutdown.cancel();
-    if (heir != null) {
-      keeper.predecessors.putOffMoves(ward.name());
-      keeper.mover.onPutOff(ward.name());
-    }
-    then.accept(ending == Ending.STOP);
-  }
-
   private void letGo() {
-    awaitsTransit = true;
     keeper.writes.afterAll(ward.name(), this::release);
   }
 
   private void release() {
-    awaitsTransit = false;
     if (over) {
       return;
     }

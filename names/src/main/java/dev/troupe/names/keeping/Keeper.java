@@ -42,8 +42,6 @@ public final class Keeper {
   private static final long BETWEEN_OFFERS = Duration.ofSeconds(1).toNanos();
 
   public final OpenWrites writes;
-  public final Predecessors predecessors;
-  public final Stragglers stragglers;
   public final SharedTokens tokens;
   public final Latecomers latecomers;
   public final Aliases aliases;
@@ -78,8 +76,6 @@ public final class Keeper {
     this.holder = holder;
     this.directory = directory;
     writes = new OpenWrites(site);
-    predecessors = new Predecessors(writes);
-    stragglers = new Stragglers(site);
     tokens = new SharedTokens(site);
     latecomers = new Latecomers(site::now);
     aliases = new Aliases(directory);
@@ -194,30 +190,17 @@ public final class Keeper {
       case Question.AwaitName(String name) -> successions.onAwaitName(asker, name);
       case Question.IsCalm(long view) -> asker.reply(calm.isSeenHere(view) ? Plain.YES : Plain.NO);
       case Question.AwaitStarts _ -> bookkeeper.afterStarts(() -> asker.reply(Plain.YES));
-      case Question.KeepPlace keep -> stragglers.onKeep(asker, keep);
-      case Question.FreePlace free -> stragglers.onFree(asker.node(), free);
-      case Question.PassOnPlace request -> stragglers.onPassOn(asker, request);
-      case Question.HearOfPlace word -> stragglers.onHearsay(asker, word);
-      case Question.StillPlaced doubt -> stragglers.onAsked(asker, doubt);
       case Question.Offer(List<Load> loads) -> market.onOffer(asker.node(), loads);
     }
   }
 
   public void onDeath(String name, Worker worker, Reason reason) {
-    predecessors.remove(name, worker);
     if (directory.get(name) instanceof Ward ward && ward.worker() == worker) {
       if (worker.wasDisplaced()) {
         ward.onDisplaced();
       } else {
         ward.onDeath(reason, worker.diedOfLoss(reason));
       }
-    }
-  }
-
-  /** A worker has been dead for a while, and its last sends still wait for their holders. */
-  public void onSlowLastSends(String name, Worker worker, Reason reason) {
-    if (directory.get(name) instanceof Ward ward && !worker.wasDisplaced()) {
-      new Comeback(ward, worker).consider(reason);
     }
   }
 
@@ -255,7 +238,6 @@ public final class Keeper {
   public void onPeerDown(NodeId peer) {
     market.onPeerDown(peer);
     mover.onPeerDown();
-    stragglers.onPeerDown(peer);
   }
 
   public void tick() {

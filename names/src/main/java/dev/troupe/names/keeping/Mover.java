@@ -94,9 +94,6 @@ final class Mover {
   private final List<Share> owed = new ArrayList<>();
   private final List<Consumer<Optional<String>>> awaitingDrain = new ArrayList<>();
 
-  /** The names whose move has been put off in this drain. */
-  private final Set<String> putOff = new HashSet<>();
-
   private Set<String> members = Set.of();
   private int moving;
 
@@ -118,19 +115,7 @@ final class Mover {
   /** Those that are on their way still go. */
   void callOffDrain() {
     awaitingDrain.clear();
-    putOff.clear();
     planned.removeIf(move -> move.heir() == null);
-  }
-
-  /** Only once in a drain, which would never end if each new run left slow last sends again. */
-  boolean mayPutOff(String name) {
-    return !putOff.contains(name);
-  }
-
-  void onPutOff(String name) {
-    if (!awaitingDrain.isEmpty()) {
-      putOff.add(name);
-    }
   }
 
   /** What is left of a share is planned anew after the rest. */
@@ -221,7 +206,6 @@ final class Mover {
       Optional<String> problem = whyAnyIsStranded();
       awaitingDrain.forEach(then -> then.accept(problem));
       awaitingDrain.clear();
-      putOff.clear();
     }
   }
 

@@ -38,6 +38,7 @@ final class Quest<T> implements Backlog.Job {
   private long deadline;
   private long queuedAt;
   private BooleanSupplier abandoned = () -> false;
+  private @Nullable Runnable ifBlocked;
   private boolean strict;
   private int attempts;
   private int failures;
@@ -71,6 +72,12 @@ final class Quest<T> implements Backlog.Job {
   /** Names the line in which it stands once it has met one of the {@link Obstacles}. */
   Quest<T> onceBlocked(Backlog slower) {
     onceBlocked = slower;
+    return this;
+  }
+
+  /** Runs this whenever it meets one of the {@link Obstacles}. */
+  Quest<T> ifBlocked(Runnable listener) {
+    ifBlocked = listener;
     return this;
   }
 
@@ -150,6 +157,9 @@ final class Quest<T> implements Backlog.Job {
   void onBlocked() {
     endAttempt();
     backlog = onceBlocked;
+    if (ifBlocked != null && !done) {
+      ifBlocked.run();
+    }
   }
 
   boolean isLive() {

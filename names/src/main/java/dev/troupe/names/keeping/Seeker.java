@@ -66,19 +66,25 @@ public final class Seeker {
 
   /** Looks for the holder, and starts nothing. See {@link Directory#lookUp}. */
   public void find(String name, boolean caching, Consumer<Sighting> then) {
-    find(name, caching, Directory.PATIENCE, then);
+    finding(name, caching, Directory.PATIENCE, then).enqueue();
   }
 
-  /** The same, within another time. */
-  public void find(String name, boolean caching, Duration patience, Consumer<Sighting> then) {
+  /** Finds a holder to cache, but gives up as soon as it or its replicas are out of reach. */
+  public void findInReach(String name, Duration patience, Consumer<Sighting> then) {
+    Quest<Sighting> quest = finding(name, true, patience, then);
+    quest.ifBlocked(() -> quest.finish(UNSURE)).enqueue();
+  }
+
+  private Quest<Sighting> finding(
+      String name, boolean caching, Duration patience, Consumer<Sighting> then) {
     Consumer<Quest<Sighting>> attempt =
         quest -> lookUp(quest, briefObstacles, name, caching, found -> conclude(quest, found));
-    new Quest<>(site, live, patience, UNSURE, attempt, then).strict().enqueue();
+    return new Quest<>(site, live, patience, UNSURE, attempt, then).strict();
   }
 
   /** Finds a kept process to send to and cache, and starts it if need be. */
   public void use(String name, Placement placement, Consumer<Sighting> then) {
-    use(name, placement, PATIENCE, () -> false, then);
+    use(name, placement, PATIENCE, () -> false, () -> {}, then);
   }
 
   /** The same, within another time, and unless it is {@code abandoned} before. */
@@ -87,11 +93,16 @@ public final class Seeker {
       Placement placement,
       Duration patience,
       BooleanSupplier abandoned,
+      Runnable ifOutOfReach,
       Consumer<Sighting> then) {
     Consumer<Quest<Sighting>> attempt =
         quest ->
             lookUp(quest, briefObstacles, name, true, found -> use(quest, name, placement, found));
-    new Quest<>(site, live, patience, UNSURE, attempt, then).strict().unless(abandoned).enqueue();
+    new Quest<>(site, live, patience, UNSURE, attempt, then)
+        .strict()
+        .unless(abandoned)
+        .ifBlocked(ifOutOfReach)
+        .enqueue();
   }
 
   /**

@@ -330,18 +330,7 @@ final class Shutdown {
       worker.blameTheMove();
     }
     worker.stopAfterBacklog(Kept.UNFINISHED);
-    timer = site.after(Timeouts.STOP_HOOK, () -> kill(worker));
-  }
-
-  /** One that has ended just in time is not killed, and its last sends have the usual chance. */
-  private void kill(Worker worker) {
-    if (worker.isAlive()) {
-      worker.evict(Reason.KILLED);
-    } else if (worker.hasFreshLastSends()) {
-      timer = site.after(Duration.ofNanos(SLOWEST_LOOKS), () -> kill(worker));
-    } else {
-      worker.makeWay();
-    }
+    timer = site.after(Timeouts.STOP_HOOK, () -> worker.evict(Reason.KILLED));
   }
 
   private static void cancel(Host.@Nullable Scheduled scheduled) {

@@ -130,10 +130,7 @@ final class Successions {
   }
 
   private boolean needsSuccessor(Ward ward) {
-    return keeper.predecessors.of(ward.name()).isEmpty()
-        && ward.succession == null
-        && ward.isBetweenActivations()
-        && keeper.directory.holds(ward);
+    return ward.succession == null && ward.isBetweenActivations() && keeper.directory.holds(ward);
   }
 
   private void provide(Ward ward) {

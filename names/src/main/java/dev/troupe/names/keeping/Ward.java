@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One kept process on this node. It keeps the name while the process is restarted. */
 final class Ward extends KeptName {
-  boolean hasVigil;
 
   private short startsAsked;
   private boolean startsLive;
@@ -40,13 +39,6 @@ final class Ward extends KeptName {
   @Override
   boolean isGone() {
     return phase == Simple.GONE;
-  }
-
-  /** Whether a process is stopping, or has died and has yet to make way for its successor. */
-  boolean isEnding() {
-    return phase instanceof Departure
-        || phase instanceof Passivation
-        || (worker != null && !worker.isAlive());
   }
 
   /** Whether the process will be offered to no sender again, and every recall is answered. */
@@ -111,9 +103,7 @@ final class Ward extends KeptName {
   }
 
   boolean mayMove() {
-    return mayLeave()
-        && !keeper.predecessors.keepHere(name())
-        && (resourceHold == null || resourceHold.mayMove());
+    return mayLeave() && (resourceHold == null || resourceHold.mayMove());
   }
 
   @Nullable Worker worker() {
@@ -159,9 +149,6 @@ final class Ward extends KeptName {
     if (phase != Simple.CLAIMING && phase != Simple.VERIFYING && isAwaitedBy(summons)) {
       watch(summons);
     }
-    if (!hasVigil && isEnding() && hasWaitingSenders()) {
-      new Vigil(this).start();
-    }
   }
 
   @Override
@@ -182,7 +169,6 @@ final class Ward extends KeptName {
     if (worker != null) {
       worker.evict(Reason.NAME_LOST);
     }
-    keeper.predecessors.dropSendsOf(name());
     Phase last = phase;
     leave(Parting.ABANDON, Plain.UNSURE);
     if (last instanceof Departure departure) {
@@ -343,13 +329,6 @@ final class Ward extends KeptName {
       leaveFailure();
       begin();
     }
-  }
-
-  /** It has ended and is wanted again, before it could give up its name. */
-  void runAgain() {
-    dropWorker();
-    forgetCachers();
-    begin();
   }
 
   /** On a node that is closing it waits to be closed, which lets its writes end. */

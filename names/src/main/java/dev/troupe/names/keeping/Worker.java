@@ -1,10 +1,8 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.Kept;
 import dev.troupe.names.directory.Occupant;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.resource.Resource;
-import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.IdleRequest;
 import dev.troupe.process.runtime.StopRequest;
@@ -60,37 +58,6 @@ public interface Worker extends Occupant {
 
   /** Whether it is running its stop hook, and so can be offered to no sender any more. */
   default boolean isInStopHook() {
-    return false;
-  }
-
-  /**
-   * Whether it is dead, and its last messages wait for a receiver that is in reach but behind. They
-   * must not be dropped for the sake of those who wait for its successor.
-   */
-  default boolean hasPacedLastSends() {
-    return false;
-  }
-
-  /** Whether it has died so lately that its last sends have not had their chance yet. */
-  default boolean hasFreshLastSends() {
-    return false;
-  }
-
-  /**
-   * It is dead, and senders have waited too long for its successor. Unless its last sends are paced
-   * or fresh, they hold that up no longer, and those for a receiver out of reach are dropped.
-   */
-  default void makeWay() {
-    evict(Kept.UNFINISHED);
-  }
-
-  /** Whether it is dead, and some of its last sends have been queued behind others ever since. */
-  default boolean hasQueuedLastSends() {
-    return false;
-  }
-
-  /** Whether their receiver may be behind because it waits for a sender on that node. */
-  default boolean lastSendsMayWaitFor(NodeId node) {
     return false;
   }
 

@@ -29,14 +29,6 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
   public interface Cache {
     /** Stops sending by this name to {@code holder}; {@code then} is a step after the last send. */
     void recall(NodeId holder, String name, Runnable then);
-
-    /** See {@link Question.Reprieve}. */
-    default void reprieve(NodeId holder, String name, boolean inDoubt) {}
-
-    /** See {@link Question.Carry}. */
-    default void carry(Asker asker, Question.Carry carry) {
-      asker.reply(Answer.Plain.NO);
-    }
   }
 
   public final Site site;
@@ -116,8 +108,6 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
           keeper.aliases.confirm(asker, name, caching);
       case Question.Recall(String name) ->
           cache.recall(from, name, () -> asker.reply(Answer.Plain.YES));
-      case Question.Reprieve(String name, boolean inDoubt) -> cache.reprieve(from, name, inDoubt);
-      case Question.Carry carry -> cache.carry(asker, carry);
       case Question.StillWanted _ -> throw new IllegalStateException("a conversation answers this");
     }
   }

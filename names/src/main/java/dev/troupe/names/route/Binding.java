@@ -54,6 +54,11 @@ final class Binding extends Watch implements Slot {
     return false;
   }
 
+  /** For one who is inside, or has just made this: enters even if it has closed. */
+  void enterAgain() {
+    var _ = (int) STATE.getAndAdd(this, 1);
+  }
+
   void leave() {
     if ((int) STATE.getAndAdd(this, -1) == CLOSED + 1) {
       runIfStill();
@@ -78,6 +83,12 @@ final class Binding extends Watch implements Slot {
   public void fire(Pid<?> pid, Reason reason) {
     lost = true;
     close();
+  }
+
+  /** Its node may never recall it. */
+  void lose() {
+    lost = true;
+    recall(() -> {});
   }
 
   /** One sender's loss says nothing about who holds the name. */

@@ -4,20 +4,11 @@ import dev.troupe.names.NameUnavailableException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Destination;
+import dev.troupe.process.runtime.Outbox;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** The ways to send by name, which differ in how the sender learns what became of its message. */
 sealed interface Mail permits Mail.Plain, Mail.Tracked, NameCall {
-  /** The mail that a send to {@code target} is, or null if that is no cluster-wide name. */
-  static @Nullable Mail behind(Destination<?> target) {
-    return switch (target) {
-      case Route<?> route -> new Plain(route);
-      case Mail mail -> mail;
-      default -> null;
-    };
-  }
 
   Route<?> route();
 
@@ -64,7 +55,12 @@ sealed interface Mail permits Mail.Plain, Mail.Tracked, NameCall {
 
     @Override
     public void deliver(M message, int bytes) {
-      route().post(this, message, bytes);
+      route().post(this, null, message, bytes);
+    }
+
+    @Override
+    public void deliverBehind(Outbox outbox, M message, int bytes) {
+      route().post(this, outbox, message, bytes);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.troupe.names.route;
 
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Outbox;
 import dev.troupe.process.runtime.Watch;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,12 @@ final class NameCall<M> extends SingleUse<M> implements Mail {
 
   @Override
   public void deliver(M request, int bytes) {
-    route().post(this, request, bytes);
+    route().post(this, null, request, bytes);
+  }
+
+  @Override
+  public void deliverBehind(Outbox outbox, M request, int bytes) {
+    route().post(this, outbox, request, bytes);
   }
 
   @Override

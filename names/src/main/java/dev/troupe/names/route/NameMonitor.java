@@ -1,131 +1,170 @@
 package dev.troupe.names.route;
 
+import dev.troupe.names.site.Timeouts;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Outbox;
 import dev.troupe.process.runtime.Watch;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One monitor of a name. It fires once: when the holder that it has found dies, when it finds none,
+ * One monitor of a name. It fires once: when a holder that it has found dies, when it finds none,
  * or when a send by the name is dropped (see {@link NameMonitors}).
  *
- * <p>While it waits in a lobby, it keeps a {@link Place} among its maker's sends. Otherwise a later
- * one could end the holder by its pid, and the monitor would find only the successor. It keeps none
- * if its maker waits for too many names already.
+ * <p>It watches every holder that its node sends to meanwhile, since a successor takes messages
+ * while the last activation is still alive.
  */
-final class NameMonitor<M> extends SingleUse<M> implements Parcel {
-  /** This keeps a monitor within its promise of 5 s. */
-  static final long PATIENCE = Duration.ofSeconds(4).toNanos();
+final class NameMonitor<M> extends SingleUse<M> {
+  /**
+   * Keeps the place of a monitor that waits for the look-up. Otherwise its maker's later send could
+   * end the holder by its pid, and the monitor would find only the successor. It waits for no older
+   * entry itself, since a watch that comes early misses nothing.
+   */
+  private final class Place extends Parcel {
+    Place() {
+      super(
+          Outbox.ofCaller(engine()),
+          route(),
+          WEIGHTLESS,
+          engine().nanoTime() + Timeouts.MONITOR_LOOK_UP.toNanos());
+    }
+
+    @Override
+    void hand(Binding binding, boolean inCrowd) {
+      watchToo(binding.holder);
+      giveUp();
+    }
+
+    @Override
+    void fail(Reason reason) {
+      NameMonitor.this.fail(reason);
+      giveUp();
+    }
+
+    /** A {@code whenDown} outlives its maker, and then waits on without a place. */
+    @Override
+    boolean isWanted() {
+      return watcher != null;
+    }
+
+    @Override
+    protected void leave() {
+      throw new IllegalStateException("A place is only ever given up");
+    }
+
+    @Override
+    protected void onDropped(Reason reason) {}
+
+    void giveUp() {
+      place = null;
+      cancel();
+    }
+  }
+
+  private final class OnHolder extends Watch {
+    final AnyPid<Object> holder;
+    final @Nullable OnHolder earlier;
+
+    OnHolder(AnyPid<Object> holder, @Nullable OnHolder earlier) {
+      this.holder = holder;
+      this.earlier = earlier;
+    }
+
+    @Override
+    public void fire(Pid<?> pid, Reason reason) {
+      if (takeWatcher() instanceof Watch told) {
+        told.fire(pid, reason);
+        if (earlier != null || newest != this) {
+          engine().execute(NameMonitor.this::letGo);
+        }
+      }
+    }
+
+    @Override
+    public boolean mayBeFor(long number) {
+      return watcher instanceof Watch watch && watch.mayBeFor(number);
+    }
+
+    @Override
+    public long owner() {
+      return watcher instanceof Watch watch ? watch.owner() : 0;
+    }
+  }
 
   private final NameMonitors.Key key;
-  private final long deadline;
-  private volatile @Nullable AnyPid<Object> holder;
-
-  /** Completes once it watches a holder, or has fired or been cancelled. */
-  private final CompletableFuture<?> settled = new CompletableFuture<>();
+  private volatile @Nullable Place place;
+  private volatile @Nullable OnHolder newest;
 
   /** Null before the monitor is made, and once it has fired or been cancelled. */
   private volatile @Nullable Watch watcher;
 
-  private final Watch onHolder =
-      new Watch() {
-        @Override
-        public void fire(Pid<?> pid, Reason reason) {
-          if (takeWatcher() instanceof Watch told) {
-            told.fire(pid, reason);
-          }
-        }
-
-        @Override
-        public boolean mayBeFor(long number) {
-          return watcher instanceof Watch watch && watch.mayBeFor(number);
-        }
-
-        @Override
-        public long owner() {
-          return watcher instanceof Watch watch ? watch.owner() : 0;
-        }
-      };
-
   NameMonitor(Route<M> route) {
     super(route);
-    key = route.routes.monitors.newKey(route.id(), Author.currentNumber());
-    deadline = engine().nanoTime() + PATIENCE;
+    key = route.routes.monitors.newKey(route.id(), Route.callersNumber());
   }
 
   @Override
   public void watch(Watch watch) {
     watcher = watch;
     route().routes.monitors.add(key, this);
-    route().dispatch(this);
-    if (!settled.isDone()) {
-      keepPlace(new Place(route().name(), settled, true));
-    }
-  }
-
-  private void keepPlace(Place place) {
-    if (callersSequencer() instanceof Sender sender) {
-      synchronized (sender) {
-        if (sender.sequencer() != null) {
-          if (sender.order.hasRoomForMonitorOf(place.receiver())) {
-            sender.step(() -> sender.holdPlace(place));
-          }
-          return;
-        }
+    if (route().binding() instanceof Binding binding && binding.enter()) {
+      try {
+        watchToo(binding.holder);
+      } finally {
+        binding.leave();
       }
+    } else {
+      var waiting = new Place();
+      waiting.add();
+      place = waiting;
+      route().routes.dispatch(route().id(), waiting);
     }
-    Sender.beginBehind(route().routes.router, List.of(place));
   }
 
   @Override
   public void unwatch(Watch watch) {
     takeWatcher();
-    leaveHolder();
+    letGo();
   }
 
   @Override
   public @Nullable AnyPid<?> boundPid() {
-    return holder;
+    return newest instanceof OnHolder watch ? watch.holder : null;
   }
 
-  @Override
-  public boolean isWanted() {
-    return watcher != null;
-  }
-
-  @Override
-  public long deadline() {
-    return deadline;
-  }
-
-  @Override
-  public void hand(Binding binding) {
-    holder = binding.holder;
-    binding.holder.watch(onHolder);
-    if (watcher == null) {
-      leaveHolder();
+  /** Watches this holder as well as those that it has found before. */
+  void watchToo(AnyPid<Object> holder) {
+    OnHolder added;
+    synchronized (this) {
+      if (watcher == null || holder.equals(boundPid())) {
+        return;
+      }
+      added = new OnHolder(holder, newest);
+      newest = added;
     }
-    settled.complete(null);
+    holder.watch(added);
+    if (watcher == null) {
+      holder.unwatch(added);
+    }
   }
 
-  @Override
-  public void fail(Reason reason) {
+  /** Fires it, although no holder is known to have died. */
+  void fail(Reason reason) {
     // A holder that has only given up the name must not be reported as dead.
-    Pid<?> lost = reason == Reason.NO_CONNECTION ? holder : null;
-    onHolder.fire(lost != null ? lost : engine().nobody(), reason);
-    leaveHolder();
+    Pid<?> lost = reason == Reason.NO_CONNECTION ? boundPid() : null;
+    if (takeWatcher() instanceof Watch told) {
+      told.fire(lost != null ? lost : engine().nobody(), reason);
+    }
+    letGo();
   }
 
-  private void leaveHolder() {
-    if (holder instanceof AnyPid<Object> watched) {
-      watched.unwatch(onHolder);
-    } else {
-      // The caller may hold the lock of another sender.
-      engine().execute(() -> settled.complete(null));
+  private void letGo() {
+    for (OnHolder watch = newest; watch != null; watch = watch.earlier) {
+      watch.holder.unwatch(watch);
+    }
+    if (place instanceof Place waiting) {
+      engine().execute(waiting::giveUp); // The caller may hold the lock of another outbox.
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.troupe.names.route;
 
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.AnyPid;
 import java.util.Comparator;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -40,6 +41,16 @@ final class NameMonitors {
 
   void remove(Key key) {
     active.remove(key);
+  }
+
+  /** This node is about to send to that holder, so the monitors of earlier ones watch it too. */
+  void onFound(String id, AnyPid<Object> holder) {
+    var last = new Key(id, Long.MAX_VALUE, Long.MAX_VALUE);
+    for (NameMonitor<?> monitor : active.subMap(new Key(id, 0, 0), last).values()) {
+      if (monitor.boundPid() != null) {
+        monitor.watchToo(holder);
+      }
+    }
   }
 
   /**

@@ -1,29 +1,59 @@
 package dev.troupe.names.route;
 
+import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Reason;
-import org.jspecify.annotations.Nullable;
+import dev.troupe.process.runtime.Outbox;
+import dev.troupe.process.runtime.OutboxEntry;
+import java.util.List;
+import java.util.function.Consumer;
 
-/** Something that waits for a name's holder. It is either handed over or fails, once. */
-interface Parcel {
-  /** False for a monitor or an inquiry, which is never refused. */
-  default boolean isMessage() {
-    return false;
+/**
+ * An entry of an outbox that waits for a name's holder. It is either handed over or fails, once.
+ */
+abstract class Parcel extends OutboxEntry {
+  final Route<?> route;
+
+  /** When it fails if no holder has been found, by the engine's clock. It is never extended. */
+  final long deadline;
+
+  /** Any process may hold a registered name, but an entity is born with its own. */
+  Parcel(Outbox outbox, Route<?> route, int bytes, long deadline) {
+    super(outbox, Keys.isKept(route.name()) ? route.name() : null, bytes);
+    this.route = route;
+    this.deadline = deadline;
   }
 
-  /** Null for a monitor or an inquiry. */
-  default @Nullable Sender sender() {
-    return null;
+  /**
+   * The holder has been found. The caller is inside the binding, and in an update of the outbox.
+   *
+   * @param inCrowd whether other parcels have waited for it too
+   */
+  abstract void hand(Binding binding, boolean inCrowd);
+
+  /** No holder has been found. */
+  void fail(Reason reason) {
+    drop(reason);
   }
 
-  /** Whether it is still a reason to start a kept process. This takes no lock. */
-  boolean isWanted();
+  /** Whether it is still a reason to start an entity. This takes no lock. */
+  boolean isWanted() {
+    return isWaiting();
+  }
 
-  /** When it fails if no holder has been found, by the engine's clock. */
-  long deadline();
+  @Override
+  protected final void hurry() {
+    route.hurry();
+  }
 
-  /** The caller has entered the binding, and leaves it afterwards. */
-  void hand(Binding binding);
-
-  /** It will never reach a holder. The reason is {@code KILLED} if it is no longer wanted. */
-  void fail(Reason reason);
+  /** Acts on parcels in order. Neighbours that have one sender leave its outbox together. */
+  static void forEach(List<Parcel> parcels, Consumer<Parcel> action) {
+    for (int from = 0, to = 0; from < parcels.size(); from = to) {
+      Outbox outbox = parcels.get(from).outbox();
+      while (to < parcels.size() && parcels.get(to).outbox() == outbox) {
+        to++;
+      }
+      List<Parcel> run = parcels.subList(from, to);
+      outbox.update(() -> run.forEach(action));
+    }
+  }
 }

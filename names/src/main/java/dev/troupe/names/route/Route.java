@@ -5,11 +5,9 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.LastWords;
-import dev.troupe.process.runtime.Urgency;
+import dev.troupe.process.runtime.Outbox;
 import dev.troupe.process.runtime.Watch;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A name as a recipient. Any number of these may stand for one name; they share its slot. */
@@ -42,26 +40,34 @@ public abstract class Route<M> extends Destination<M> {
 
   @Override
   public final void deliver(M message, int bytes) {
-    deliver(message, bytes, false);
+    if (!deliverOffered(message, bytes)) {
+      new SendByName(Outbox.ofCaller(engine()), new Mail.Plain(this), message, bytes).send();
+    }
   }
 
   @Override
-  public final void deliverOffered(M message, int bytes) {
-    deliver(message, bytes, true);
+  public final void deliverBehind(Outbox outbox, M message, int bytes) {
+    post(new Mail.Plain(this), outbox, message, bytes);
   }
 
-  private void deliver(M message, int bytes, boolean offered) {
+  @Override
+  public final boolean deliverOffered(M message, int bytes) {
     Binding binding = binding();
-    if (binding != null && binding.enter()) {
-      try {
-        extendCallersTrail(binding);
-        binding.holder.deliver(message, bytes);
-      } finally {
-        binding.leave();
-      }
-    } else {
-      Sender.begin(routes.router, new Mail.Plain(this), message, bytes, offered);
+    if (binding == null || !binding.enter()) {
+      return false;
     }
+    try {
+      extendCallersTrail(binding);
+      binding.holder.deliver(message, bytes);
+      return true;
+    } finally {
+      binding.leave();
+    }
+  }
+
+  @Override
+  public final boolean waitsIn(Outbox outbox) {
+    return binding() instanceof Binding binding ? outbox.holds(binding.holder) : true;
   }
 
   /** See {@link dev.troupe.names.Named#sendTracked}. */
@@ -110,10 +116,18 @@ public abstract class Route<M> extends Destination<M> {
         : routes.slot(id) instanceof Lobby lobby && lobby.getInTurn(lobby::isCongested);
   }
 
+  /** Only the holder knows how much room it has, so an offer waits until that is found. */
   @Override
   public final boolean admit(int bytes) {
-    Binding binding = binding();
-    return binding != null ? binding.holder.admit(bytes) : routes.admitsOffer(id);
+    resolve();
+    return binding() instanceof Binding binding && binding.holder.admit(bytes);
+  }
+
+  @Override
+  public final void resolve() {
+    if (binding() == null) {
+      routes.onOffer(id);
+    }
   }
 
   @Override
@@ -121,7 +135,7 @@ public abstract class Route<M> extends Destination<M> {
     if (binding() != null) {
       return Long.MAX_VALUE;
     }
-    return routes.slot(id) instanceof Lobby lobby ? engine().nanoTime() - lobby.openedAt : 0;
+    return routes.slot(id) instanceof Lobby lobby ? lobby.age() : 0;
   }
 
   @Override
@@ -160,19 +174,29 @@ public abstract class Route<M> extends Destination<M> {
     return routes.describe(id);
   }
 
-  /** Sends for a caller that has no {@link Sender}. */
-  final void post(Mail mail, Object message, int bytes) {
+  /** Sends for the caller, whose outbox is null if it has none. */
+  final void post(Mail mail, @Nullable Outbox outbox, Object message, int bytes) {
     Binding binding = binding();
     if (binding != null && binding.enter()) {
       try {
-        extendCallersTrail(binding);
-        mail.deliver(binding.holder, Author.currentNumber(), message, bytes);
+        if (outbox == null || !outbox.holds(binding.holder)) {
+          extendCallersTrail(binding);
+          mail.deliver(binding.holder, callersNumber(), message, bytes);
+          return;
+        }
+        // With the holder known, a message that cannot be encoded fails in its sender.
+        binding.holder.requireSendable(message);
       } finally {
         binding.leave();
       }
-    } else {
-      Sender.begin(routes.router, mail, message, bytes, false);
     }
+    new SendByName(outbox != null ? outbox : Outbox.ofCaller(engine()), mail, message, bytes)
+        .send();
+  }
+
+  /** The number of the running process, or 0. */
+  static long callersNumber() {
+    return Engine.currentProcess() instanceof Pid<?> pid ? pid.number() : 0;
   }
 
   private void extendCallersTrail(Binding binding) {
@@ -187,34 +211,11 @@ public abstract class Route<M> extends Destination<M> {
     return engine().nanoTime() + routes.router.resolver.patience(name()).toNanos();
   }
 
-  final void dispatch(Parcel parcel) {
-    routes.dispatch(id, parcel);
-  }
-
   /** See {@link Lobby#hurry}. */
   final void hurry() {
     if (routes.slot(id) instanceof Lobby lobby) {
       lobby.runInTurn(lobby::hurry);
     }
-  }
-
-  /** See {@link Lobby#searchOn}. */
-  final void searchOn(NodeId node) {
-    if (routes.slot(id) instanceof Lobby lobby) {
-      lobby.runInTurn(() -> lobby.searchOn(node));
-    }
-  }
-
-  /** See {@link Fetching}. */
-  final void onFetch(LastWords.Fetch fetch, Urgency urgency, Consumer<Runnable> whileItStays) {
-    if (routes.slot(id) instanceof Lobby lobby) {
-      new Fetching(this, lobby, fetch, urgency, whileItStays).start();
-    }
-  }
-
-  /** See {@link Lobby#slowHolder}. */
-  final @Nullable AnyPid<?> slowHolder() {
-    return routes.slot(id) instanceof Lobby lobby ? lobby.slowHolder() : null;
   }
 
   final @Nullable Binding binding() {
@@ -226,9 +227,9 @@ public abstract class Route<M> extends Destination<M> {
     return binding;
   }
 
-  /** See {@link EarlierUses}. */
-  protected final CompletableFuture<?> whenEarlierUsesAreOver() {
-    return EarlierUses.whenOver(this, callersSequencer() instanceof Sender own ? own : null);
+  /** See {@link StopByName}. */
+  protected final CompletableFuture<?> whenStopIsDue() {
+    return Engine.act(() -> StopByName.whenDue(this));
   }
 
   /** Whether this process of this node holds the name. */
@@ -236,7 +237,7 @@ public abstract class Route<M> extends Destination<M> {
     Binding binding = binding();
     return binding != null
         ? binding.holder == process
-        : process.engine() == engine() && routes.router.resolver.holds(process, name());
+        : process.engine() == engine() && engine().holds(process, name());
   }
 
   @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.

@@ -2,14 +2,11 @@
  * Sending by name, from any thread.
  *
  * <p>On one node a name has either a {@code Binding}, through which messages go straight to its
- * holder, or a {@code Lobby}, in which they wait in order while the holder is looked for. A lobby
- * gives way to a binding only when it is empty. That keeps the order of what goes by one name.
+ * holder, or a {@code Lobby}, which looks for the holder. What is sent meanwhile is a {@code
+ * Parcel}: an entry of its sender's {@link dev.troupe.process.runtime.Outbox}, which the lobby
+ * gives a holder or drops. The outbox keeps the order between a name, another name and a pid.
  *
- * <p>A process or thread that has a message in a lobby also has a {@code Sender}, through which all
- * its further sends pass. That keeps the order between a name, another name and a pid.
- *
- * <p>A message that waits is either handed to a holder or dropped. A drop is told to its sender,
- * and fires the monitors of the name that cover it ({@code NameMonitors}). A holder that watches
- * the sender is told too, even if it was never found ({@code LossSignals}).
+ * <p>A drop is told to its sender, and fires the monitors of the name that cover it ({@code
+ * NameMonitors}). A holder that watches the sender is told too, even if it was never found.
  */
 package dev.troupe.names.route;

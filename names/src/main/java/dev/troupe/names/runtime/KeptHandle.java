@@ -74,7 +74,7 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
   /** An earlier message or monitor that the stop had overtaken would start the process again. */
   @Override
   public CompletableFuture<Boolean> stop() {
-    CompletableFuture<?> earlier = whenEarlierUsesAreOver();
+    CompletableFuture<?> earlier = whenStopIsDue();
     return yesOrNo("stop", then -> after(earlier, () -> protocol().seeker.stop(name(), then)));
   }
 

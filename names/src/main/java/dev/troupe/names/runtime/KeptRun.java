@@ -2,17 +2,13 @@ package dev.troupe.names.runtime;
 
 import dev.troupe.names.Kept;
 import dev.troupe.names.keeping.OpenWrites;
-import dev.troupe.names.keeping.Stragglers;
 import dev.troupe.names.keeping.Worker;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.resource.Resource;
-import dev.troupe.names.route.Place;
-import dev.troupe.names.route.Router;
 import dev.troupe.names.route.Trail;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
-import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
@@ -59,8 +55,7 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
     Behavior<M> make(String id, @Nullable Resource resource);
   }
 
-  static <M> Worker.Factory factory(
-      Desk desk, Router router, Behaviors<M> behaviors, SpawnOptions options) {
+  static <M> Worker.Factory factory(Desk desk, Behaviors<M> behaviors, SpawnOptions options) {
     return new Worker.Factory() {
       @Override
       public void onRestart(String name, Reason reason) {
@@ -69,7 +64,7 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
 
       @Override
       public Worker.Unstarted prepare(String name) {
-        var birth = new Birth<>(new KeptRun(desk, name), router, behaviors);
+        var birth = new Birth<>(new KeptRun(desk, name), behaviors);
         try {
           birth.process = desk.engine.prepare(birth, options, birth.run);
           birth.run.pid = birth.process.pid();
@@ -108,59 +103,21 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   }
 
   /**
-   * Its successor, or that one's sends, wait for its last sends, or the one's "join" could overtake
-   * the other's "leave".
+   * Its messages have left, but may not have arrived. A successor on this node sends behind them on
+   * the same streams, so only the release of the name has to wait.
    */
   @Override
   void onDeath(Pid<?> dead, Reason reason) {
     ended = true;
-    var places = Router.futurePlacesOf(desk.engine, dead);
-    Router.afterLastSends(
-        desk.engine,
-        dead,
-        name,
-        () -> desk.post(() -> desk.protocol.keeper.onSlowLastSends(name, this, reason)),
-        () -> desk.post(() -> onLastSendsGone(dead, reason, places.get())));
-  }
-
-  /**
-   * They have left, but may not have arrived. A successor on this node sends behind them on the
-   * same streams, so only the release of the name has to wait.
-   */
-  private void onLastSendsGone(Pid<?> dead, Reason reason, List<Place> places) {
-    places.forEach(this::leaveBehind);
-    if (trail != 0 && reason != Reason.NAME_LOST) {
-      OpenWrites open = desk.protocol.keeper.writes;
-      open.onMade(name);
-      desk.transit.afterMessagesFrom(dead.number(), this, () -> open.onEnded(name));
-    }
-    desk.protocol.keeper.onDeath(name, this, reason);
-  }
-
-  /** The name stays here until the other nodes know of these {@link Stragglers}. */
-  private void leaveBehind(Place place) {
-    OpenWrites open = desk.protocol.keeper.writes;
-    open.onMade(name);
-    Runnable free =
-        desk.protocol.keeper.stragglers.announce(
-            name, number(), place.receiver(), () -> open.onEnded(name));
-    var _ =
-        place
-            .gone()
-            .thenRun(() -> desk.post(() -> desk.transit.afterMessagesFrom(number(), this, free)));
-  }
-
-  /** The sends of a predecessor are stragglers before it ceases to be one, so this misses none. */
-  private List<Place> placesOfEarlierRuns() {
-    List<Place> places = new ArrayList<>();
-    for (Worker dead : desk.protocol.keeper.predecessors.of(name)) {
-      places.addAll(Router.placesOf(desk.engine, ((KeptRun) dead).pid()));
-    }
-    for (Stragglers.Entry each : desk.protocol.keeper.stragglers.of(name)) {
-      var onAWorker = each.gone().thenRunAsync(() -> {}, desk.engine::execute);
-      places.add(new Place(each.receiver(), onAWorker));
-    }
-    return places;
+    desk.post(
+        () -> {
+          if (trail != 0 && reason != Reason.NAME_LOST) {
+            OpenWrites open = desk.protocol.keeper.writes;
+            open.onMade(name);
+            desk.transit.afterMessagesFrom(dead.number(), this, () -> open.onEnded(name));
+          }
+          desk.protocol.keeper.onDeath(name, this, reason);
+        });
   }
 
   @Override
@@ -215,35 +172,6 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   @Override
   public boolean isInStopHook() {
     return isAlive() && AnyPid.of(pid()).isInStopHook();
-  }
-
-  @Override
-  public boolean hasPacedLastSends() {
-    return Router.hasPacedLastSends(desk.engine, pid());
-  }
-
-  @Override
-  public boolean hasFreshLastSends() {
-    return Router.hasFreshLastSends(desk.engine, pid());
-  }
-
-  @Override
-  public void makeWay() {
-    if (!hasPacedLastSends()
-        && !hasFreshLastSends()
-        && !Router.lastSendsMakeWay(desk.engine, pid())) {
-      evict(Kept.UNFINISHED);
-    }
-  }
-
-  @Override
-  public boolean hasQueuedLastSends() {
-    return Router.hasQueuedLastSends(desk.engine, pid());
-  }
-
-  @Override
-  public boolean lastSendsMayWaitFor(NodeId node) {
-    return Router.lastSendsMayWaitFor(desk.engine, pid(), node);
   }
 
   @Override
@@ -330,16 +258,14 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   /** Runs the application's factory inside the new process, where it may be slow or throw. */
   private static final class Birth<M> implements Behavior<M>, Worker.Unstarted {
     private final KeptRun run;
-    private final Router router;
     private final Behaviors<M> behaviors;
     private @Nullable Resource resource;
 
     /** Null if the node has been closed. */
     private @Nullable Unborn<M> process;
 
-    Birth(KeptRun run, Router router, Behaviors<M> behaviors) {
+    Birth(KeptRun run, Behaviors<M> behaviors) {
       this.run = run;
-      this.router = router;
       this.behaviors = behaviors;
     }
 
@@ -361,7 +287,6 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
 
     @Override
     public void onStart(Context<M> self) throws Exception {
-      router.sendBehind(run.placesOfEarlierRuns());
       Behavior<M> behavior = behaviors.make(Keys.id(run.name), resource);
       self.become(behavior);
       behavior.onStart(self);

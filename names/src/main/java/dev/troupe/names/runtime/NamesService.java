@@ -18,10 +18,9 @@ import dev.troupe.names.resource.Resource;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.names.route.Router;
 import dev.troupe.names.route.Routes;
-import dev.troupe.names.site.Asker;
+import dev.troupe.names.site.Timeouts;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.NamesMessage;
-import dev.troupe.names.wire.Question;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.NodeId;
@@ -59,9 +58,6 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NamesService.class);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
-  /** So long a drain also waits for messages that were sent after its last process had left. */
-  private static final Duration FOR_LATER_SENDS = Duration.ofSeconds(5);
-
   /**
    * Figures for metrics.
    *
@@ -88,7 +84,6 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   private final Desk desk;
   private final Finder finder;
   private final Router router;
-  private final Couriers couriers;
   private final NamesProtocol protocol;
   private final Map<String, KeepAliveOptions> declared = new ConcurrentHashMap<>();
   private final Map<String, Declared<?>> kinds = new ConcurrentSkipListMap<>();
@@ -127,11 +122,8 @@ public final class NamesService implements Names, Resources, AutoCloseable {
                 new NamesProtocol(
                     host, ledger, new Lobbies(), task -> engine.execute(WorkClass.RECOVERY, task)));
     desk = new Desk(engine, protocol, new Transit(protocol.site, pids));
-    finder =
-        new Finder(
-            desk, new Reaches(desk.protocol.seeker), pids, this::placementOf, this::mailboxOf);
+    finder = new Finder(desk, new Reaches(desk.protocol.seeker), pids, this::placementOf);
     router = new Router(engine, finder);
-    couriers = new Couriers(desk, router);
   }
 
   @Override
@@ -208,7 +200,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
         new Kind(
             kind,
             options,
-            KeptRun.factory(desk, router, factory, spawning),
+            KeptRun.factory(desk, factory, spawning),
             resources,
             escalation -> desk.engine.execute(() -> escalate(escalation, options)));
     desk.post(() -> protocol.keeper.declare(local));
@@ -305,11 +297,12 @@ public final class NamesService implements Names, Resources, AutoCloseable {
 
   /** The node's other processes run on, and may always have some message waiting. */
   private void afterWaitingSends(Runnable then) {
-    BooleanSupplier haveLeft = router.markWaiting();
-    long lateFrom = protocol.site.now() + FOR_LATER_SENDS.toNanos();
-    when(
-        () -> router.isIdle() || (haveLeft.getAsBoolean() && protocol.site.now() - lateFrom >= 0),
-        then);
+    long allDue = protocol.site.now() + Timeouts.ENTITY_LOOK_UP.toNanos();
+    when(() -> areOutboxesEmpty() || protocol.site.now() >= allDue, then);
+  }
+
+  private boolean areOutboxesEmpty() {
+    return desk.engine.outboxes().waitingBytes() == 0;
   }
 
   @Override
@@ -339,15 +332,11 @@ public final class NamesService implements Names, Resources, AutoCloseable {
                     desk.namesLost.sum())));
   }
 
-  /**
-   * Completes when no message is waiting whose sender has ended. Only a closing node may ask, since
-   * those of kept processes may from then on fill their receivers' nodes to the brim.
-   */
-  public CompletableFuture<Boolean> whenLastSendsHaveLeft() {
-    router.hurryLastSends();
-    return router.hasLastSends()
-        ? desk.request(request -> when(() -> !router.hasLastSends(), () -> request.succeed(true)))
-        : CompletableFuture.completedFuture(true);
+  /** Completes when no message is waiting in any outbox of this node. */
+  public CompletableFuture<Boolean> whenOutboxesAreEmpty() {
+    return areOutboxesEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : desk.request(request -> when(this::areOutboxesEmpty, () -> request.succeed(true)));
   }
 
   /**
@@ -367,30 +356,14 @@ public final class NamesService implements Names, Resources, AutoCloseable {
 
   /**
    * Has the kept processes finish their work and run their stop hooks, after {@link #beginClosing}.
-   * It completes when none runs here any more, their writes have had an outcome, and their last
-   * sends wait no more for a receiver that is down.
+   * It completes when none runs here any more, and their writes have had an outcome.
    */
   public CompletableFuture<Boolean> stopKept(Duration timeout) {
     return desk.request(
         request -> {
           protocol.keeper.stopAll(timeout);
-          when(
-              () -> protocol.keeper.hasStoppedAll() && !protocol.keeper.stragglers.areAnyHere(),
-              () -> request.succeed(true));
+          when(() -> protocol.keeper.hasStoppedAll(), () -> request.succeed(true));
         });
-  }
-
-  /**
-   * Gives third nodes the last sends that still wait for a slow receiver. They can be lost on that
-   * way, so call this only when they would be dropped otherwise.
-   */
-  public void relayLastSends() {
-    router.relayLastSends();
-  }
-
-  /** This node has done all its waiting, so it logs an error if last sends are left. */
-  public void reportLastSends() {
-    router.reportLastSends();
   }
 
   /** Fails the requests that are still open, and all that waits for a holder. */
@@ -410,11 +383,6 @@ public final class NamesService implements Names, Resources, AutoCloseable {
 
   private Placement placementOf(String kind) {
     return Objects.requireNonNull(declared.get(kind)).placement();
-  }
-
-  private MailboxLimit mailboxOf(String kind) {
-    MailboxLimit own = Objects.requireNonNull(declared.get(kind)).mailbox();
-    return own != null ? own : desk.engine.settings.mailbox();
   }
 
   private void insistOn(String name, Placement placement) {
@@ -453,16 +421,6 @@ public final class NamesService implements Names, Resources, AutoCloseable {
     @Override
     public void recall(NodeId holder, String name, Runnable then) {
       router.recall(holder, name, () -> protocol.site.soon(then));
-    }
-
-    @Override
-    public void reprieve(NodeId holder, String name, boolean inDoubt) {
-      router.reprieve(holder, name, inDoubt);
-    }
-
-    @Override
-    public void carry(Asker asker, Question.Carry carry) {
-      couriers.onAsked(asker, carry);
     }
   }
 

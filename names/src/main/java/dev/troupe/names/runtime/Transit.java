@@ -27,11 +27,6 @@ record Transit(Site site, BiFunction<NodeId, Long, Pid<?>> pids) {
     afterAll(nodes, (node, done) -> node.afterArrivalsFrom(sender, done), then);
   }
 
-  /** The same for one that has no trail. */
-  void afterMessagesFrom(Pid<?> sender, Runnable then) {
-    afterAll(site.peers(), (node, done) -> node.afterArrivalsFrom(sender.number(), done), then);
-  }
-
   private void afterAll(List<NodeId> nodes, BiConsumer<AnyPid<?>, Runnable> wait, Runnable then) {
     var outstanding = new AtomicInteger(nodes.size() + 1);
     Runnable done =

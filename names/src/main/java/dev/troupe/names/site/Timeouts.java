@@ -1,5 +1,6 @@
 package dev.troupe.names.site;
 
+import dev.troupe.process.runtime.Outbox;
 import java.time.Duration;
 
 /**
@@ -21,6 +22,18 @@ public final class Timeouts {
 
   /** From the end of a process's stop timeout until it is killed. */
   public static final Duration STOP_HOOK = Duration.ofSeconds(5);
+
+  /** How long a message waits for an entity: for a node to be lost, and then its heir. */
+  public static final Duration ENTITY_LOOK_UP = Duration.ofSeconds(10);
+
+  /** How long a message waits for the holder of a registered name. */
+  public static final Duration REGISTERED_LOOK_UP = Duration.ofMillis(4800);
+
+  /** How long a monitor waits for a holder. Its signal is due after 5 s. */
+  public static final Duration MONITOR_LOOK_UP = Duration.ofSeconds(4);
+
+  /** How long a process that has ended waits for its look-ups. Shared state needs it too. */
+  public static final Duration AFTER_THE_END = Outbox.AFTER_THE_END;
 
   private Timeouts() {}
 }

@@ -96,9 +96,6 @@ public sealed interface Answer {
   /** As {@link Here}, but it is finishing its work, and takes only what that may depend on. */
   record Leaving(long process) implements Answer {}
 
-  /** The sends of these dead runs may still arrive. */
-  record Placed(List<Long> runs) implements Answer {}
-
   /** Ask that node instead. */
   record Elsewhere(NodeId node) implements Answer {}
 

@@ -1,7 +1,6 @@
 package dev.troupe.names.wire;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.process.NodeId;
 import java.util.List;
 import java.util.StringJoiner;
 
@@ -36,18 +35,6 @@ public sealed interface Question {
 
   /** Stop sending to the holder that you cached, and answer once your last message is out. */
   record Recall(String name) implements Question {}
-
-  /**
-   * The process that you are waiting for is slow to end, so let your messages wait on. While it is
-   * {@code inDoubt} whether a fault is the cause, they wait only for my next word.
-   */
-  record Reprieve(String name, boolean inDoubt) implements Question {}
-
-  /**
-   * I am closing. Start a courier for the last sends of that process to that receiver, and answer
-   * with its number.
-   */
-  record Carry(String name, String receiver, long bytes) implements Question {}
 
   /** Do you still want an answer to your question of this number? */
   record StillWanted(long number) implements Question {}
@@ -89,21 +76,6 @@ public sealed interface Question {
 
   /** I am closing. Answer once the starts that you are writing now have had an outcome. */
   record AwaitStarts() implements ToKeeper {}
-
-  /** Sends of this dead run of mine wait for that receiver. A successor must send behind them. */
-  record KeepPlace(String name, long run, String receiver) implements ToKeeper {}
-
-  /** They have arrived, or have been dropped. */
-  record FreePlace(String name, long run, String receiver) implements ToKeeper {}
-
-  /** These members have not heard that from me. Tell those in your reach, and then answer. */
-  record PassOnPlace(KeepPlace place, List<NodeId> members) implements ToKeeper {}
-
-  /** That node has said this to me, and could not say it to you. */
-  record HearOfPlace(NodeId node, KeepPlace place) implements ToKeeper {}
-
-  /** I may miss what that node says. For which of these runs of its do you vouch for a place? */
-  record StillPlaced(NodeId node, List<Long> runs) implements ToKeeper {}
 
   /** How many processes of a kind a node runs. */
   record Load(String kind, int count) {}

@@ -72,20 +72,20 @@ class GoodbyeToAMovingRoomTest {
     assertThat(heard).containsSubsequence("join", "answered", "leave", "join");
   }
 
-  /** N100. The goodbye to the hall leaves after 9 s, and that to the room only after 28 s. */
+  /** N100. The goodbye to the hall is found after 3 s, and the room takes 28 s to stop. */
   @Test
   void whatTheNextRunSendsToAnotherNameDoesNotWaitForTheRoom() {
     alsoSendsByPid = true;
     alsoVisitsHall = true;
     cluster.await(kept("hall").start(Placement.on("n3")));
     beginMoves(1000, 28_000);
-    cluster.machine(3).node().holdUp(NamesProtocol.NAME, ofMillis(9000));
+    cluster.machine(3).node().holdUp(NamesProtocol.NAME, ofMillis(3000));
     cluster.simulation().runFor(ofSeconds(14));
 
     assertThat(heard).containsSubsequence("exit", "enter").doesNotContain("leave");
   }
 
-  /** N113. The goodbye to the hall is given up after 7 s, and that to the room goes on waiting. */
+  /** N113. The goodbye to the hall is dropped, and that to the room is not. */
   @Test
   void theGoodbyeKeepsItsPlaceIfAnotherIsGivenUp() {
     alsoVisitsHall = true;

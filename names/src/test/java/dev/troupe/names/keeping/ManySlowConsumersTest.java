@@ -3,7 +3,6 @@ package dev.troupe.names.keeping;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -23,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * N47. Kept producers are passivated while their rows wait for busy consumers on n0. Each mailbox
- * could take its rows, but together they weigh more than that node's budget. Nothing fails.
+ * could take its rows, but 300 weigh more than that node's budget. Nothing fails.
  */
 class ManySlowConsumersTest {
   record Job(int rows, boolean offered) {}
@@ -42,8 +41,8 @@ class ManySlowConsumersTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "1, true"})
-  void sentRowsEndNoConsumer(int nodes, boolean watched) {
-    run(10, new Job(30, false), nodes, watched);
+  void offeredRowsEndNoConsumer(int nodes, boolean watched) {
+    run(10, new Job(30, true), nodes, watched);
 
     assertThat(deaths).isEmpty();
     assertThat(handled).isEqualTo(300);
@@ -51,16 +50,13 @@ class ManySlowConsumersTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "1, true"})
-  void norDoOfferedOnes(int nodes, boolean watched) {
+  void norDoThoseOfVeryManyProducers(int nodes, boolean watched) {
     run(300, new Job(1, true), nodes, watched);
 
     assertThat(deaths).isEmpty();
     assertThat(handled).isEqualTo(300);
   }
 
-  /**
-   * Past half the budget nothing is fetched for a successor, and that must not hinder a watcher.
-   */
   @ParameterizedTest
   @CsvSource({"1", "2"})
   void watchersStillGetTheTrueReasonWhileTheRowsFitBelowTheBrim(int nodes) {
@@ -70,10 +66,19 @@ class ManySlowConsumersTest {
     assertThat(signals).hasSize(6).doesNotContain(Reason.NO_CONNECTION);
   }
 
+  /** N2. Rows that the node cannot hold overflow it, as they would by pid. */
   @Test
-  @KnownBug("N2")
-  void andBeyondTheBrim() {
+  void beyondTheBrimEachWatcherEitherOverflowsOrGetsTheTrueReason() {
     run(10, new Job(30, false), 1, true);
+
+    assertThat(deaths).isNotEmpty().containsOnly(Reason.MAILBOX_OVERFLOW);
+    assertThat(signals).hasSize(10 - deaths.size()).doesNotContain(Reason.NO_CONNECTION);
+    assertThat(handled).isEqualTo(30 * signals.size());
+  }
+
+  @Test
+  void offersBeyondTheBrimLeaveAllWatchersTheTrueReason() {
+    run(10, new Job(30, true), 1, true);
 
     assertThat(signals).hasSize(10).doesNotContain(Reason.NO_CONNECTION);
   }
@@ -139,7 +144,7 @@ class ManySlowConsumersTest {
     for (int row = 0; row < job.rows(); row++) {
       Bytes bytes = Bytes.copyOf(new byte[ROW_BYTES]);
       if (job.offered()) {
-        var _ = consumer.offer(bytes, ofSeconds(0));
+        var _ = consumer.offer(bytes, ofSeconds(30));
       } else {
         consumer.send(bytes);
       }

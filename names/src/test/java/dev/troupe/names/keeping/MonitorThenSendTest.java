@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
 import dev.troupe.names.Placement;
@@ -101,14 +100,13 @@ class MonitorThenSendTest {
           var _ = self.processes().whenDown(room(2));
           self.stop();
         });
-    CompletableFuture<?> left = cluster.node(2).whenLastSendsHaveLeft();
+    CompletableFuture<?> left = cluster.node(2).whenOutboxesAreEmpty();
     cluster.simulation().runFor(ofMillis(100));
 
     assertThat(left).isDone();
   }
 
   @Test
-  @KnownBug("N71")
   void theWhenDownOfAProcessThatEndsAtOnceSeesTheCrash() {
     act(
         self -> {
@@ -122,7 +120,6 @@ class MonitorThenSendTest {
   }
 
   @Test
-  @KnownBug("N71")
   void soDoesThatOfACallbackThatIsNoProcess() {
     cluster.await(
         room(2)
@@ -164,7 +161,6 @@ class MonitorThenSendTest {
   }
 
   @Test
-  @KnownBug("N71")
   void theLastOfVeryManyMonitorsSeesACrashToo() {
     act(
         self -> {

@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.remote.RemoteProcesses;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -69,7 +68,6 @@ class PublishThenSendTest {
   }
 
   @Test
-  @KnownBug("N76")
   void theOrderHoldsJustAfterAWaitHasRunOut() {
     publishToManyGroups();
     cluster.simulation().runFor(ofSeconds(3));
@@ -79,7 +77,6 @@ class PublishThenSendTest {
   }
 
   @Test
-  @KnownBug("N76")
   void nothingFollowsTheEndOfAPublisherThatIsKilledMeanwhile() {
     actAndEnd(
         2,

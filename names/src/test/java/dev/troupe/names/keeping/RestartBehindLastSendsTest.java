@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Network;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -77,7 +76,7 @@ class RestartBehindLastSendsTest {
     Kept<Ping> user = startInAPartition(idWithFarSeats("room", far -> far == 3));
     crashes = true;
     var _ = user.ask(Ping::new, ofSeconds(1));
-    cluster.simulation().runFor(ofSeconds(3));
+    cluster.simulation().runFor(ofSeconds(4));
 
     assertThat(starts).isEqualTo(2);
   }
@@ -94,7 +93,7 @@ class RestartBehindLastSendsTest {
     assertThat(stopped).isCompletedWithValue(true);
   }
 
-  /** The room is out of reach from the end of the first run until some time into the second. */
+  /** The room is out of reach when the first activation ends. Its goodbye waits for 3.5 s. */
   @ParameterizedTest
   @ValueSource(ints = {1_500, 2_500, 4_000, 6_000})
   void theSuccessorsMessagesStayBehindTheGoodbye(int healAfter) {
@@ -105,17 +104,20 @@ class RestartBehindLastSendsTest {
     greets = true;
     var _ = user.ask(Ping::new, ofSeconds(30));
     cluster.simulation().runFor(ofMillis(healAfter));
-    assertThat(starts).isGreaterThan(1);
-    var _ = user.moveTo("n2");
     Objects.requireNonNull(cut).heal();
+    cluster.simulation().runUntil(ofSeconds(2), () -> starts > 1);
+    var _ = user.moveTo("n2");
     cluster.simulation().runFor(ofSeconds(15));
 
-    assertThat(heard).startsWith("goodbye 1", "hello 2", "goodbye 2");
+    if (healAfter < 3_500) {
+      assertThat(heard).startsWith("goodbye 1", "hello 2", "goodbye 2");
+    } else {
+      assertThat(heard).startsWith("hello 2", "goodbye 2").doesNotContain("goodbye 1");
+    }
   }
 
   /** A successor on another node could overtake the goodbye, so it waits until that is dropped. */
   @Test
-  @KnownBug("N11")
   void norDoesAMoveKeepTheCallerWaiting() {
     Kept<Ping> user = startInAPartition(idWithFarSeats("room", far -> far == 3));
     var _ = user.moveTo("n2");
@@ -148,7 +150,7 @@ class RestartBehindLastSendsTest {
     rest.heal();
     cluster.simulation().runFor(ofSeconds(15));
 
-    assertThat(heard).startsWith("goodbye 1", "hello 2");
+    assertThat(heard).startsWith("hello 2").doesNotContain("goodbye 1");
   }
 
   @Test

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -25,12 +24,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A kept producer gives rows by name to a kept consumer on n0, which is behind. Nothing fails. */
+/**
+ * A kept producer gives rows by name to a kept consumer on n0, which is behind but has room.
+ * Nothing fails.
+ */
 class SlowConsumerTest {
   enum Ending {
     MOVE,
     PASSIVATION,
-    /** The last row goes by pid, so a successor waits unless that could be a cycle. */
+    /** The last row goes by pid. */
     PASSIVATION_WITH_A_PID,
     MOVE_OF_BOTH
   }
@@ -60,7 +62,7 @@ class SlowConsumerTest {
   private int sent;
   private int accepted;
 
-  /** N41. The rows that the lobby is pacing are the producer's last sends. */
+  /** N41. The producer ends while its rows wait for the consumer. */
   @ParameterizedTest
   @CsvSource({"MOVE, n0", "MOVE, n1", "PASSIVATION, n0", "PASSIVATION, n1", "MOVE_OF_BOTH, n1"})
   void theEndOfTheProducerLosesNoRow(Ending ending, String node) {
@@ -76,23 +78,23 @@ class SlowConsumerTest {
     assertThat(handled).isEqualTo(numbersBelow(180));
   }
 
-  /** N41. They weigh more than a mailbox may be overdrawn by, so the caller waits. */
+  /** N11, N41. Heavy rows keep no caller waiting for the successor. */
   @ParameterizedTest
   @ValueSource(strings = {"MOVE", "PASSIVATION_WITH_A_PID"})
-  void norIfTheRowsMustGoOnWaiting(Ending ending) {
+  void norIfTheRowsAreHeavy(Ending ending) {
     perRow = ofMillis(500);
     start("n1");
     sendHeavyRows(ending);
     CompletableFuture<Boolean> answer = endAndCall(ending);
-    cluster.simulation().runFor(ofSeconds(10));
-    assertThat(answer).isNotDone();
+    cluster.simulation().runFor(ofSeconds(1));
+    assertThat(answer).isCompletedWithValue(true);
 
     cluster.simulation().runFor(ofSeconds(60));
     assertThat(handled).isEqualTo(numbersBelow(100));
     assertThat(answer).isCompletedWithValue(true);
   }
 
-  /** N51. Those who wait for the successor are not turned away at the producer's stop timeout. */
+  /** N51. The consumer needs longer than the producer's stop timeout. */
   @ParameterizedTest
   @ValueSource(strings = {"MOVE", "PASSIVATION_WITH_A_PID"})
   void norIsItsOwnMailLostIfTheyWaitForLong(Ending ending) {
@@ -101,7 +103,7 @@ class SlowConsumerTest {
     sendHeavyRows(ending);
     CompletableFuture<Boolean> answer = endAndCall(ending);
     cluster.simulation().runFor(ofSeconds(45));
-    assertThat(answer).isNotDone();
+    assertThat(answer).isCompletedWithValue(true);
 
     cluster.simulation().runFor(ofSeconds(110));
     assertThat(handled).isEqualTo(numbersBelow(100));
@@ -113,7 +115,7 @@ class SlowConsumerTest {
     assertThatCallingBackLosesNoRow(ofMillis(100));
   }
 
-  /** N54. The rows wait for the consumer, which waits for the successor, so that cannot wait. */
+  /** N54. The consumer waits for the successor, which must not wait for the consumer. */
   @Test
   void andOneThatIsPassivatedBeforeTheFirstCall() {
     assertThatCallingBackLosesNoRow(ofMillis(500));
@@ -135,7 +137,6 @@ class SlowConsumerTest {
     assertThatCallingBackLosesNoRow(ofMillis(500), () -> producer().send(new Crash()));
   }
 
-  /** A successor on another node would have to wait for the rows, so the move is put off. */
   @Test
   void andOneThatIsMoved() {
     assertThatCallingBackLosesNoRow(
@@ -153,14 +154,13 @@ class SlowConsumerTest {
     assertThat(drain.getFirst()).isCompleted();
   }
 
-  /** N54. Each new run fills the backlog again, so its move cannot be put off every time. */
+  /** N54. Each new activation fills the backlog again. */
   @Test
   void aDrainEndsAlthoughTheConsumerAsksForMoreAllTheTime() {
     assertThatADrainEndsAndNoRowIsLost();
   }
 
   @Test
-  @KnownBug("N54")
   void andAlsoCallsBack() {
     callsBack = true;
     assertThatADrainEndsAndNoRowIsLost();
@@ -224,7 +224,7 @@ class SlowConsumerTest {
   }
 
   @Test
-  void andIfTheMoveWaitsForTheRowsOfAnEarlierRun() {
+  void andIfASuccessorIsKilledInItsMove() {
     perRow = ofSeconds(1);
     callsBack = true;
     killASuccessorThatIsBeingMoved();
@@ -255,9 +255,8 @@ class SlowConsumerTest {
     assertThat(handled).isEqualTo(numbersBelow(120));
   }
 
-  /** N54. A run that is killed keeps no places, so only those of its predecessor hold the name. */
   @Test
-  void mailWaitsForAMoveThatWaitsForAnEarlierRunsRows() {
+  void aCallIsAnsweredAfterASuccessorWasKilledInItsMove() {
     perRow = ofMillis(2_500);
     killASuccessorThatIsBeingMoved();
     CompletableFuture<Boolean> answer = producer().ask(Ping::new, ofSeconds(300));
@@ -274,7 +273,7 @@ class SlowConsumerTest {
     Pid<Object> successor = cluster.await(producer().whereIs()).orElseThrow();
     producer().send(new Sleep());
     cluster.simulation().runFor(ofMillis(100));
-    var _ = producer().moveTo("n2");
+    var _ = producer().moveTo(successor.node().name().equals("n2") ? "n1" : "n2");
     cluster.simulation().runFor(ofMillis(100));
     cluster.node(1).processes().kill(successor);
   }
@@ -379,7 +378,7 @@ class SlowConsumerTest {
                     node.<Object>kept(callee, "main").<Boolean>call(Ping::new, ofSeconds(60));
                   }
                 },
-            options.withMailbox(new MailboxLimit(200, 8 << 20)));
+            options.withMailbox(new MailboxLimit(200, 128 << 20)));
     node.names()
         .keepAlive(
             "producer",

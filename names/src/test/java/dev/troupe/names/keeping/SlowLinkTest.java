@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -14,7 +13,6 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
-import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Recipient;
 import java.time.Duration;
@@ -42,11 +40,10 @@ class SlowLinkTest {
   private Duration perRow = ofMillis(200);
   private int sent;
 
-  /** The consumer is so slow that the drain ends only since the rows overdraw its mailbox. */
   @Test
   void aDrainLosesNoneOfTheLastSends() {
     perRow = ofMillis(500);
-    start("small").send(new SendRows("small", 480));
+    start("large").send(new SendRows("large", 480));
     cluster.simulation().runFor(ofSeconds(1));
     var drain = cluster.node(1).drain();
     cluster.simulation().runFor(ofSeconds(40));
@@ -56,22 +53,21 @@ class SlowLinkTest {
   }
 
   @Test
-  void norDoesAWatcherThatFetchesThem() {
-    Pid<SendRows> producer = start("small");
-    cluster.node(0).kept("small", "main").send(producer);
+  void norDoesAStopOfAProducerThatIsWatched() {
+    Pid<SendRows> producer = start("large");
+    cluster.node(0).kept("large", "main").send(producer);
     cluster.simulation().runFor(ofSeconds(1));
-    producer.send(new SendRows("small", 480));
+    producer.send(new SendRows("large", 480));
     cluster.simulation().runFor(ofSeconds(1));
     var _ = cluster.node(1).kept("producer", "main").stop();
 
     assertThatAllAreHandled(480);
   }
 
-  /** A holder that has had no room for 30 s gets all that waits. */
   @Test
   void norDoesAHolderThatHasStalled() {
     perRow = ofSeconds(35);
-    start("small").send(new SendRows("small", 480));
+    start("large").send(new SendRows("large", 480));
     cluster.simulation().runFor(ofSeconds(10));
     perRow = ofMillis(200);
 
@@ -121,7 +117,7 @@ class SlowLinkTest {
     assertThat(handled).containsAll(small).doesNotContain(480);
   }
 
-  /** These wait in their sender, and not in a lobby. */
+  /** These go by pid, behind a greeting by name. */
   @Test
   void noneIsLostThatWaitedBehindAnotherSend() {
     Pid<SendRows> producer = start("large");
@@ -133,7 +129,6 @@ class SlowLinkTest {
   }
 
   @Test
-  @KnownBug("N65")
   void norIfTheirSenderEndsMeanwhile() {
     Pid<SendRows> producer = start("large");
     Kept<Object> consumer = cluster.node(0).kept("large", "main");
@@ -168,9 +163,6 @@ class SlowLinkTest {
   private void declare(WholeNode node) {
     List.of(Row.class, SendRows.class).forEach(node.cluster()::register);
     var options = KeepAliveOptions.DEFAULT.withoutRebalancing();
-    node.names()
-        .keepAlive(
-            "small", _ -> new Consumer(), options.withMailbox(new MailboxLimit(200, 8 << 20)));
     node.names().keepAlive("large", _ -> new Consumer(), options);
     node.names().<SendRows>keepAlive("producer", _ -> (_, rows) -> send(node, rows), options);
   }

@@ -1,5 +1,6 @@
 package dev.troupe.names.keeping;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +28,8 @@ class StopBesideAFullNodeTest {
 
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, this::declare);
   private final List<Reason> deaths = new ArrayList<>();
+  private boolean offers;
+  private int accepted;
   private int handled;
 
   @ParameterizedTest
@@ -38,24 +41,25 @@ class StopBesideAFullNodeTest {
     assertThat(handled).isEqualTo(ROWS);
   }
 
+  /** As rows by pid do. */
   @Test
-  void thoseThatDoNotFitEndNoProcess() {
+  void thoseThatDoNotFitOverflowTheNode() {
+    stopTheProducersNode(230);
+
+    assertThat(deaths).isNotEmpty().containsOnly(Reason.MAILBOX_OVERFLOW);
+  }
+
+  @Test
+  void ifTheyAreOfferedTheyEndNoProcessAndNoneThatWasAcceptedIsLost() {
+    offers = true;
+
     stopTheProducersNode(230);
 
     assertThat(deaths).isEmpty();
+    assertThat(handled).isEqualTo(accepted).isPositive();
   }
 
-  @Test
-  void norAreTheyLost() {
-    stopTheProducersNode(230);
-
-    assertThat(handled).isEqualTo(ROWS);
-  }
-
-  /**
-   * A node that is told to stop drains for a minute at most, and gives last sends a second each
-   * way.
-   */
+  /** A node that is told to stop drains for a minute at most. */
   private void stopTheProducersNode(int megabytesUsed) {
     for (int used = 0; used < megabytesUsed; used += 10) {
       Pid<Bytes> busy =
@@ -73,9 +77,8 @@ class StopBesideAFullNodeTest {
 
     var _ = cluster.node(1).drain();
     cluster.simulation().runFor(ofSeconds(60));
-    var _ = cluster.node(1).whenLastSendsHaveLeft();
+    var _ = cluster.node(1).whenOutboxesAreEmpty();
     cluster.simulation().runFor(ofSeconds(1));
-    cluster.node(1).relayLastSends();
     cluster.simulation().runFor(ofSeconds(1));
     cluster.machine(1).crash();
     cluster.simulation().runFor(ofSeconds(120));
@@ -91,14 +94,20 @@ class StopBesideAFullNodeTest {
                   self.processes().sleep(ofSeconds(3));
                   handled++;
                 },
-            options.withMailbox(new MailboxLimit(200, 8 << 20)));
+            options.withMailbox(new MailboxLimit(200, 64 << 20)));
     node.names()
         .keepAlive(
             "producer",
             _ ->
                 (_, _) -> {
                   for (int row = 0; row < ROWS; row++) {
-                    node.kept("consumer", "main").send(Bytes.copyOf(new byte[1_000_000]));
+                    Kept<Object> consumer = node.kept("consumer", "main");
+                    Bytes bytes = Bytes.copyOf(new byte[1_000_000]);
+                    if (!offers) {
+                      consumer.send(bytes);
+                    } else if (consumer.offer(bytes, ofMillis(400))) {
+                      accepted++;
+                    }
                   }
                 },
             options);

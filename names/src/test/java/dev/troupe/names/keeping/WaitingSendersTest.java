@@ -67,11 +67,12 @@ class WaitingSendersTest {
     cluster.simulation().runFor(ofMillis(100));
 
     var answered = echo.<Boolean>ask(Ping::new, ofSeconds(20));
-    cluster.simulation().runFor(ofSeconds(5));
+    cluster.simulation().runFor(ofSeconds(3));
+    assertThat(answered).as("the successor waits for the last sends at first").isNotDone();
+    cluster.simulation().runFor(ofSeconds(2));
 
     assertThat(down).isCompletedWithValue(Kept.MOVED);
-    assertThat(answered).as("the successor waits for the last sends at first").isNotDone();
-    assertThat(cluster.await(answered)).isTrue();
+    assertThat(answered).isCompletedWithValue(true);
   }
 
   @Test

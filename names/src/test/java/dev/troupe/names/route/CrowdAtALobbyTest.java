@@ -48,7 +48,7 @@ class CrowdAtALobbyTest {
   }
 
   private void assertOnlyOneQueues(Runnable use) throws InterruptedException {
-    assertThat(name.admit(100)).isTrue();
+    name.resolve();
     List<Thread> crowd;
     synchronized (Objects.requireNonNull(routes.slot("popular"))) {
       crowd = Stream.generate(() -> Thread.ofVirtual().start(use)).limit(CROWD).toList();

@@ -24,9 +24,6 @@ final class Agenda {
   /** Whether a stop for idleness was called off because the process was finishing anyway. */
   private boolean owesIdle;
 
-  /** Whether it has accepted that request. The process's lock guards this: see {@link Stay}. */
-  boolean isActingOnRequest;
-
   /** Whether the running handler is {@code onIdle}, or a callback that goes back to it. */
   boolean inIdleWork;
 

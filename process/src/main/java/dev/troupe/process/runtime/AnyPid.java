@@ -3,9 +3,6 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A process on this node or on another. The runtime calls these methods on a remote pid, and the
@@ -93,20 +90,10 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
    * Asks that messages which have had to wait, and which follow now, may go past the limit of this
    * process's mailbox. See {@link Overdrafts}.
    */
-  public final void overdraw(int messages, long bytes) {
-    overdraw(messages, bytes, Urgency.ON_THEIR_WAY, null);
-  }
+  public void overdraw(int messages, long bytes) {}
 
-  /** The same for messages that may wait for the answer. {@code ifGranted} must be brief. */
-  public void overdraw(int messages, long bytes, Urgency urgency, @Nullable Runnable ifGranted) {}
-
-  /** Makes what has been granted, and has not lapsed, last as if it had been granted now. */
-  public final void renewOverdraft() {
-    overdraw(0, 0);
-  }
-
-  /** Whether so much waits on the way to its node that more could end the stream. */
-  public boolean isLinkCongested() {
+  /** Whether the stream to its node would hold this sender back, a number as for a delivery. */
+  public boolean holdsBack(long sender) {
     return false;
   }
 
@@ -117,12 +104,6 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
   public void onLinksTurn(Runnable task) {
     engine().execute(task);
   }
-
-  /**
-   * The part of {@link #admit} that keeps offers to busy processes from filling their node. It
-   * takes up room there, and never waits.
-   */
-  public abstract boolean admitToNode(int bytes);
 
   /** Throws now what a delivery of this message would throw. */
   public void requireSendable(M message) {}
@@ -156,6 +137,9 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
    */
   public void signalLoss(long sender) {}
 
+  /** Has its node do the same, if this is a remote process that holds the name. */
+  public void onDropped(long sender, String name) {}
+
   /**
    * Runs a brief task once all that has come from this pid's node for the local process {@code
    * receiver} is in its mailbox, or is lost. A worker may still have been decoding it.
@@ -171,20 +155,6 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
   public void afterArrivalsFrom(long sender, Runnable then) {
     then.run();
   }
-
-  /**
-   * Tells this pid's node, unless it knows, that the local process {@code sender} has died with
-   * sends waiting. The signals of that death must follow this. See {@link LastWords}. {@code fetch}
-   * runs on a worker.
-   */
-  public void announceLastWords(
-      long sender,
-      long nanosSinceDeath,
-      Supplier<Addressees> waiting,
-      Consumer<LastWords.Fetch> fetch) {}
-
-  /** Tells that node that all sends for these have left or been dropped; with null, for anybody. */
-  public void reportLastWords(long sender, @Nullable Addressees done) {}
 
   /**
    * Delivers to all the remote pids of one fan-out, of which this is the first. The sender is as

@@ -31,7 +31,7 @@ public interface Attachment {
   }
 
   /** What the process's sends must pass through just now, if anything. */
-  default @Nullable Sequencer sequencer() {
+  default @Nullable Outbox outbox() {
     return null;
   }
 

@@ -49,10 +49,10 @@ record Attachments(List<Attachment> all) implements Attachment {
   }
 
   @Override
-  public @Nullable Sequencer sequencer() {
+  public @Nullable Outbox outbox() {
     for (Attachment attachment : all) {
-      if (attachment.sequencer() instanceof Sequencer sequencer) {
-        return sequencer;
+      if (attachment.outbox() instanceof Outbox outbox) {
+        return outbox;
       }
     }
     return null;

@@ -36,9 +36,22 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
   /** Takes a message that has been checked, and whose estimated size is {@code bytes}. */
   public abstract void deliver(M message, int bytes);
 
-  /** Like {@link #deliver}, for a message that {@link #admit} has let through. */
-  public void deliverOffered(M message, int bytes) {
+  /** Like {@link #deliver}, for a sender that has older entries in its outbox. */
+  public void deliverBehind(Outbox outbox, M message, int bytes) {
+    if (!(receiver() instanceof AnyPid<M> pid && outbox.takes(pid, message, bytes))) {
+      deliver(message, bytes);
+    }
+  }
+
+  /** Like {@link #deliver}, after {@link #admit}. Returns false if it would now have to wait. */
+  public boolean deliverOffered(M message, int bytes) {
     deliver(message, bytes);
+    return true;
+  }
+
+  /** Whether a message would now have to wait in this outbox. */
+  public boolean waitsIn(Outbox outbox) {
+    return receiver() instanceof AnyPid<M> pid && outbox.holds(pid);
   }
 
   /** Arranges for {@link Watch#fire}, which may happen before this returns. */
@@ -70,6 +83,9 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
     return Long.MAX_VALUE;
   }
 
+  /** For a name, begins that search unless the holder is known. */
+  public void resolve() {}
+
   /** Whether senders who care should hold back. */
   public boolean isCongested() {
     return false;
@@ -80,11 +96,6 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
    * takes up room, and may wait a round trip to learn how much there is.
    */
   public boolean admit(int bytes) {
-    return !isCongested();
-  }
-
-  /** Like {@link #admit}, within this node's share of the room, but it never waits. */
-  public boolean admitShare(int bytes) {
     return !isCongested();
   }
 
@@ -100,8 +111,8 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
   }
 
   /**
-   * Sends without ever blocking. Where {@link #send} would hold the caller back, this sends nothing
-   * and returns false.
+   * Sends without ever blocking. Where {@link #send} would wait for room, this sends nothing and
+   * returns false. It may overfill the caller's outbox, so the caller must bound what it has open.
    */
   public final boolean trySend(M message) {
     return Turn.ofCaller().trySend(this, message);
@@ -109,7 +120,7 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
 
   @Override
   public final void send(M message) {
-    Turn.ofCaller().send(this, message, false);
+    Turn.ofCaller().send(this, message);
   }
 
   @Override
@@ -118,12 +129,12 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
     int bytes = turn.weigh(message);
     // Polling needs no list of waiters in each mailbox, and works across nodes as well.
     for (long waited = 0, pause = FIRST_RETRY_NANOS; ; waited += pause, pause *= 2) {
-      // What is queued on this side takes up room that the receiver does not know to be gone.
-      Sequencer ahead =
-          turn.sequencer(this) instanceof Sequencer own && own.hasQueuedFor(this) ? own : null;
-      long unresolved = ahead == null ? unresolvedFor() : engine().nanoTime() - ahead.queuedSince();
-      if (ahead == null && admit(bytes)) {
-        turn.send(this, message, true);
+      // It never waits in the outbox, where it would take up room that its receiver gives away.
+      Outbox ahead = turn.outbox(this) instanceof Outbox own && waitsIn(own) ? own : null;
+      long unresolved = ahead == null ? unresolvedFor() : ahead.age();
+      if (ahead != null) {
+        resolve();
+      } else if (admit(bytes) && turn.offer(this, message, bytes)) {
         return true;
       }
       long limit =
@@ -147,8 +158,8 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
     return Call.withFuture(this, request, timeout);
   }
 
-  /** What the sends of the calling process or thread must pass through just now, if anything. */
-  protected final @Nullable Sequencer callersSequencer() {
-    return Turn.ofCaller().sequencer(this);
+  /** The process that a message would go to now, if there is one. */
+  private @Nullable AnyPid<M> receiver() {
+    return bind() instanceof AnyPid<M> pid && pid.number() != 0 ? pid : null;
   }
 }

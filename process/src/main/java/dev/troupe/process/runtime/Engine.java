@@ -46,11 +46,10 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   final Reports reports;
   final MailboxBudget budget;
   final Overdrafts overdrafts;
-  final EarlyFetchers earlyFetchers = new EarlyFetchers();
+  final Outboxes outboxes = new Outboxes(this);
   private final LocalNames names = new LocalNames(this);
   private final LocalGroups groups = new LocalGroups(this);
   private final RestartTally restarts = new RestartTally();
-  private final Outsiders outsiders = new Outsiders();
   private volatile boolean closed;
 
   private Engine(EngineSettings settings, Clock clock, TaskScheduler scheduler) {
@@ -118,14 +117,6 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   }
 
   /**
-   * False if a process, on any node, was certainly not spawned with an attachment of this {@link
-   * Labelled#label}. For other labels than its own, it is true once in a million.
-   */
-  public static boolean mayBeBornAs(Pid<?> pid, String label) {
-    return ProcessTable.markIn(AnyPid.of(pid).number()) == ProcessTable.markOf(label);
-  }
-
-  /**
    * Whether a process died of a move or a death on another node, through links, or of a call out of
    * reach. Of a remote one, whose node's closing counts too, only the pid in its link's exit tells.
    */
@@ -159,11 +150,6 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   @Override
   public <T> Pid<T> start(Behavior<T> behavior, SpawnOptions options, Duration timeout) {
     return new Spawning<>(this, null, behavior, options, null).start(timeout);
-  }
-
-  /** Spawns a process that holds {@code attachment} from its first moment. */
-  public <T> Pid<T> spawn(Behavior<T> behavior, SpawnOptions options, Attachment attachment) {
-    return new Spawning<>(this, null, behavior, options, attachment).spawn();
   }
 
   /** The same without running it. */
@@ -203,12 +189,6 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   /** Whether a pid is a process of this node, as opposed to one that takes a single reply. */
   public boolean hasMailbox(Pid<?> pid) {
     return pid instanceof Process<?> process && process.engine == this;
-  }
-
-  /** Whether a local process grants this overdraft. A dead one takes anything. */
-  public boolean overdraw(Pid<?> local, int messages, long bytes, Urgency urgency) {
-    return !(process(local) instanceof Process<?> it)
-        || overdrafts.grant(it, messages, bytes, urgency);
   }
 
   /** How much more all mailboxes together take before offers are refused. */
@@ -264,12 +244,9 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return process != null && process.isAlive();
   }
 
-  /** Ends a local process at once. If it has ended by itself, its waiting sends are given up. */
+  /** Ends a local process at once. */
   public void evict(Pid<?> local, Reason reason) {
     AnyPid.of(local).terminate(reason);
-    if (local instanceof Mortal<?> process && process.sequencer() instanceof Sequencer last) {
-      execute(last::dropLastSends);
-    }
   }
 
   @Override
@@ -360,9 +337,9 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return process != null ? process.attachments() : List.of();
   }
 
-  /** The attachments of threads that are not processes. */
-  public Outsiders outsiders() {
-    return outsiders;
+  /** What this node's senders have waiting. */
+  public Outboxes outboxes() {
+    return outboxes;
   }
 
   /** Tells a local process of a message that it sent in vain. */
@@ -409,9 +386,9 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return process != null ? process.links() : List.of();
   }
 
-  /** The other nodes with which a local process has a link or a monitor, in either direction. */
-  public List<NodeId> nodesTiedTo(Pid<?> local) {
-    return process(local) instanceof Process<?> process ? process.otherNodesTied() : List.of();
+  /** Whether a local process gets messages under this cluster-wide name. */
+  public boolean holds(Pid<?> local, String name) {
+    return process(local) instanceof Process<?> process && process.holds(name);
   }
 
   /** The names that a local process goes by. */

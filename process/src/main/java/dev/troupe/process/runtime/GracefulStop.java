@@ -55,12 +55,11 @@ final class GracefulStop extends PendingStop implements StopRequest {
   void review() {
     RemainingWork work = process.agenda().remainingWork();
     workLeft = work.count();
-    if (workLeft == 0 && excludeStays() && accept()) {
+    if (workLeft == 0 && accept()) {
       process.agenda().stop(reason, null);
       whenFinished.accept(this);
       return;
     }
-    allowStays();
     work.startTimer();
     if (!hasFinished && isWithdrawn() && workLeft == 0 && process.backlog() == 0) {
       hasFinished = true;

@@ -30,9 +30,6 @@ final class IdleStop extends PendingStop implements IdleRequest {
       return;
     }
     agenda.workTowards(this);
-    if (!excludeStays()) {
-      return; // It has mail on its way, and so is not idle.
-    }
     if (agenda.isIdleDue()) {
       agenda.runIdle();
     }
@@ -63,7 +60,6 @@ final class IdleStop extends PendingStop implements IdleRequest {
 
   private void conclude(Optional<Reason> stopsLater) {
     process.agenda().forget(this);
-    allowStays();
     ifAlive.accept(stopsLater);
   }
 }

@@ -47,7 +47,7 @@ abstract class LocalPid<M> extends AnyPid<M> {
   @Override
   public void watch(Watch watch) {
     if (!inTurn(() -> addWatch(watch))) {
-      fireLate(watch);
+      watch.fire(this, Reason.NO_PROCESS);
     }
   }
 
@@ -83,11 +83,18 @@ abstract class LocalPid<M> extends AnyPid<M> {
     boolean fits =
         !(this instanceof Mailbox<?> mailbox)
             || mailbox.backlogBytes() + bytes + Letter.OVERHEAD_BYTES <= mailbox.limit.bytes();
-    return fits && admitToNode(bytes) && admitShare(bytes);
+    if (!fits || !nodeAdmits(bytes) || isCongested()) {
+      return false;
+    }
+    // Several senders may find the same room at once, and heavy messages would then not fit.
+    if (this instanceof Mailbox<?> mailbox && bytes > mailbox.limit.bytes() / 16) {
+      overdraw(1, bytes);
+    }
+    return true;
   }
 
-  @Override
-  public final boolean admitToNode(int bytes) {
+  /** Keeps offers to busy processes from filling their node. */
+  private boolean nodeAdmits(int bytes) {
     return !isBudgeted(bytes)
         || !(this instanceof Process<?> process)
         || process.awaitsMail()
@@ -95,29 +102,11 @@ abstract class LocalPid<M> extends AnyPid<M> {
         || engine.budget.roomBelowBrim(1) > 0;
   }
 
-  /** Several senders may find the same room at once, and heavy messages would then not fit. */
   @Override
-  public final boolean admitShare(int bytes) {
-    if (isCongested()) {
-      return false;
+  public final void overdraw(int messages, long bytes) {
+    if (this instanceof Process<?> process) {
+      engine.overdrafts.grant(process, messages, bytes);
     }
-    if (this instanceof Mailbox<?> mailbox && bytes > mailbox.limit.bytes() / 16) {
-      overdraw(1, bytes);
-    }
-    return true;
-  }
-
-  @Override
-  public final void overdraw(
-      int messages, long bytes, Urgency urgency, @Nullable Runnable ifGranted) {
-    if (engine.overdraw(this, messages, bytes, urgency) && ifGranted != null) {
-      ifGranted.run();
-    }
-  }
-
-  /** Answers a watch that has come after the burial. */
-  void fireLate(Watch watch) {
-    watch.fire(this, Reason.NO_PROCESS);
   }
 
   @Override

@@ -418,14 +418,14 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     }
   }
 
-  /** Drops all letters and refuses new ones. Called once, from any thread. */
+  /** Drops all letters and refuses new ones. From any thread, any number of times. */
   final void close() {
     if (INBOX.getAndSet(this, CLOSED) instanceof Wait receiver) {
       receiver.open();
     }
     // This races with a running handler, but that may be stuck for good, and the memory is needed.
     oldest = null;
-    engine.budget.remove(bytesOf((long) LOAD.getAndSet(this, NO_LONGER_COUNTED)), 0);
+    engine.budget.remove(bytesOf(Math.max(0, (long) LOAD.getAndSet(this, NO_LONGER_COUNTED))), 0);
   }
 
   private void awaitLetter(Patience patience) {

@@ -3,7 +3,6 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.Exit;
 import dev.troupe.process.KilledError;
 import dev.troupe.process.MailboxLimit;
-import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.WorkClass;
@@ -13,13 +12,10 @@ import dev.troupe.process.schedule.TaskThread;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a local link is at both ends or at neither, until one end is buried. Both ends
  * change under both locks, which are taken in the order of their numbers.
  *
- * <p>The news of a death is the process's last send. So if older sends are still waiting in its
- * {@link Sequencer}, each node's signals go through that too.
+ * <p>The news of a death is the process's last send. So one that ends by itself dies only when its
+ * {@link Outbox} is empty, and any other death empties that first.
  */
 abstract class Mortal<M> extends Mailbox<M> {
   private static final VarHandle FATE = Fields.handle(MethodHandles.lookup(), "fate", Reason.class);
@@ -151,9 +147,9 @@ abstract class Mortal<M> extends Mailbox<M> {
     return Attachments.listOf(attached);
   }
 
-  final @Nullable Sequencer sequencer() {
+  final @Nullable Outbox outbox() {
     Attachment held = attached;
-    return held == null ? null : held.sequencer();
+    return held == null ? null : held.outbox();
   }
 
   final synchronized boolean attach(Attachment attachment) {
@@ -208,18 +204,27 @@ abstract class Mortal<M> extends Mailbox<M> {
     return copy;
   }
 
-  /** The other nodes that watch this process or are linked to it, and those that it watches. */
-  final synchronized List<NodeId> otherNodesTied() {
-    Set<NodeId> nodes = new LinkedHashSet<>();
+  /** The processes that this one is linked to or monitors. */
+  final synchronized Set<AnyPid<?>> linkedOrWatched() {
+    Set<AnyPid<?>> others = new LinkedHashSet<>();
     if (!isBuried()) {
-      watchers().forEach(watch -> nodes.add(nodeOf(watch)));
-      Links.forEach(links, other -> nodes.add(other.node()));
-      for (Tie tie = ties; tie != null; tie = tie.nextTie) {
-        nodes.add(tie.watched() instanceof AnyPid<?> target ? target.node() : node());
-      }
+      Links.forEach(links, others::add);
+      ties().stream().map(Tie::watched).filter(Objects::nonNull).forEach(others::add);
     }
-    nodes.remove(node());
-    return List.copyOf(nodes);
+    return others;
+  }
+
+  /** Whether the process gets messages under this cluster-wide name. */
+  final boolean holds(String name) {
+    return attachments().stream().anyMatch(held -> name.equals(held.clusterName()));
+  }
+
+  private synchronized List<Tie> ties() {
+    List<Tie> all = new ArrayList<>();
+    for (Tie tie = isBuried() ? null : ties; tie != null; tie = tie.nextTie) {
+      all.add(tie);
+    }
+    return all;
   }
 
   /** The process's own request. */
@@ -248,20 +253,7 @@ abstract class Mortal<M> extends Mailbox<M> {
   @Override
   public final synchronized boolean linkFrom(AnyPid<?> other) {
     addLink(other);
-    if (isBuried() && sequencer() instanceof Sequencer last) {
-      signalLate(last, other.node(), linkSignalFor(other));
-      return true;
-    }
     return !isBuried();
-  }
-
-  @Override
-  final void fireLate(Watch watch) {
-    if (!watch.firesFirst() && sequencer() instanceof Sequencer last) {
-      signalLate(last, nodeOf(watch), watch);
-    } else {
-      super.fireLate(watch);
-    }
   }
 
   @Override
@@ -351,10 +343,24 @@ abstract class Mortal<M> extends Mailbox<M> {
     }
   }
 
-  /** The process's own way out, at the end of a turn. */
+  /**
+   * The process's own way out, at the end of a turn. While its outbox empties it takes no mail, and
+   * traps exit signals, so that only a kill cuts that short.
+   */
   final void finish(Reason reason) {
+    if (outbox() instanceof Outbox outbox) {
+      trapExits(true);
+      close();
+      ties().forEach(Tie::cut);
+      outbox.finish(() -> dieAndBury(reason));
+    } else {
+      dieAndBury(reason);
+    }
+  }
+
+  private void dieAndBury(Reason reason) {
     if (die(reason)) {
-      bury(reason, sequencer() instanceof Sequencer last && last.takesEnd() ? last : null);
+      bury(reason);
     }
   }
 
@@ -373,33 +379,30 @@ abstract class Mortal<M> extends Mailbox<M> {
     while (last != null && last.isActing() && turn() == last) {
       Thread.yield();
     }
-    bury(reason, null);
+    bury(reason);
   }
 
-  /** With {@code last}, it leaves sends behind that are still waiting for their receivers. */
-  private void bury(Reason reason, @Nullable Sequencer last) {
+  private void bury(Reason reason) {
     Attachment held;
     synchronized (this) {
       held = attached;
-      attached = last;
+      attached = null;
     }
     try {
+      if (held != null && held.outbox() instanceof Outbox outbox) {
+        outbox.release(this, reason); // Nothing may leave once its names are free.
+      }
       if (held != null) {
         held.release(this, reason);
       }
     } finally {
-      announce(reason, last);
+      announce(reason);
     }
   }
 
-  private void announce(Reason reason, @Nullable Sequencer last) {
+  private void announce(Reason reason) {
     Watch watchers = markBuried();
-    if (last == null) {
-      engine.table.remove(this);
-    } else {
-      // Until then a late watch or link from another node must find it, and wait like the others.
-      last.afterAllSends(this::forget);
-    }
+    engine.table.remove(this);
     engine.budget.exits.removeAll(this);
     onBuried(reason);
     // Nobody changes the links or ties of a buried process, so they need no lock.
@@ -413,50 +416,9 @@ abstract class Mortal<M> extends Mailbox<M> {
     ties = null;
     Object linked = links;
     links = null;
-    if (last == null) {
-      Links.forEach(linked, other -> Links.signal(other, other == parent, this, reason));
-      Watch.fireAll(watchers, this, reason);
-    } else {
-      signalAfterLastSends(last, linked, watchers, reason);
-    }
+    Links.forEach(linked, other -> Links.signal(other, other == parent, this, reason));
+    Watch.fireAll(watchers, this, reason);
     parent = null;
-  }
-
-  private void signalAfterLastSends(
-      Sequencer last, @Nullable Object linked, @Nullable Watch watchers, Reason reason) {
-    Map<NodeId, List<Watch>> byNode = new LinkedHashMap<>();
-    Function<NodeId, List<Watch>> signalsFor =
-        node -> byNode.computeIfAbsent(node, _ -> new ArrayList<>());
-    Links.forEach(linked, other -> signalsFor.apply(other.node()).add(linkSignalFor(other)));
-    for (Watch first = watchers; first != null; ) {
-      Watch watch = first;
-      first = watch.removeFrom(watch);
-      if (watch.firesFirst()) {
-        watch.fire(this, reason); // A cache tells no process.
-      } else {
-        signalsFor.apply(nodeOf(watch)).add(watch);
-      }
-    }
-    byNode.forEach((node, signals) -> last.signalEnd(node, reason, signals));
-  }
-
-  private Watch linkSignalFor(AnyPid<?> other) {
-    boolean isParent = other == parent;
-    return new LinkSignal(other.number(), told -> Links.signal(other, isParent, this, told));
-  }
-
-  /** As a task, since the caller may hold a lock that the sequencer's deliveries take. */
-  private void signalLate(Sequencer last, NodeId node, Watch signal) {
-    engine.execute(() -> last.signalEnd(node, Reason.NO_PROCESS, List.of(signal)));
-  }
-
-  private NodeId nodeOf(Watch watch) {
-    return Objects.requireNonNullElse(watch.remoteNode(), node());
-  }
-
-  private void forget() {
-    attached = null;
-    engine.table.remove(this);
   }
 
   /** Returns whether {@code other} is still above ground. */

@@ -13,9 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * weighs 128 MiB or a quarter of the node's budget at most. It shrinks as the mailbox empties, and
  * ends once that is below its high mark. A process that {@linkplain Attachment#awaitsStart awaits
  * its start} has that most unannounced. The node's budget counts these messages like any others.
- *
- * <p>Messages that can go on waiting get an overdraft only if the node has room for them too, or
- * many mailboxes together would pass its budget. How much depends on their {@link Urgency}.
  */
 final class Overdrafts {
   private static final long MOST_BYTES = 128 << 20;
@@ -42,7 +39,6 @@ final class Overdrafts {
 
   private final Engine engine;
   private final long mostBytes;
-  private final Reservations reservations = new Reservations();
 
   /** Changed only under this object's lock. */
   private final Map<Mailbox<?>, Account> accounts = new ConcurrentHashMap<>();
@@ -52,29 +48,17 @@ final class Overdrafts {
     mostBytes = Math.min(MOST_BYTES, budgetBytes / 4);
   }
 
-  /** Makes room for all of these messages, or for none. To ask for nothing renews all grants. */
-  synchronized boolean grant(Mailbox<?> mailbox, int messages, long bytes, Urgency urgency) {
-    if (messages == 0 && bytes == 0) {
-      accounts.computeIfPresent(mailbox, (_, old) -> new Account(Amount.NONE, old.total()));
-      reservations.renew(mailbox);
-      return true;
-    }
+  /** Makes room for all of these messages, or for none. */
+  synchronized void grant(Mailbox<?> mailbox, int messages, long bytes) {
     var asked = new Amount(messages, bytes + (long) messages * Letter.OVERHEAD_BYTES);
     Account account = accounts.getOrDefault(mailbox, Account.NONE);
     if (account.total().plus(asked).bytes > mostBytes) {
-      return false;
-    }
-    if (urgency != Urgency.ON_THEIR_WAY && !MailboxBudget.ignores(asked.bytes)) {
-      if (!nodeHasRoom(asked.bytes, urgency)) {
-        return false;
-      }
-      reservations.add(mailbox, asked.bytes);
+      return;
     }
     if (accounts.isEmpty()) {
       reviewLater();
     }
     accounts.put(mailbox, new Account(account.older, account.recent.plus(asked)));
-    return true;
   }
 
   /** Replaces a mailbox's overdraft with one for all that it holds now. */
@@ -96,15 +80,7 @@ final class Overdrafts {
     return messages <= granted.messages && bytes <= granted.bytes;
   }
 
-  private boolean nodeHasRoom(long bytes, Urgency urgency) {
-    long wanted = reservations.outstandingBytes(engine.nanoTime()) + bytes;
-    long room =
-        urgency == Urgency.CAN_WAIT ? engine.roomInBudget() : engine.budget.roomBelowBrim(wanted);
-    return wanted <= room;
-  }
-
   private synchronized void review() {
-    reservations.onReview();
     accounts.replaceAll(
         (mailbox, account) ->
             new Account(stillUsed(mailbox, account.older).plus(account.recent), Amount.NONE));

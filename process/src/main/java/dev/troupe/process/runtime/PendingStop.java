@@ -50,22 +50,6 @@ abstract sealed class PendingStop permits GracefulStop, IdleStop {
     return state.get() == State.WITHDRAWN;
   }
 
-  /** Returns false if a {@link Stay} forbids the process to stop. Otherwise none can begin now. */
-  final boolean excludeStays() {
-    synchronized (process) {
-      boolean isFree = !Stay.holds(process);
-      process.agenda().isActingOnRequest = isFree;
-      return isFree;
-    }
-  }
-
-  /** The process goes on after all. */
-  final void allowStays() {
-    synchronized (process) {
-      process.agenda().isActingOnRequest = false;
-    }
-  }
-
   /** Returns false if the request has been withdrawn. Otherwise it no longer can be. */
   final boolean accept() {
     return settle(State.ACCEPTED);

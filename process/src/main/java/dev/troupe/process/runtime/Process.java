@@ -160,11 +160,6 @@ final class Process<M> extends Mortal<M> {
     return inStopHook;
   }
 
-  /** From any thread. Hold the lock. */
-  boolean isActingOnStopRequest() {
-    return inStopHook || (agenda instanceof Agenda held && held.isActingOnRequest);
-  }
-
   boolean isInIdleWork() {
     return agenda instanceof Agenda held && held.inIdleWork;
   }

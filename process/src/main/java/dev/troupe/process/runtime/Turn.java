@@ -156,37 +156,40 @@ final class Turn {
         : Messages.weigh(message);
   }
 
-  <M> void send(Destination<M> target, M message, boolean offered) {
+  <M> void send(Destination<M> target, M message) {
     target.awaitRoom();
-    Sequencer sequencer = sequencer(target);
-    deliver(target, message, sequencer, offered);
-    if (sequencer != null) {
-      sequencer.pace();
+    Outbox outbox = outbox(target);
+    deliver(target, message, outbox);
+    if (outbox != null) {
+      outbox.pace();
     }
     target.pace();
   }
 
   <M> boolean trySend(Destination<M> target, M message) {
-    Sequencer sequencer = sequencer(target);
-    if (target.holdsCallerBack() || (sequencer != null && sequencer.holdsCallerBack())) {
+    if (target.holdsCallerBack()) {
       return false;
     }
-    deliver(target, message, sequencer, false);
+    deliver(target, message, outbox(target));
     return true;
   }
 
-  private <M> void deliver(
-      Destination<M> target, M message, @Nullable Sequencer sequencer, boolean offered) {
+  /** Sends a message that has been admitted, unless it would have to wait after all. */
+  <M> boolean offer(Destination<M> target, M message, int bytes) {
+    target.awaitRoom();
+    boolean isSent = attempt(() -> target.deliverOffered(message, bytes));
+    target.pace();
+    return isSent;
+  }
+
+  private <M> void deliver(Destination<M> target, M message, @Nullable Outbox outbox) {
     int bytes = weigh(message);
     enter();
     try {
-      if (sequencer != null && sequencer.takes(target, message, bytes, offered)) {
-        return;
-      }
-      if (offered) {
-        target.deliverOffered(message, bytes);
-      } else {
+      if (outbox == null) {
         target.deliver(message, bytes);
+      } else {
+        target.deliverBehind(outbox, message, bytes);
       }
     } finally {
       leave();
@@ -198,13 +201,8 @@ final class Turn {
     return process == null ? 0 : process.number();
   }
 
-  <M> void sendAll(Collection<? extends Pid<? super M>> receivers, M message) {
-    sendAllFrom(sender(), receivers, message);
-  }
-
-  /** If the message is lost on another node, that is signalled to the process of this number. */
   @SuppressWarnings("unchecked") // Each receiver accepts M or a supertype.
-  <M> void sendAllFrom(long sender, Collection<? extends Pid<? super M>> receivers, M message) {
+  <M> void sendAll(Collection<? extends Pid<? super M>> receivers, M message) {
     int bytes = weigh(message);
     // A copy, so that no application code runs in the middle of the effect.
     Object[] all = receivers.toArray();
@@ -222,23 +220,23 @@ final class Turn {
     if (remote != null) {
       remote.forEach(Destination::awaitRoom);
     }
-    Sequencer sequencer = all.length == 0 ? null : sequencer((AnyPid<?>) all[0]);
+    Outbox outbox = all.length == 0 ? null : outbox((AnyPid<?>) all[0]);
     enter();
     try {
       // Remote first: if the message cannot be encoded, nobody gets it.
-      if (remote != null && sequencer != null) {
-        remote.removeIf(receiver -> sequencer.takes(receiver, message, bytes, false));
+      if (remote != null && outbox != null) {
+        remote.removeIf(receiver -> outbox.takes(receiver, message, bytes));
       }
       if (remote != null && !remote.isEmpty()) {
-        remote.getFirst().deliverAll(sender, remote, message, bytes);
+        remote.getFirst().deliverAll(sender(), remote, message, bytes);
       }
       deliverLocally(
-          sequencer == null ? all : localsNotTaken(sequencer, all, message, bytes), message, bytes);
+          outbox == null ? all : localsNotTaken(outbox, all, message, bytes), message, bytes);
     } finally {
       leave();
     }
-    if (sequencer != null) {
-      sequencer.pace();
+    if (outbox != null) {
+      outbox.pace();
     }
     if (remote != null && !remote.isEmpty()) {
       remote.getFirst().paceAll(remote);
@@ -250,16 +248,14 @@ final class Turn {
 
   @SuppressWarnings("unchecked") // As above.
   private static <M> Object[] localsNotTaken(
-      Sequencer sequencer, Object[] receivers, M message, int bytes) {
+      Outbox outbox, Object[] receivers, M message, int bytes) {
     return Arrays.stream(receivers)
-        .filter(
-            it ->
-                it instanceof LocalPid && !sequencer.takes((LocalPid<M>) it, message, bytes, false))
+        .filter(it -> it instanceof LocalPid && !outbox.takes((LocalPid<M>) it, message, bytes))
         .toArray();
   }
 
   @SuppressWarnings("unchecked") // As above.
-  private static <M> void deliverLocally(Object[] receivers, M message, int bytes) {
+  static <M> void deliverLocally(Object[] receivers, M message, int bytes) {
     FanOut<M> fanOut = null;
     for (Object receiver : receivers) {
       if (receiver instanceof LocalPid<?> local) {
@@ -274,16 +270,16 @@ final class Turn {
 
   /** Sends an exit signal, which may end the sender too. */
   void signal(AnyPid<?> target, Consumer<AnyPid<?>> signal) {
-    Sequencer sequencer = sequencer(target);
+    Outbox outbox = outbox(target);
     Runnable delivery = () -> signal.accept(target);
     act(
         () -> {
-          if (sequencer == null || !sequencer.takesSignal(target, delivery)) {
+          if (outbox == null || !outbox.takesSignal(target, delivery)) {
             delivery.run();
           }
         });
-    if (sequencer != null) {
-      sequencer.pace();
+    if (outbox != null) {
+      outbox.pace();
     }
     if (process != null && process == target) {
       process.requireAlive();
@@ -323,7 +319,7 @@ final class Turn {
   }
 
   /** What the caller's sends must pass through just now, if anything. */
-  @Nullable Sequencer sequencer(Destination<?> target) {
-    return process != null ? process.sequencer() : target.engine().outsiders().sequencer();
+  @Nullable Outbox outbox(Destination<?> target) {
+    return process != null ? process.outbox() : target.engine().outboxes.inUse();
   }
 }

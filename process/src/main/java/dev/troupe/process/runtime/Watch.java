@@ -1,6 +1,5 @@
 package dev.troupe.process.runtime;
 
-import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.util.ArrayList;
@@ -38,10 +37,8 @@ public abstract class Watch {
     return 0;
   }
 
-  /** The other node whose processes this stands for, or null if it is this node's own. */
-  protected @Nullable NodeId remoteNode() {
-    return null;
-  }
+  /** A message of the watched process for this name has been dropped. See {@link Losses}. */
+  protected void onDropped(String name) {}
 
   /** The watches of a list, which stays as it is. */
   public static List<Watch> listOf(@Nullable Watch first) {

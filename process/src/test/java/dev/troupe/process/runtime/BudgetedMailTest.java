@@ -8,7 +8,6 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.Context;
 import dev.troupe.process.Exit;
 import dev.troupe.process.MailboxLimit;
-import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
@@ -17,10 +16,7 @@ import dev.troupe.process.message.Messages;
 import dev.troupe.process.message.SeenParts;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
-import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -107,20 +103,6 @@ class BudgetedMailTest {
     await().atMost(PATIENCE).until(() -> exits.get() == 20_000);
   }
 
-  /** As when a node is lost, and sessions die with sends to its rooms still waiting. */
-  @Test
-  void norDoThoseThatHaveWaitedForTheLastSendsOfItsChildren() {
-    Queue<Runnable> signals = new ConcurrentLinkedQueue<>();
-    stuckHost(
-        20_000, child -> ((Process<?>) child.pid()).attach(new LastSends(child.pid(), signals)));
-    await().atMost(PATIENCE).until(() -> signals.size() == 20_000);
-
-    signals.forEach(Runnable::run);
-    unblock.countDown();
-
-    await().atMost(PATIENCE).until(() -> exits.get() == 20_000);
-  }
-
   @Test
   void smallSharedPartsStillCountOnceAfterVeryManyOthers() {
     SeenParts seen = SeenParts.ofManyMessages(BUDGET);
@@ -171,68 +153,5 @@ class BudgetedMailTest {
         engine.spawn(host, SpawnOptions.DEFAULT.withMailbox(new MailboxLimit(10, 10_000)));
     assertThat(inside).succeedsWithin(PATIENCE);
     return pid;
-  }
-
-  /** Holds back the signals of deaths until the test runs them. */
-  private static final class LastSends implements Sequencer {
-    private final Queue<Runnable> signals;
-    private final Pid<?> dying;
-
-    LastSends(Pid<?> dying, Queue<Runnable> signals) {
-      this.dying = dying;
-      this.signals = signals;
-    }
-
-    @Override
-    public Sequencer sequencer() {
-      return this;
-    }
-
-    @Override
-    public boolean takesEnd() {
-      return true;
-    }
-
-    @Override
-    public void signalEnd(NodeId node, Reason reason, List<Watch> watches) {
-      watches.forEach(watch -> signals.add(() -> watch.fire(dying, reason)));
-    }
-
-    @Override
-    public void release(Pid<?> pid, Reason reason) {}
-
-    @Override
-    public <M> boolean takes(Destination<M> target, M message, int bytes, boolean offered) {
-      return false;
-    }
-
-    @Override
-    public boolean takesSignal(AnyPid<?> target, Runnable signal) {
-      return false;
-    }
-
-    @Override
-    public void pace() {}
-
-    @Override
-    public boolean holdsCallerBack() {
-      return false;
-    }
-
-    @Override
-    public boolean hasQueuedFor(Destination<?> target) {
-      return false;
-    }
-
-    @Override
-    public long queuedSince() {
-      return 0;
-    }
-
-    @Override
-    public void afterAllSends(Runnable then) {}
-
-    @Override
-    public void dropLastSends() {}
   }
 }

@@ -5,9 +5,9 @@ import dev.troupe.process.Pid;
 import dev.troupe.state.author.Author;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What shared state needs of a node's processes. Thread-safe. */
@@ -31,18 +31,21 @@ public interface ProcessPort {
   <M> void sendAll(List<Pid<M>> receivers, M message);
 
   /**
-   * Returns a {@link #sendAll} that any thread may use later, and that overtakes nothing which the
-   * calling process or thread has sent so far.
+   * Sends one message to many that are not known yet, in order with all else that the caller sends.
+   * The result is their number.
+   *
+   * @param unsent makes the failure for a message that its sender's end has dropped
    */
-  default <M> BiConsumer<List<Pid<M>>, M> sendAllBehindCaller() {
-    return this::sendAll;
+  default <M> CompletableFuture<Integer> sendAllLater(
+      CompletableFuture<List<Pid<M>>> receivers,
+      M message,
+      Supplier<? extends RuntimeException> unsent) {
+    return receivers.thenApply(
+        all -> {
+          sendAll(all, message);
+          return all.size();
+        });
   }
-
-  /**
-   * Holds the calling process back for a short while, until a send that is made on its behalf has
-   * left. Any other caller goes on at once.
-   */
-  default void awaitSend(CompletableFuture<?> sent) {}
 
   /**
    * Makes a write on behalf of the calling thread, and tells {@code write} which entity that is

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +34,7 @@ final class Audience<M> implements Follower {
   private static final int MAX_WAITING = 10_000;
   private static final long MAX_WAITING_BYTES = MailboxLimit.DEFAULT.bytes();
 
-  private record Waiting<M>(
-      M message,
-      int bytes,
-      BiConsumer<List<Pid<M>>, M> sendAll,
-      CompletableFuture<Integer> published) {}
+  private record Waiting<M>(int bytes, CompletableFuture<List<Pid<M>>> receivers) {}
 
   private enum Phase {
     NEW,
@@ -73,9 +68,7 @@ final class Audience<M> implements Follower {
         return CompletableFuture.completedFuture(now.size());
       }
       // A mutable message must fail in the sender, and not later.
-      int bytes = Messages.weigh(message);
-      BiConsumer<List<Pid<M>>, M> sendAll = gateway.processes().sendAllBehindCaller();
-      var held = new Waiting<>(message, bytes, sendAll, new CompletableFuture<>());
+      var held = new Waiting<M>(Messages.weigh(message), new CompletableFuture<>());
       Phase found = lock.getInTurn(() -> hold(held));
       if (found == Phase.NEW) {
         gateway.follow(this);
@@ -85,9 +78,7 @@ final class Audience<M> implements Follower {
         return null;
       }
       if (found != Phase.CURRENT) {
-        // Otherwise the caller's next message, or the news of its end, would arrive first.
-        gateway.processes().awaitSend(held.published);
-        return held.published;
+        return gateway.processes().sendAllLater(held.receivers, message, this::unavailable);
       }
     }
   }
@@ -104,7 +95,7 @@ final class Audience<M> implements Follower {
       return found;
     }
     if (waiting.size() >= MAX_WAITING || waitingBytes > MAX_WAITING_BYTES) {
-      held.published.completeExceptionally(unavailable());
+      held.receivers.completeExceptionally(unavailable());
       return found;
     }
     waiting.add(held);
@@ -121,6 +112,14 @@ final class Audience<M> implements Follower {
   @Override
   public void onStopped() {
     close(unavailable());
+  }
+
+  /** A waiting message holds back all that its sender sends later, so it must not wait in vain. */
+  @Override
+  public void onOutOfReach() {
+    if (lock.get(() -> phase == Phase.FETCHING)) {
+      close(unavailable());
+    }
   }
 
   @Override
@@ -160,13 +159,7 @@ final class Audience<M> implements Follower {
 
   private void sendWaiting() {
     while (lock.get(this::nextWaiting).orElse(null) instanceof Waiting<M> next) {
-      List<Pid<M>> now = lock.get(this::receivers);
-      try {
-        next.sendAll.accept(now, next.message);
-        gateway.processes().execute(() -> next.published.complete(now.size()));
-      } catch (RuntimeException failure) {
-        gateway.processes().execute(() -> next.published.completeExceptionally(failure));
-      }
+      next.receivers.complete(lock.get(this::receivers));
     }
   }
 
@@ -216,7 +209,7 @@ final class Audience<M> implements Follower {
     gateway.unfollow(this);
     group.forget(this);
     for (Waiting<M> each : unsent) {
-      gateway.processes().execute(() -> each.published.completeExceptionally(failure));
+      gateway.processes().execute(() -> each.receivers.completeExceptionally(failure));
     }
   }
 

@@ -17,6 +17,9 @@ public interface Follower {
   /** The key holds another type. Nothing follows. */
   void onWrongType(String held);
 
+  /** No node that could supply the snapshot is in reach. It may yet follow. */
+  default void onOutOfReach() {}
+
   /** The node has stopped. This comes from any thread. */
   void onStopped();
 }

@@ -96,6 +96,9 @@ public final class Mirrors {
       attachDue();
     }
     mirror.add(follower);
+    if (isOutOfReach(mirror)) {
+      follower.onOutOfReach();
+    }
   }
 
   /** Undoes {@link #follow}. */
@@ -275,9 +278,19 @@ public final class Mirrors {
     List<NodeId> candidates = candidates(mirror);
     if (candidates.isEmpty()) {
       withoutHomeByShard.computeIfAbsent(shardOf(mirror), _ -> new LinkedHashSet<>()).add(mirror);
+      if (isOutOfReach(mirror)) {
+        mirror.tell(Follower::onOutOfReach);
+      }
     } else {
       attach(mirror, candidates.get(mirror.attempts % candidates.size()));
     }
+  }
+
+  private boolean isOutOfReach(Mirror mirror) {
+    return mirror.source == null
+        && !mirror.hasSnapshot()
+        && peers.hasJoined()
+        && candidates(mirror).isEmpty();
   }
 
   private void attach(Mirror mirror, NodeId node) {

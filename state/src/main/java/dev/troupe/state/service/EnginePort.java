@@ -5,7 +5,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.DeferredSend;
+import dev.troupe.process.runtime.Broadcast;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.Watch;
 import dev.troupe.state.author.Author;
@@ -13,9 +13,9 @@ import dev.troupe.state.gateway.ProcessPort;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param afterClose runs the application's code once the engine has closed. A node that was removed
  *     hands over after that, so this code must still keep off the protocol's thread
  */
-record EnginePort(Engine engine, PidMapping pids, Executor afterClose, SendWaits sendWaits)
-    implements ProcessPort {
-  EnginePort(Engine engine, PidMapping pids, Executor afterClose) {
-    this(engine, pids, afterClose, new SendWaits(engine));
-  }
+record EnginePort(Engine engine, PidMapping pids, Executor afterClose) implements ProcessPort {
 
   /** One of these is kept for every process that is present, so it is as small as can be. */
   private static final class Death extends Watch implements Runnable {
@@ -86,13 +82,11 @@ record EnginePort(Engine engine, PidMapping pids, Executor afterClose, SendWaits
   }
 
   @Override
-  public <M> BiConsumer<List<Pid<M>>, M> sendAllBehindCaller() {
-    return DeferredSend.ofCaller(engine)::sendAll;
-  }
-
-  @Override
-  public void awaitSend(CompletableFuture<?> sent) {
-    sendWaits.await(sent);
+  public <M> CompletableFuture<Integer> sendAllLater(
+      CompletableFuture<List<Pid<M>>> receivers,
+      M message,
+      Supplier<? extends RuntimeException> unsent) {
+    return Broadcast.sendLater(engine, receivers, message, unsent);
   }
 
   @Override

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -25,8 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * N30. A job on n0 sends its rows to a slow archive whose name is not cached, and ends. They would
- * all fit into the mailbox, but are let in only as far as its high mark. Nothing fails.
+ * N30. A job on n0 sends its rows to a slow archive whose name is not cached, and ends. They fit
+ * into the mailbox, or are offered. Nothing fails.
  */
 class BacklogByNameTest {
   record Job(Pid<?> pid) {}
@@ -37,6 +36,7 @@ class BacklogByNameTest {
       SimulatedCluster.start(1, 3, node -> node.cluster().register(Job.class));
   private final List<Object> heard = new ArrayList<>();
   private int rows = ROWS;
+  private boolean offers;
   private Duration perRow = ofMillis(20);
 
   @ParameterizedTest
@@ -61,9 +61,8 @@ class BacklogByNameTest {
     assertThat(heard).hasSize(ROWS);
   }
 
-  /** The link stalls just before the fetch, for so short a time that its stream lives on. */
+  /** The link stalls for so short a time that its stream lives on. */
   @Test
-  @KnownBug("N2")
   void noRowFollowsTheNewsOfTheJobsEndIfTheLinkStalls() {
     startJob(startArchive(1, Context::monitor));
     var simulation = cluster.simulation();
@@ -86,7 +85,8 @@ class BacklogByNameTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void rowsThatAreFetchedDoNotOverflowTheMailbox(int node) {
+  void offeredRowsDoNotOverflowTheMailbox(int node) {
+    offers = true;
     rows = 5_000;
     startJob(startArchive(node, Context::monitor));
     cluster.simulation().runFor(ofSeconds(110));
@@ -95,10 +95,11 @@ class BacklogByNameTest {
     assertThat(heard.subList(0, rows)).map(Integer.class::cast).isSorted();
   }
 
-  /** N35. If each signal had room made for all rows, none would be left for the last job's. */
+  /** N35. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void manyJobsThatEndTogetherShareOneFetch(int node) {
+  void manyJobsThatEndTogetherAllEndNormally(int node) {
+    offers = true;
     int jobs = 300;
     perRow = ofMillis(1);
     Pid<Object> archive = startArchive(node, Context::monitor);
@@ -115,7 +116,6 @@ class BacklogByNameTest {
         .containsOnly(Reason.NORMAL);
   }
 
-  /** The signal waits for the rows, whose share of the mailbox's room is small. */
   @Test
   void aQuickArchiveThatAnotherSenderKeepsHalfFullIsToldWithinFiveSeconds() {
     assertThatABusyArchiveIsToldInTime("archive");
@@ -166,7 +166,11 @@ class BacklogByNameTest {
           archive.send(new Job(self.pid()));
           self.processes().sleep(ofSeconds(1));
           for (int row = 0; row < count; row++) {
-            name(node, "archive").send(content.apply(row));
+            if (offers) {
+              assertThat(name(node, "archive").offer(content.apply(row), ofSeconds(30))).isTrue();
+            } else {
+              name(node, "archive").send(content.apply(row));
+            }
           }
         };
     cluster.node(node).processes().spawn(job);

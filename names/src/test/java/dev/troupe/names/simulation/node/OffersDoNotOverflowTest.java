@@ -125,10 +125,10 @@ class OffersDoNotOverflowTest {
     assertThat((long) accepted * HEAVY).as("bytes accepted").isGreaterThan(128L << 20);
   }
 
-  /** The receivers are busy for 20 s, or for 60 s, which is longer than an offer waits. */
+  /** The receivers are busy for 20 s or 60 s. */
   @ParameterizedTest
   @CsvSource({"0, 20", "1, 20", "0, 60", "1, 60"})
-  void anOfferThatWaitsForAFullNodeIsDeliveredLaterOrCountedAsDropped(int node, int seconds) {
+  void anOfferForAFullNodeIsRefusedOrDelivered(int node, int seconds) {
     var _ = startBusyReceivers(0, ofSeconds(seconds));
     offerOneToEach(node, IntStream.range(0, BUSY).mapToObj(it -> name(node, "slow" + it)).toList());
     cluster.simulation().runFor(ofSeconds(2L * seconds + 5));
@@ -136,8 +136,9 @@ class OffersDoNotOverflowTest {
     long dropped =
         cluster.await(((NamesService) cluster.node(node).names()).counts()).undelivered();
     assertThat(deaths).isEmpty();
-    assertThat(dropped > 0).isEqualTo(seconds == 60);
-    assertThat(handled + dropped).isEqualTo(BUSY + accepted);
+    assertThat(dropped).isZero();
+    assertThat(accepted).isBetween(128, BUSY - 1);
+    assertThat(handled).isEqualTo(BUSY + accepted);
   }
 
   private List<Pid<Object>> startBusyReceivers(int seenFrom) {

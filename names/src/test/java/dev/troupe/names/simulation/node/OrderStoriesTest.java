@@ -10,6 +10,7 @@ import dev.troupe.cluster.simulation.SimulatedProcesses;
 import dev.troupe.names.Name;
 import dev.troupe.names.Named;
 import dev.troupe.names.Placement;
+import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sender on n0 reaches one receiver by its pid and by its names, and the order must hold. */
@@ -43,7 +45,13 @@ class OrderStoriesTest {
   private final List<Object> heard = new ArrayList<>();
   private final List<Undelivered> returned = new ArrayList<>();
   private final SimulatedCluster cluster =
-      SimulatedCluster.start(1, 7, node -> node.names().keepAlive("room", _ -> listener()));
+      SimulatedCluster.start(
+          1,
+          7,
+          node -> {
+            node.names().keepAlive("room", _ -> listener());
+            node.names().keepAlive("watcher", _ -> new PersistentWatcher());
+          });
 
   @ParameterizedTest
   @CsvSource({
@@ -84,8 +92,38 @@ class OrderStoriesTest {
       cluster.simulation().runFor(ofMillis(10));
     }
 
-    assertThat(heard).startsWith(1).endsWith(400);
+    if (first == First.KEPT) {
+      assertThat(heard).startsWith(1);
+    } else {
+      assertThat(heard)
+          .as("a registered name that is out of reach fails at once")
+          .doesNotContain(1);
+    }
+    assertThat(heard).endsWith(400);
     assertThat(heard.stream().map(Integer.class::cast)).isSorted().doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void norIsAMessageByARegisteredNameWhoseLookUpIsSlow(Then then) {
+    Pid<Object> holder = cluster.node(1).processes().spawn(listener());
+    cluster.await(name(1, "first").register(holder));
+    cluster.await(name(1, "second").register(holder));
+    Pid<Object> pid = cluster.await(name(0, "second").sendTracked(0));
+    cluster.node(0).simulated().holdUp(NamesProtocol.NAME, ofSeconds(2));
+
+    onSender(
+        self -> {
+          name(0, "first").send(1);
+          switch (then) {
+            case PID -> pid.send(2);
+            case SEND_ALL -> self.sendAll(List.of(pid), 2);
+            case SECOND_NAME -> name(0, "second").send(2);
+          }
+        });
+    cluster.simulation().runFor(ofSeconds(3));
+
+    assertThat(heard).containsExactly(0, 1, 2);
   }
 
   @ParameterizedTest
@@ -184,7 +222,7 @@ class OrderStoriesTest {
     cluster.simulation().runFor(ofSeconds(6));
 
     assertThat(heard).containsExactly(2);
-    assertThat(returned).containsExactly(new Undelivered(name(0, text), 1, Reason.NO_PROCESS));
+    assertThat(returned).containsExactly(new Undelivered(name(0, text), 1, Reason.NO_CONNECTION));
   }
 
   @Test
@@ -211,14 +249,14 @@ class OrderStoriesTest {
 
   @Test
   void aSenderThatEndsDuringACutIsSeenToEndOnlyAfterItsMessageByName() {
-    Pid<Object> holder = cluster.node(1).processes().spawn(new PersistentWatcher());
-    cluster.await(name(1, "desk").register(holder));
+    Pid<Object> holder =
+        cluster.await(cluster.node(1).kept("watcher", "a").start(Placement.on("n1")));
     Network.Damage cut = cutOffTheSender();
 
     Pid<Object> sender =
         onSender(
             self -> {
-              name(0, "desk").send("farewell");
+              cluster.node(0).kept("watcher", "a").send("farewell");
               self.stop(Reason.NORMAL);
             });
     var remote = cluster.node(1).simulated().part(SimulatedProcesses.class).remote();
@@ -228,7 +266,7 @@ class OrderStoriesTest {
     cut.heal();
     cluster.simulation().runFor(ofSeconds(4));
 
-    assertThat(heard).containsExactly("farewell", Reason.NO_PROCESS);
+    assertThat(heard).containsExactly("farewell", Reason.NORMAL);
   }
 
   @Test

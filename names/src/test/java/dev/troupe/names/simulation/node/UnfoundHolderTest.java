@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.cluster.remote.RemoteProcesses;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
 import dev.troupe.names.Name;
@@ -18,7 +17,6 @@ import dev.troupe.process.Monitor;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
-import dev.troupe.process.runtime.AnyPid;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A sender on n0 is cut off from all of a name's replicas, but not from its holder on n1. */
+/** A sender on n0 cannot look up a name, or only slowly, although it reaches the holder on n1. */
 class UnfoundHolderTest {
   enum Tie {
     MONITOR,
@@ -58,24 +56,28 @@ class UnfoundHolderTest {
   private final String desk = nameWithoutReplicasOn("n0", "n1");
   private Pid<Object> holderPid;
   private Pid<Object> bystanderPid;
-  private Network.Damage cut;
 
   @BeforeEach
-  void registerAndCut() {
+  void register() {
     Pid<Object> pid = cluster.node(1).processes().spawn(holder);
     cluster.await(name(1, desk).register(pid));
     cluster.await(name(1, "holder").register(pid));
     cluster.await(name(1, "bystander").register(cluster.node(1).processes().spawn(bystander)));
     holderPid = cluster.await(name(0, "holder").whereIs()).orElseThrow();
     bystanderPid = cluster.await(name(0, "bystander").whereIs()).orElseThrow();
+  }
+
+  private Network.Damage cutOffTheReplicas() {
     List<Machine> rest = IntStream.range(2, NODES).mapToObj(cluster::machine).toList();
-    cut = cluster.simulation().network().cut(List.of(List.of(cluster.machine(0)), rest));
+    var cut = cluster.simulation().network().cut(List.of(List.of(cluster.machine(0)), rest));
     cluster.simulation().runFor(ofSeconds(5));
+    return cut;
   }
 
   @ParameterizedTest
   @EnumSource
   void aHolderThatWatchesTheSenderLearnsOfADropBeforeTheNextMessage(Tie tie) {
+    cutOffTheReplicas();
     cluster.<Object>run(
         0,
         self -> {
@@ -95,6 +97,7 @@ class UnfoundHolderTest {
 
   @Test
   void itLearnsOfItThoughNothingIsSentToItsPid() {
+    Network.Damage cut = cutOffTheReplicas();
     cluster.<Object>run(
         0,
         self -> {
@@ -112,10 +115,50 @@ class UnfoundHolderTest {
         });
   }
 
+  @Test
+  void soDoesASenderThatMonitorsTheHoldersPid() {
+    cutOffTheReplicas();
+
+    cluster.<Object>run(
+        0,
+        self -> {
+          Monitor ofHolder = self.monitor(holderPid);
+          self.monitor(bystanderPid);
+          name(0, desk).send("dropped");
+          self.processes().sleep(ofSeconds(1));
+
+          assertThat(self.receiveSignal(_ -> true, Duration.ZERO))
+              .contains(new Down(ofHolder, holderPid, Reason.NO_CONNECTION));
+          assertThat(self.receiveSignal(_ -> true, Duration.ZERO)).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void lastWordsThatAreOutOfReachAreSignalledAsLostAndDoNotFollow(Tie tie) {
+    Network.Damage cut = cutOffTheReplicas();
+    List<CompletableFuture<Reason>> down = new ArrayList<>();
+
+    sayLastWords(
+        sender -> {
+          holderPid.send(new Watch(tie, sender));
+          bystanderPid.send(new Watch(tie, sender));
+          down.add(cluster.node(0).processes().whenDown(sender));
+        });
+
+    assertThat(down.getFirst()).isCompletedWithValue(Reason.NORMAL);
+    assertThat(bystander.heard).containsExactly(Reason.NORMAL);
+    assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(10));
+    assertThat(holder.heard).hasSize(1);
+  }
+
   @ParameterizedTest
   @EnumSource
   void aHolderThatWatchesTheSenderGetsItsLastWordsAndThenTheNewsOfItsEnd(Tie tie) {
     sayLastWords(sender -> holderPid.send(new Watch(tie, sender)));
+
     cluster.simulation().runFor(ofSeconds(1));
 
     assertThat(holder.heard).containsExactly("last words", Reason.NORMAL);
@@ -125,21 +168,10 @@ class UnfoundHolderTest {
   @EnumSource
   void aHolderThatWatchesTheSenderOnlyAfterItsEndGetsItsLastWordsFirstToo(Tie tie) {
     holderPid.send(new Watch(tie, sayLastWords(_ -> {})));
+
     cluster.simulation().runFor(ofSeconds(1));
 
     assertThat(holder.heard).containsExactly("last words", Reason.NO_PROCESS);
-  }
-
-  @Test
-  void theEndIsToldAtOnceWhereNoHolderIsAndTheLastWordsWaitOn() {
-    List<CompletableFuture<Reason>> down = new ArrayList<>();
-    sayLastWords(sender -> down.add(cluster.node(0).processes().whenDown(sender)));
-    assertThat(down.getFirst()).isCompletedWithValue(Reason.NORMAL);
-    assertThat(holder.heard).isEmpty();
-
-    cut.heal();
-    cluster.simulation().runFor(ofSeconds(4));
-    assertThat(holder.heard).containsExactly("last words");
   }
 
   @ParameterizedTest
@@ -153,130 +185,78 @@ class UnfoundHolderTest {
 
   @ParameterizedTest
   @EnumSource
-  void soDoesOneThatWatchesOnlyAfterTheEnd(Tie tie) {
-    Pid<Object> sender = sayLastWords(_ -> {});
-    cluster.node(1).simulated().holdUp(NamesProtocol.NAME, ofMillis(1200));
+  void soDoesOneThatWatchesOnlyAfterTheLastHandler(Tie tie) {
+    Pid<Object> sender = sayLastWords(_ -> stallTheSendersNamesAtItsEnd(ofMillis(1200)));
+
     holderPid.send(new Watch(tie, sender));
     cluster.simulation().runFor(ofSeconds(2));
 
-    assertThat(holder.heard).containsExactly("last words", Reason.NO_PROCESS);
+    assertThat(holder.heard).containsExactly("last words", Reason.NORMAL);
   }
 
+  /** N2. The sender's node holds no name here, so it loses nothing by the stall. */
   @ParameterizedTest
   @EnumSource
-  void aWatchLongAfterTheEndHasItsOwnTime(Tie tie) {
-    Pid<Object> sender = sayLastWords(_ -> {});
+  void aHolderThatIsNotFoundInTimeIsSignalledInTimeAndNothingFollows(Tie tie) {
+    bystanderPid.send(new Watch(tie, endDuringAStall(tie, ofMillis(4400))));
+
     cluster.simulation().runFor(ofMillis(3500));
-    holdUpTheSendersNames(ofMillis(800));
-    holderPid.send(new Watch(tie, sender));
-    cluster.simulation().runFor(ofSeconds(2));
-
-    assertThat(holder.heard).containsExactly("last words", Reason.NO_PROCESS);
-  }
-
-  /** The sender's node holds no name here, so it loses nothing by the stall. */
-  @ParameterizedTest
-  @EnumSource
-  void aHolderThatIsNotFoundInTimeIsSignalledInTimeAndLosesNothing(Tie tie) {
-    refuseFetches();
-    sayLastWords(
-        sender -> {
-          holderPid.send(new Watch(tie, sender));
-          bystanderPid.send(new Watch(tie, sender));
-          cluster.simulation().after(ofMillis(990), () -> holdUpTheSendersNames(ofMillis(4400)));
-        });
-    stallTheFetch(ofMillis(1800));
+    assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
     assertThat(bystander.heard).containsExactly(Reason.NORMAL);
-    cluster.simulation().runFor(ofSeconds(4));
-    // The stall has just ended, so the fetch may or may not have got through.
-    assertThat(holder.heard).startsWith(Reason.NO_CONNECTION);
 
-    cluster.simulation().runFor(ofSeconds(1));
-    assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION, "last words");
+    cluster.simulation().runFor(ofSeconds(10));
+    assertThat(holder.heard).hasSize(1);
   }
 
-  /** The news spends two of its 5 s on the way. */
+  /** The 5 s run from the last handler, and hold through a stall of the link of up to 1.5 s. */
   @ParameterizedTest
   @EnumSource
-  void theTimeOfSuchASignalRunsFromTheDeath(Tie tie) {
-    refuseFetches();
-    cluster.simulation().runFor(ofSeconds(6)); // So the refusal ends during the second stall.
-    sayLastWords(
-        sender -> {
-          holderPid.send(new Watch(tie, sender));
-          cluster.simulation().after(ofMillis(990), this::holdUpTheSendersNamesAndStallItsLink);
-        });
-    stallTheFetch(ofMillis(2300));
-    cluster.simulation().runFor(ofMillis(4500));
-    assertThat(holder.heard).startsWith(Reason.NO_CONNECTION);
+  void alsoIfTheNewsIsThenHeldUp(Tie tie) {
+    endDuringAStall(tie, ofSeconds(6));
+    stallTheLink(ofMillis(3300), ofMillis(1200));
 
-    cluster.simulation().runFor(ofSeconds(2));
-    assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION, "last words");
-  }
-
-  /** So does this watch. */
-  @ParameterizedTest
-  @EnumSource
-  void orFromTheWatchIfThatCameLater(Tie tie) {
-    refuseFetches();
-    Pid<Object> sender = sayLastWords(_ -> {});
-    holdUpTheSendersNamesAndStallItsLink();
-    stallTheFetch(ofMillis(2400));
-    var there = (RemoteProcesses) cluster.node(1).cluster();
-    there
-        .pidOf(holderPid.node(), holderPid.number())
-        .send(new Watch(tie, there.pidOf(sender.node(), sender.number())));
-    cluster.simulation().runFor(ofMillis(4500));
+    cluster.simulation().runFor(ofMillis(4900));
 
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
   }
 
   @ParameterizedTest
   @EnumSource
-  void aHolderThatCannotBeLookedUpFetchesTheLastWords(Tie tie) {
-    endWithTheSignalHeldBack(tie, ofMillis(4400));
-    cluster.simulation().runFor(ofSeconds(3));
-    assertThat(holder.heard).containsExactly("last words", Reason.NORMAL);
+  void aBystanderWhoseMessageWaitsBehindThemGetsThatAndTheTrueReason(Tie tie) {
+    var _ =
+        cluster.<Object>spawn(
+            0,
+            self -> {
+              bystanderPid.send(new Watch(tie, self.pid()));
+              self.processes().sleep(ofSeconds(1));
+              holdUpTheSendersNames(ofMillis(4400));
+              name(0, desk).send("last words");
+              bystanderPid.send("aside");
+            });
 
-    cluster.simulation().runFor(ofSeconds(10));
-    assertThat(holder.heard).hasSize(2);
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void soDoesABystanderWhoseMessageWaitsBehindThem(Tie tie) {
-    cluster.<Object>run(
-        0,
-        self -> {
-          bystanderPid.send(new Watch(tie, self.pid()));
-          self.processes().sleep(ofSeconds(1));
-          holdUpTheSendersNames(ofMillis(4400));
-          name(0, desk).send("last words");
-          bystanderPid.send("aside");
-        });
-    cluster.simulation().runFor(ofSeconds(3));
+    cluster.simulation().runFor(ofMillis(1000 + 3700));
 
     assertThat(bystander.heard).containsExactly("aside", Reason.NORMAL);
     assertThat(holder.heard).isEmpty();
   }
 
-  /** PRO-2: neither the stream nor the message is lost, but both are held up. */
+  /** N2: the stream is not lost, but held up. The true reason comes only after all messages. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 100, 140, 150, 160, 500, 1000, 1500, 1800})
+  @ValueSource(ints = {0, 100, 500, 850, 890, 900, 910, 1000, 1500})
   void noMessageFollowsTheNewsOfItsSendersEnd(int stallAfter) {
-    endWithTheSignalHeldBack(Tie.MONITOR, ofMillis(4400));
-    stallTheFetch(ofMillis(stallAfter));
+    endDuringAStall(Tie.MONITOR, ofMillis(1000));
+    stallTheLink(ofMillis(stallAfter), ofMillis(2150));
+
     cluster.simulation().runFor(ofSeconds(10));
 
     assertThat(holder.heard).containsExactly("last words", Reason.NORMAL);
   }
 
   @ParameterizedTest
-  @CsvSource({"MONITOR, 2000", "LINK, 2000", "MONITOR, 4400", "LINK, 4400"})
-  void aWatchThatIsRemovedWhileItsSignalWaitsHasNoEffect(Tie tie, int stall) {
-    refuseFetches();
-    Pid<Object> sender = endWithTheSignalHeldBack(tie, ofMillis(stall));
-    holderPid.send(new Unwatch(tie, sender));
+  @EnumSource
+  void aWatchThatIsRemovedWhileItsSignalWaitsHasNoEffect(Tie tie) {
+    holderPid.send(new Unwatch(tie, endDuringAStall(tie, ofSeconds(2))));
+
     cluster.simulation().runFor(ofSeconds(10));
 
     assertThat(holder.heard).containsExactly("last words");
@@ -284,20 +264,52 @@ class UnfoundHolderTest {
 
   @ParameterizedTest
   @EnumSource
+  void norHasItIfTheLastWordsAreDropped(Tie tie) {
+    holderPid.send(new Unwatch(tie, endDuringAStall(tie, ofMillis(4400))));
+
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(holder.heard).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void oneThatIsMadeAgainFiresOnceAndAfterTheLastWords(Tie tie) {
-    Pid<Object> sender = endWithTheSignalHeldBack(tie, ofSeconds(2));
+    Pid<Object> sender = endDuringAStall(tie, ofSeconds(2));
+
     holderPid.send(new Unwatch(tie, sender));
     holderPid.send(new Watch(tie, sender));
     cluster.simulation().runFor(ofSeconds(10));
 
-    assertThat(holder.heard).containsExactly("last words", Reason.NO_PROCESS);
+    assertThat(holder.heard).containsExactly("last words", Reason.NORMAL);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aKillDropsTheLastWordsAtOnce(Tie tie) {
+    cluster.node(0).processes().kill(endDuringAStall(tie, ofSeconds(2)));
+
+    cluster.simulation().runFor(ofMillis(100));
+    assertThat(holder.heard).containsExactly(Reason.KILLED);
+
+    cluster.simulation().runFor(ofSeconds(10));
+    assertThat(holder.heard).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anExitSignalDoesNot(Tie tie) {
+    cluster.node(0).processes().exit(endDuringAStall(tie, ofSeconds(2)), Reason.SHUTDOWN);
+
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(holder.heard).containsExactly("last words", Reason.NORMAL);
   }
 
   @ParameterizedTest
   @CsvSource({"MONITOR, 0", "LINK, 0", "MONITOR, 1500", "LINK, 1500"})
   void aSignalThatWaitsAsTheStreamEndsFiresOnceAndInTime(Tie tie, int cutAfter) {
-    refuseFetches();
-    endWithTheSignalHeldBack(tie, ofSeconds(6));
+    endDuringAStall(tie, ofSeconds(6));
     List<List<Machine>> sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(1)));
     cluster.simulation().after(ofMillis(cutAfter), () -> cluster.simulation().network().cut(sides));
     cluster.simulation().runFor(ofMillis(4500));
@@ -311,43 +323,33 @@ class UnfoundHolderTest {
   @ParameterizedTest
   @EnumSource
   void lastWordsThatAClosingNodeDropsAreSignalledAsLost(Tie tie) {
-    endWithTheSignalHeldBack(tie, ofSeconds(2));
+    endDuringAStall(tie, ofSeconds(2));
     ((NamesService) cluster.node(0).names()).close();
     cluster.simulation().runFor(ofMillis(4500));
 
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
   }
 
-  private Pid<Object> endWithTheSignalHeldBack(Tie tie, Duration stall) {
+  private Pid<Object> endDuringAStall(Tie tie, Duration stall) {
     Pid<Object> ended =
         sayLastWords(
             sender -> {
               holderPid.send(new Watch(tie, sender));
-              cluster.simulation().after(ofMillis(990), () -> holdUpTheSendersNames(stall));
+              stallTheSendersNamesAtItsEnd(stall);
             });
     assertThat(holder.heard).isEmpty();
     return ended;
   }
 
-  private void holdUpTheSendersNamesAndStallItsLink() {
-    holdUpTheSendersNames(ofSeconds(6));
-    List<List<Machine>> sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(1)));
-    cluster.simulation().after(ofSeconds(2), cluster.simulation().network().cut(sides)::heal);
-  }
-
-  /** Uses up the holder's overdraft for 10 s, so that its early fetches bring nothing. */
-  private void refuseFetches() {
-    for (int bytes = 128 << 20; bytes > 0; bytes /= 2) {
-      AnyPid.of(holderPid).overdraw(0, bytes);
-    }
-  }
-
   /** Stalls the link for so short a time that its stream lives on. */
-  private void stallTheFetch(Duration after) {
+  private void stallTheLink(Duration after, Duration time) {
     List<List<Machine>> sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(1)));
     var simulation = cluster.simulation();
-    simulation.after(
-        after, () -> simulation.after(ofMillis(2150), simulation.network().cut(sides)::heal));
+    simulation.after(after, () -> simulation.after(time, simulation.network().cut(sides)::heal));
+  }
+
+  private void stallTheSendersNamesAtItsEnd(Duration time) {
+    cluster.simulation().after(ofMillis(990), () -> holdUpTheSendersNames(time));
   }
 
   private void holdUpTheSendersNames(Duration time) {

@@ -113,12 +113,8 @@ public final class WholeNode {
   }
 
   /** What a node that is closed waits for first, for a second at most. */
-  public CompletableFuture<?> whenLastSendsHaveLeft() {
-    return names.whenLastSendsHaveLeft();
-  }
-
-  public void relayLastSends() {
-    names.relayLastSends();
+  public CompletableFuture<?> whenOutboxesAreEmpty() {
+    return names.whenOutboxesAreEmpty();
   }
 
   /** What it waits for too, before it stops anything. */

@@ -8,6 +8,7 @@ import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.names.site.Timeouts;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
@@ -23,22 +24,35 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * N2. A job on n0, whose names are stalled, sends its result to a kept process on n1 and ends. That
- * process watches the job, and fetches the result although n0 has not looked it up.
+ * process watches the job.
  */
-class FetchDuringAMoveTest {
+class StalledLookUpTest {
   record Job(Pid<?> pid) {}
+
+  private static final Duration STALL = ofMillis(2_500);
 
   @Test
   void aKeptProcessGetsTheResultAndThenTheTrueReason() {
     var story = new Story();
-    story.cluster.simulation().runFor(ofSeconds(3));
+    story.cluster.simulation().runFor(ofSeconds(4));
 
     assertThat(story.heard).containsExactly("result", Reason.NORMAL);
   }
 
-  /** No recall reaches n0, so only the process itself can keep its move behind the result. */
+  /** The signal is due, so the result is dropped, and does not follow. */
   @Test
-  void aMoveAtAnyMomentOfTheFetchLosesNothing() {
+  void ifTheStallOutlastsTheJobItsWatcherIsToldOfALossInTime() {
+    var story = new Story(Duration.ZERO, ofMillis(4_400));
+
+    story.cluster.simulation().runFor(ofMillis(3_700));
+    assertThat(story.heard).containsExactly(Reason.NO_CONNECTION);
+
+    story.cluster.simulation().runFor(ofSeconds(15));
+    assertThat(story.heard).containsExactly(Reason.NO_CONNECTION);
+  }
+
+  @Test
+  void aMoveAtAnyMomentOfTheLookUpLosesNothing() {
     for (int millis = 1_900; millis < 2_900; millis += 50) {
       var story = new Story();
       story.moveAfter(ofMillis(millis));
@@ -47,7 +61,6 @@ class FetchDuringAMoveTest {
     }
   }
 
-  /** These moves meet the first fetch. */
   @Test
   void norDoesAnEarlierOne() {
     for (int millis = 0; millis < 1_000; millis += 50) {
@@ -62,7 +75,7 @@ class FetchDuringAMoveTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneThatIsBusyGetsTheResultAndThenTheTrueReason(boolean isMoved) {
-    var story = new Story(ofSeconds(7));
+    var story = new Story(ofSeconds(7), STALL.minus(Timeouts.TRY));
     if (isMoved) {
       story.moveAfter(Duration.ZERO);
     }
@@ -71,9 +84,9 @@ class FetchDuringAMoveTest {
     assertThat(story.heard).containsExactly("result", Reason.NORMAL);
   }
 
-  /** N46. The fetch also brings the result of a job that nobody watches. */
+  /** N46. Another job, which nobody watches, has results too. */
   @Test
-  void aMoveWaitsForAllThatAFetchBrings() {
+  void aMoveLosesNoneOfThoseEither() {
     for (int millis = 0; millis < 400; millis += 50) {
       var story = new Story();
       var _ = story.cluster.spawn(0, _ -> IntStream.range(0, 500).forEach(story.boss(0)::send));
@@ -98,10 +111,10 @@ class FetchDuringAMoveTest {
             });
 
     Story() {
-      this(Duration.ZERO);
+      this(Duration.ZERO, STALL);
     }
 
-    Story(Duration busyFor) {
+    Story(Duration busyFor, Duration stall) {
       this.busyFor = busyFor;
       cluster.await(boss(1).start(Placement.NEAR_CALLER));
       Pid<Object> pid = cluster.await(boss(0).whereIs()).orElseThrow();
@@ -110,7 +123,7 @@ class FetchDuringAMoveTest {
           self -> {
             pid.send(new Job(self.pid()));
             self.processes().sleep(ofSeconds(1));
-            cluster.node(0).simulated().holdUp(NamesProtocol.NAME, ofMillis(4_400));
+            cluster.node(0).simulated().holdUp(NamesProtocol.NAME, stall);
             boss(0).send("result");
           });
     }

@@ -1,0 +1,56 @@
+# The outbox
+
+The sender's half of [addressing](addressing.md): a message is given to one pid, once, while its sender lives.
+
+## The problem
+A send by name could outlive its sender. The news of the death then had to be held back for some watchers and not for others, a successor had to stay behind its predecessor's messages, and a closing node needed a third one to take them over.
+That took some 30 classes in four modules, and seven of its bugs stayed open: N2, N11, N52, N54, N65, N71 and N76. Once no look-up waits over a second for application code, a process can simply stay alive until its messages have left.
+
+## The design
+An `Outbox` is a line and then lanes. The line stops at an entry that may be for anybody: one for a registered name or a group whose receivers are not known yet. A lane holds the entries for one process, or for one entity's name and all its pids.
+A process that has ended closes its mailbox and dies when the outbox is empty, so all that P1 and P2 say of messages by pid then holds for those by name.
+
+| Question | Chosen | Turned down, and why |
+| --- | --- | --- |
+| How does a pid tell its name? | 20 bits of the name's hash are in its *number* | A field of 32 bits changes the encoding. Stored sets of pids would get two spellings of one element, and pids that are made from a node and a number, as in groups and signals, would lack it. The cost is three or four bytes in each address on the wire, and one send in a million for each waiting name that waits for a look-up which is not its own. A slot of the process table is retired after 65,536 uses, which leaves 4 bytes |
+| A holder is found, but the entry waits behind an older one | It stays inside the binding, and so delays a recall | Looking it up again needs a second deadline, or drops it in a planned move |
+| Is a process alive while its outbox empties? | Yes, as in a long stop hook. It traps exits into a closed mailbox, so only a kill cuts that short | Dead but not yet buried: `isAlive` would be false for 3.5 s while its names are still taken |
+| Do the 3.5 s count time in the node's line of look-ups? | Yes | The first design did not, and P2 then had no bound on a saturated node |
+| Whose outbox has a callback? | All of Troupe's threads share one, whose line never stops ([N134](bugs/N134-one-callback-holds-up-all-others.md)) | One for each worker reorders a chain of callbacks, which moves between workers. So does one for each task |
+| How is a holder that was never found told of a drop? | A one-way frame to the nodes that are tied to the sender, in order with its messages. Each looks among the sender's watchers for the holder | Asking those nodes who holds the name, as before, makes the dropped entry keep its place for a round trip |
+| When is a sender held back? | When it adds to an outbox that already has 256 KiB | After any send that fills it: one heavy `call` would then block beyond its timeout |
+| May an offer wait in the outbox? | No. It polls, as it does for room | A waiting offer takes up room that its receiver gives away, which was N32, N37 and N42 |
+
+## What failed on the way
+- `trySend` at first refused once the outbox was full. Ten large posts to a room that was not cached then came back as `Overloaded`. Its one caller bounds what it has open, so it now ignores that mark.
+- Entries overdrew their receiver only after a wait of 10 ms. Whether 300 messages fitted a mailbox for 100 then depended on how fast the look-up was. Messages that leave a lobby together now always overdraw.
+- A holder that is leaving is not cached, so its node's recall found no binding, and would have been answered while an entry was still inside. Such bindings are listed until they are still.
+
+## What it costs
+- A burst by a name that is not cached is no longer paced by the receiver's room. Beyond the first 256 KiB it overflows a slow receiver, as it always did once the name was cached.
+- In a fault, an end is signalled up to 3.5 s later, and last sends survive 3.5 s and not 10.
+- While a registered name or a group is being looked up, all that its sender sends waits: a round trip, or up to 5 s if a node has fallen silent and is not yet known to be lost.
+- An offer without patience to a name that is not cached can be refused where one used to go on trust. Of 300 such offers of 1 MB at once to busy receivers on one node, 9 were accepted. With patience all 300 are.
+
+## What cannot be had
+When a signal is due, a message may be beyond a silent link, which may heal or never will. The true reason would overtake the message or hide its loss, and waiting breaks P2.
+So a watcher gets all its messages and then the true reason, or `NO_CONNECTION`. Likewise a last message for an unreachable name must be dropped, come late, or keep the successor down. It is dropped, and that is signalled.
+
+## The sorting of the tests
+A test of a mechanism went with it. Every story whose assertions a user could make stayed.
+
+| Test | What became of it |
+| --- | --- |
+| `LastSendsTest`, `LastWordsTest`, `OutsidersTest`, one case of `BudgetedMailTest` | Went with `LastSends`, `LastWords`, `Outsiders` and held signals. That nothing leaves after a lost name, and who counts as one sender, are in `OutboxTest` |
+| `GivenUpLastSendsTest` | Went: no rows wait for room after an end. Its story, a sender that is evicted with messages waiting, is in `OutboxTest` and `UnfoundHolderTest#aKillDropsTheLastWordsAtOnce` |
+| `CourierTest` | Is `StopOfAProducersNodeTest`, with a mailbox that holds the rows. Three cases about the third node's pacing, its own stop and its `NO_CONNECTION` went |
+| `LastSendsOfAClosingNodeTest`, `LostLastSendsTest` | The first has a mailbox that holds the rows. The second sends to a name that cannot be looked up, since an entity in a backoff now takes mail |
+| `FetchDuringAMoveTest` | Is `StalledLookUpTest`. All stories stay, with a stall of 2.5 s and not 4.4. At 4.4 s the watcher gets `NO_CONNECTION` in time, and nothing follows |
+| `SlowConsumerTest` | All stories stay, with a mailbox that holds the rows. Two had a caller wait for the successor, and now have it answered at once. That a mailbox which does not hold them overflows is in `OutboxStoriesTest` |
+| `ManySlowConsumersTest`, `StopBesideAFullNodeTest`, `BacklogByNameTest` | Rows beyond a mailbox or a node's budget are offered with patience, or overflow as by pid |
+| `OffersDoNotOverflowTest` | An offer for a full node is refused, and none is dropped later |
+| `UnfoundHolderTest` | A registered name whose replicas are cut off fails at once, so last words are signalled as lost. The stories of stalls stay, without the cut. No message follows `NO_CONNECTION` any more. Three cases about the clocks of held signals and fetches went |
+| `OrderStoriesTest` | The same for registered names in a cut, with a new story for a slow look-up. A watch during the 3.5 s gets the true reason, not `NO_PROCESS` |
+| `RestartBehindLastSendsTest`, `WaitingSendersTest`, `GoodbyeToAMovingRoomTest` | The successor starts after 3.5 s, where it was 1 s after a crash and 7 s after a move. A goodbye that is out of reach for longer is dropped, and never overtaken |
+| `SlowLinkTest` | All stories stay, three of them with a mailbox that holds the rows. Its known bug passes |
+| `MonitorThenSendTest`, `PublishThenSendTest` | Unchanged. Their five known bugs pass |
