@@ -6,6 +6,8 @@
       <pattern>%d{HH:mm:ss.SSS} %level %logger{0}: %msg%n</pattern>
     </encoder>
   </appender>
+  <logger name="io.microraft" level="ERROR"/>
+  <logger name="io.netty" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="err"/>
   </root>

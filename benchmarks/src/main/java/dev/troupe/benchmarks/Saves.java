@@ -34,7 +34,13 @@ final class Saves {
   private static final Duration TIME = Duration.ofSeconds(10);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  record Order(boolean verifies, Pid<Result> reply) {}
+  enum Step {
+    SAVE,
+    STOP,
+    LOAD
+  }
+
+  record Order(Step step, Pid<Result> reply) {}
 
   record Result(long saves, long p99Nanos) {}
 
@@ -48,24 +54,29 @@ final class Saves {
     try (Nodes nodes = Nodes.withFar(NODES - 1)) {
       List<Pid<Order>> drivers = new ArrayList<>(nodes.startOnAllFar(DRIVER));
       drivers.add(nodes.near().spawn(new Driver(nodes.near())));
-      order(drivers, false);
-      order(drivers, false);
-      List<Result> results = order(drivers, false);
-      order(drivers, true);
+      order(drivers, Step.SAVE);
+      order(drivers, Step.SAVE);
+      List<Result> results = order(drivers, Step.SAVE);
+      order(drivers, Step.STOP);
+      long began = System.nanoTime();
+      order(drivers, Step.LOAD);
+      long loading = System.nanoTime() - began;
       return Map.of(
           key,
           results.stream().mapToLong(Result::saves).sum() / TIME.toSeconds(),
+          "saved_starts_per_s",
+          Math.round(1e9 * NODES * IDS_PER_NODE / loading),
           "save_p99_ms",
           results.stream().mapToLong(Result::p99Nanos).max().orElseThrow() / 1e6);
     }
   }
 
-  private static List<Result> order(List<Pid<Order>> drivers, boolean verifies) {
+  private static List<Result> order(List<Pid<Order>> drivers, Step step) {
     return drivers.stream()
         .map(
             driver ->
                 CompletableFuture.supplyAsync(
-                    () -> driver.<Result>call(reply -> new Order(verifies, reply), PATIENCE),
+                    () -> driver.<Result>call(reply -> new Order(step, reply), PATIENCE),
                     Thread::startVirtualThread))
         .toList()
         .stream()
@@ -92,6 +103,7 @@ final class Saves {
     private final long[] acknowledged = new long[IDS_PER_NODE];
     private final Histogram latencies = new Histogram(3);
     private int inFlight;
+    private int nextId;
 
     Driver(Node node) {
       node.cluster().register(Save.class, Order.class);
@@ -105,30 +117,33 @@ final class Saves {
 
     @Override
     public void onMessage(Context<Order> self, Order order) {
-      if (order.verifies()) {
-        verify();
+      if (order.step() == Step.STOP) {
+        accounts.stream().map(Kept::stop).toList().forEach(CompletableFuture::join);
         order.reply().send(new Result(0, 0));
         return;
       }
       latencies.reset();
+      nextId = 0;
       long end = System.nanoTime() + TIME.toNanos();
       for (inFlight = 0; inFlight < IN_FLIGHT_PER_NODE; inFlight++) {
-        call(self, order, end);
+        if (order.step() == Step.SAVE) {
+          call(self, order, end);
+        } else {
+          load(self, order);
+        }
       }
     }
 
     private void call(Context<Order> self, Order order, long end) {
-      double draw = ThreadLocalRandom.current().nextDouble();
-      int id = (int) (IDS_PER_NODE * draw * draw);
+      var random = ThreadLocalRandom.current();
+      int id = random.nextInt(random.nextInt(10) == 0 ? IDS_PER_NODE / 100 : IDS_PER_NODE);
       long began = System.nanoTime();
       self.<Save, Long>ask(
           accounts.get(id),
           reply -> new Save(false, reply),
           PATIENCE,
           outcome -> {
-            if (!outcome.equals(new Outcome.Replied<>(++acknowledged[id]))) {
-              throw new IllegalStateException("Save " + acknowledged[id] + " ended " + outcome);
-            }
+            expect(++acknowledged[id], outcome);
             long now = System.nanoTime();
             if (now < end) {
               latencies.recordValue(now - began);
@@ -141,14 +156,25 @@ final class Saves {
           });
     }
 
-    private void verify() {
-      accounts.stream().map(Kept::stop).toList().forEach(CompletableFuture::join);
-      for (int id = 0; id < IDS_PER_NODE; id++) {
-        long loaded = accounts.get(id).<Long>call(reply -> new Save(true, reply), PATIENCE);
-        if (loaded != acknowledged[id]) {
-          throw new IllegalStateException(
-              "Loaded " + loaded + " of " + acknowledged[id] + " saves");
-        }
+    private void load(Context<Order> self, Order order) {
+      int id = nextId++;
+      self.<Save, Long>ask(
+          accounts.get(id),
+          reply -> new Save(true, reply),
+          PATIENCE,
+          outcome -> {
+            expect(acknowledged[id], outcome);
+            if (nextId < IDS_PER_NODE) {
+              load(self, order);
+            } else if (--inFlight == 0) {
+              order.reply().send(new Result(0, 0));
+            }
+          });
+    }
+
+    private static void expect(long saves, Outcome<Long> outcome) {
+      if (!outcome.equals(new Outcome.Replied<>(saves))) {
+        throw new IllegalStateException("After " + saves + " saves, a call ended " + outcome);
       }
     }
   }
