@@ -60,6 +60,19 @@ public class Correspondent implements Behavior<Message> {
     history.onNamed(participant(), name);
   }
 
+  /** Its code will keep the mail of its name waiting for so long. */
+  protected final void holdsUpMail(Duration time) {
+    participant().slowUntil = simulation.now() + time.toNanos();
+  }
+
+  /** Sends a note by that name, which may be slow to decode. */
+  protected final void sendTo(String name) {
+    Send send = history.deliveries.onSend(participant(), new Target.ByName(name));
+    long delay = simulation.between(Duration.ofMillis(1), Duration.ofMillis(50));
+    var ballast = simulation.random().nextInt(10) == 0 ? new Message.Delay(delay) : null;
+    history.world.named(node, name).send(new Message.Note(send.id, null, ballast));
+  }
+
   /** It is about to try to register a name. */
   protected final void claims(String name) {
     participant().claim = name;
@@ -150,8 +163,10 @@ public class Correspondent implements Behavior<Message> {
   @Override
   public final void onStop(Context<Message> self, Reason reason) {
     simulation.note("stops", participant() + " with " + reason);
+    participant().hasBegunToStop = true;
     runMayBlock(() -> onStopping(self, reason));
     participant().stoppedWith = reason;
+    participant().stoppedAt = simulation.now();
     // It will take nothing more from its mailbox, however long its end is put off.
     participant().blockedUntil = Long.MAX_VALUE;
   }

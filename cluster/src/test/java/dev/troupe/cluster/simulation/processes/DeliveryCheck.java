@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * If one is lost, every watch between the two that was there before the send fires, and the
  * receiver's does so before any later message. The news of a death follows the last words.
  *
+ * <p>A kept process's messages by name also stay behind those of its earlier runs.
+ *
  * <p>Also progress: where no fault can excuse it, nothing is lost at all.
  */
 final class DeliveryCheck {
@@ -28,7 +31,12 @@ final class DeliveryCheck {
   /** A message waits at least this long for a holder that cannot be looked up. */
   private static final long LEAST_WAIT = Duration.ofMillis(4700).toNanos();
 
+  /** Or else until its sender has ended so long ago. */
+  private static final long LEAST_WAIT_AFTER_THE_END = Duration.ofMillis(3400).toNanos();
+
   private record Ends(Participant sender, Target target) {}
+
+  private record Names(String sender, String receiver) {}
 
   /** What one process has sent to one process, or by one name. */
   private static final class Channel {
@@ -45,6 +53,8 @@ final class DeliveryCheck {
   private final List<Send> sends = new ArrayList<>();
   private final Map<Ends, Channel> channels = new HashMap<>();
   private final Deque<Send> young = new ArrayDeque<>();
+  private final List<Send> heldUp = new ArrayList<>();
+  private final Map<Names, Send> lastHandled = new HashMap<>();
   private final List<Send> overdue = new ArrayList<>();
 
   DeliveryCheck(Simulation simulation, History history) {
@@ -111,7 +121,7 @@ final class DeliveryCheck {
     send.arrivedAt = receiver;
     while (!channel.notYetArrived.isEmpty() && channel.notYetArrived.element().id <= send.id) {
       Send earlier = channel.notYetArrived.remove();
-      if (earlier != send) {
+      if (earlier != send && !mayBeForASuccessor(earlier)) {
         checkGapWasSignalled(receiver, earlier, send);
       }
     }
@@ -123,8 +133,9 @@ final class DeliveryCheck {
     send.handled = true;
     send.handledAt = simulation.now();
     checkHandledInOrder(channel(send.sender, new Target.ByPid(receiver)), receiver, send);
-    if (send.target instanceof Target.ByName) {
+    if (send.target instanceof Target.ByName(String name)) {
       checkHandledInOrder(channel(send.sender, send.target), receiver, send);
+      checkOrderOfRuns(receiver, name, send);
     }
     simulation.count(send.target instanceof Target.ByName ? "handled by name" : "handled by pid");
   }
@@ -150,7 +161,7 @@ final class DeliveryCheck {
         sends.reversed().stream()
             .takeWhile(send -> send.sentAt >= time - FATE_WITHIN)
             .filter(send -> send.target instanceof Target.ByName && !send.isCall)
-            .filter(send -> send.arrivedAt == null && simulation.now() - send.sentAt > LEAST_WAIT)
+            .filter(send -> send.arrivedAt == null && mayHaveExpired(send))
             .anyMatch(
                 send ->
                     (send.sender == one && isFor(send, other))
@@ -163,20 +174,65 @@ final class DeliveryCheck {
 
   /** Whether all that was sent before {@code time} has been judged. */
   boolean hasJudgedUpTo(long time) {
-    return overdue.isEmpty() && (young.isEmpty() || young.element().sentAt >= time);
+    return overdue.isEmpty()
+        && heldUp.stream().allMatch(send -> send.sentAt >= time)
+        && (young.isEmpty() || young.element().sentAt >= time);
   }
 
   void look() {
     while (!young.isEmpty() && simulation.now() - young.element().sentAt > FATE_WITHIN) {
-      Send send = young.remove();
-      checkProgress(send);
-      checkRefusal(send);
-      if (!send.handled) {
-        simulation.count(send.watches.isEmpty() ? "lost unwatched" : "lost under a watch");
-        overdue.add(send);
-      }
+      heldUp.add(young.remove());
     }
+    heldUp.removeIf(this::judgeIfDue);
     overdue.removeIf(this::isAccountedFor);
+  }
+
+  private boolean judgeIfDue(Send send) {
+    if (simulation.now() - send.sentAt <= FATE_WITHIN + heldUpFor(send)) {
+      return false;
+    }
+    checkProgress(send);
+    checkRefusal(send);
+    if (!send.handled) {
+      simulation.count(send.watches.isEmpty() ? "lost unwatched" : "lost under a watch");
+      overdue.add(send);
+    }
+    return true;
+  }
+
+  private boolean mayHaveExpired(Send send) {
+    return simulation.now() - LEAST_WAIT > send.sentAt
+        || simulation.now() - LEAST_WAIT_AFTER_THE_END > send.sender.stoppedAt
+        || (send.target instanceof Target.ByName(String name)
+            && history.world.mayComeBackAtOnce(send.sender.node, name, send.sentAt));
+  }
+
+  private long heldUpFor(Send send) {
+    return history.holdups.of(send) - send.heldBefore;
+  }
+
+  /** What was on its way when its sender lost its name, or its stream, may come late. */
+  private void checkOrderOfRuns(Participant receiver, String name, Send send) {
+    Participant sender = send.sender;
+    if (!sender.isKept) {
+      return;
+    }
+    var names = new Names(requireNonNull(sender.name), name);
+    Send last = lastHandled.get(names);
+    if (last == null || last.id < send.id) {
+      lastHandled.put(names, send);
+      if (last != null && last.sender != sender) {
+        simulation.count("messages that follow an earlier run's");
+      }
+    } else {
+      check(
+          sender.buriedWith == Reason.NAME_LOST
+              || !history.reachability().hasBeenSoundSince(sender.node, receiver.node, send.sentAt),
+          "P1: %s handled %s after a later run's %s",
+          receiver,
+          send,
+          last);
+    }
   }
 
   private void checkProgress(Send send) {
@@ -245,6 +301,12 @@ final class DeliveryCheck {
     return !waiting;
   }
 
+  /** After its last try a process still gets messages by pid, but those by name go past it. */
+  private boolean mayBeForASuccessor(Send send) {
+    return send.target instanceof Target.ByName(String name)
+        && (heldUpFor(send) > 0 || history.successorAt(send.sender.node, name) != null);
+  }
+
   private void checkGapWasSignalled(Participant receiver, Send lost, Send later) {
     for (Watch watch : lost.watches) {
       if (watch.watcher == receiver) {
@@ -297,7 +359,7 @@ final class DeliveryCheck {
       return latest;
     }
     return history.recentHolders(name).stream()
-        .filter(it -> cached.node().equals(it.node.id()) && cached.number() == it.pid.number())
+        .filter(it -> it.is(cached))
         .findFirst()
         .orElse(latest);
   }
@@ -319,6 +381,7 @@ final class DeliveryCheck {
 
   private Send add(Participant sender, Target target, List<Watch> watches) {
     var send = new Send(sends.size(), sender, target, simulation.now(), watches);
+    send.heldBefore = history.holdups.of(send);
     sends.add(send);
     simulation.note("sends", send);
     return send;

@@ -4,6 +4,7 @@ import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.SimulatedProcesses;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.process.Pid;
 import java.time.Duration;
@@ -33,6 +34,7 @@ public final class History {
   final DeliveryCheck deliveries;
   final SignalCheck signals;
   final LinkCheck links;
+  final Holdups holdups = new Holdups();
   private final Reachability reachability;
   private final List<Participant> all = new ArrayList<>();
   private final List<Participant> living = new ArrayList<>();
@@ -129,12 +131,44 @@ public final class History {
     }
   }
 
+  /** The pid of a run that has yet to start, if that node sends to one by this name. */
+  @Nullable Pid<?> successorAt(SimulatedNode user, String name) {
+    Pid<?> cached = world.cachedHolder(user, name);
+    return cached == null || recentHolders(name).stream().anyMatch(it -> it.is(cached))
+        ? null
+        : cached;
+  }
+
+  /** Whether a process is alive, and in touch with that node. */
+  boolean isInReach(Pid<?> pid, SimulatedNode from) {
+    for (SimulatedNode node : simulation.nodes()) {
+      if (node.id().equals(pid.node()) && !node.isPaused()) {
+        var processes = node.part(SimulatedProcesses.class);
+        return simulation.network().connectedAt(from.machine(), node.machine()) >= simulation.now()
+            && processes.engine().isAlive(processes.remote().pidOf(node.id(), pid.number()));
+      }
+    }
+    return false;
+  }
+
+  /** Mail waits for slow code, and a successor's for as long as the run before it works. */
+  private void noteHoldup(Participant run) {
+    if (run.isKept
+        && run.name instanceof String name
+        && (run.slowUntil > simulation.now()
+            || (run.stoppedWith == null
+                && simulation.nodes().stream().anyMatch(it -> successorAt(it, name) != null)))) {
+      holdups.add(name, BETWEEN_LOOKS.toNanos());
+    }
+  }
+
   private void look() {
     simulation.after(BETWEEN_LOOKS, this::look);
     reachability.look();
     living.forEach(this::noteWaking);
     living.removeIf(process -> !process.isAlive());
     living.forEach(process -> process.aliveAt = Math.max(process.aliveAt, process.node.awakeAt()));
+    living.forEach(this::noteHoldup);
     living.forEach(signals::look);
     deliveries.look();
   }

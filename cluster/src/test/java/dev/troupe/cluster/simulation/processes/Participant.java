@@ -4,6 +4,7 @@ import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.SimulatedProcesses;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +30,21 @@ public final class Participant {
   /** When it was last seen alive on a node that was not paused. */
   long aliveAt;
 
+  boolean hasBegunToStop;
+
   /** Why it stopped, if it ran its stop hook. */
   @Nullable Reason stoppedWith;
+
+  /** When its stop hook returned. */
+  long stoppedAt = Long.MAX_VALUE;
 
   @Nullable Reason buriedWith;
 
   /** While a handler blocks, the process cannot look at its mailbox. */
   long blockedUntil;
+
+  /** Until when its code keeps its mail waiting. */
+  long slowUntil;
 
   Participant(int index, SimulatedNode node, Pid<Message> pid, long now) {
     this.index = index;
@@ -54,9 +63,18 @@ public final class Participant {
     return node.isRunning() && node.part(SimulatedProcesses.class).engine().isAlive(pid);
   }
 
+  boolean is(Pid<?> seenAnywhere) {
+    return seenAnywhere.node().equals(node.id()) && seenAnywhere.number() == pid.number();
+  }
+
   /** Whether a kill or the loss of its name ended it, even one that came after its stop hook. */
   boolean wasKilled() {
     return buriedWith != null && !buriedWith.equals(stoppedWith);
+  }
+
+  /** Whether it was killed before it had begun to stop, and within so long of getting its name. */
+  public boolean wasKilledWithin(Duration time) {
+    return buriedWith == Reason.KILLED && !hasBegunToStop && aliveAt - namedAt < time.toNanos();
   }
 
   /** Whether it lives, and has not run its stop hook. */

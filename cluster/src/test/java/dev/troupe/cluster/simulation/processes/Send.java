@@ -21,6 +21,9 @@ final class Send {
   /** If it went to several at once, all of those sends. The note has the id of the first. */
   List<Send> fanOut = List.of();
 
+  /** The {@link Holdups} of its two ends before it was sent. */
+  long heldBefore;
+
   boolean isCall;
   boolean handled;
   long handledAt;

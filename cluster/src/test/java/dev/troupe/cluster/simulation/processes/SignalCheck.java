@@ -2,7 +2,9 @@ package dev.troupe.cluster.simulation.processes;
 
 import static dev.troupe.cluster.simulation.Violation.check;
 
+import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.time.Duration;
 import java.util.List;
@@ -50,7 +52,10 @@ final class SignalCheck {
     for (Watch watch : watcher.watches) {
       watch.excusedAt = Math.max(watch.excusedAt, watcher.node.awakeSince());
       switch (watch.target) {
-        case Target.ByPid(Participant target) -> excuseWhileInReach(watch, target);
+        case Target.ByPid(Participant target) -> {
+          excuseWhileInReach(watch, target);
+          checkEndIsNotPutOff(watch, target);
+        }
         case Target.ByName(String name) -> excuseByHolders(watch, name);
       }
       check(
@@ -62,8 +67,9 @@ final class SignalCheck {
   }
 
   /**
-   * A monitor of a name binds to a holder that is found in time, which may be any of several. A
-   * call waits for a holder as long as a message does, which {@link DeliveryCheck} limits.
+   * A monitor of a name binds to a holder that is found in time, which may be any of several, or a
+   * successor that has yet to start. A call waits for a holder as long as a message does, which
+   * {@link DeliveryCheck} limits.
    */
   private void excuseByHolders(Watch watch, String name) {
     long from = Math.max(watch.madeAt, watch.watcher.node.awakeSince());
@@ -71,10 +77,55 @@ final class SignalCheck {
       from += DeliveryCheck.FATE_WITHIN - WITHIN;
       watch.excusedAt = Math.max(watch.excusedAt, from);
     }
+    followSuccessor(watch, name, simulation.now() <= from + WITHIN);
     for (Participant holder : history.recentHolders(name)) {
       if (holder.namedAt <= from + WITHIN) {
         excuseWhileInReach(watch, holder);
       }
+    }
+  }
+
+  /**
+   * A monitor covers what its node sends, so it must tell of the end of a successor that gets that.
+   * One that {@code mayHaveFoundIt} first has no other reason to fire.
+   */
+  private void followSuccessor(Watch watch, String name, boolean mayHaveFoundIt) {
+    long now = simulation.now();
+    SimulatedNode node = watch.watcher.node;
+    if ((mayHaveFoundIt || watch.successor == null)
+        && history.successorAt(node, name) instanceof Pid<?> successor) {
+      watch.successor = successor;
+      watch.mayBeOnSuccessor = mayHaveFoundIt;
+      watch.successorSeenAt = now;
+    }
+    if (watch.successor == null) {
+      return;
+    }
+    if (history.isInReach(watch.successor, node)) {
+      watch.successorSeenAt = now;
+      watch.excusedAt = watch.mayBeOnSuccessor ? now : watch.excusedAt;
+    }
+    check(
+        watch.kind == Watch.Kind.CALL
+            || watch.mayBeOnSuccessor
+            || now - Math.max(watch.successorSeenAt, node.awakeSince()) <= WITHIN
+            || !history.isAttentive(watch.watcher),
+        "P2: %s has not fired within 5 s of the end of the successor %s",
+        watch,
+        watch.successor);
+  }
+
+  /** The 5 s run from the target's stop hook, however long its outbox then keeps it alive. */
+  private void checkEndIsNotPutOff(Watch watch, Participant target) {
+    if (simulation.now() - WITHIN > Math.max(target.stoppedAt, watch.madeAt)) {
+      check(
+          !history
+                  .reachability()
+                  .hasBeenSoundSince(watch.watcher.node, target.node, target.stoppedAt)
+              || !history.wasAwakeSince(target, target.stoppedAt)
+              || !history.isAttentive(watch.watcher),
+          "P2: %s has not fired within 5 s of its target's stop hook",
+          watch);
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.troupe.cluster.simulation.processes;
 
+import dev.troupe.process.Pid;
+import org.jspecify.annotations.Nullable;
+
 /** A monitor, a call, or one end of a link, from its making until its watcher sees it fire. */
 final class Watch {
   enum Kind {
@@ -15,6 +18,15 @@ final class Watch {
 
   /** When there was last no reason for it to fire. */
   long excusedAt;
+
+  /** A process that had not started when the watcher's node found it by the name. */
+  @Nullable Pid<?> successor;
+
+  /** When that was last alive and in reach. */
+  long successorSeenAt;
+
+  /** Whether the watch was so new then that it may be on no other process. */
+  boolean mayBeOnSuccessor;
 
   private boolean closed;
 

@@ -32,6 +32,11 @@ public interface World {
     return false;
   }
 
+  /** Whether such a message may have been dropped with no wait, since its name is out of reach. */
+  default boolean mayComeBackAtOnce(SimulatedNode sender, String name, long sentAt) {
+    return false;
+  }
+
   /**
    * Whether a message by this name cannot have met a holder between {@code from} and {@code to}.
    */

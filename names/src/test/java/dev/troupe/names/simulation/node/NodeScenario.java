@@ -15,8 +15,13 @@ import dev.troupe.cluster.simulation.processes.World;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Named;
 import dev.troupe.names.route.Route;
+import dev.troupe.names.site.Timeouts;
 import dev.troupe.names.wire.Keys;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Script;
 import dev.troupe.process.supervision.RestartLimit;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -31,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * An application on whole nodes. Its processes send and call by name and by pid, and watch both,
  * while kept processes are moved, drained, passivated, stopped and killed. The {@link History}
  * holds what they see to P1, P2 and P3. On any side of a fault that has a majority of a name's
- * replicas, nothing sent by that name may be lost, while the fault lasts.
+ * replicas, nothing sent by that name may be lost, while the fault lasts, and no look-up may wait
+ * for slow code for much more than a second.
  */
 public final class NodeScenario implements Scenario, World {
   /** Kept processes that write to others. */
@@ -53,6 +59,9 @@ public final class NodeScenario implements Scenario, World {
   /** The time that a side has to recover from a change, as the promise of progress gives it. */
   private static final long TO_RECOVER = Duration.ofSeconds(8).toNanos();
 
+  /** A try, and the round trips before and after it. */
+  private static final Duration TO_FIND = Timeouts.TRY.plusMillis(500);
+
   private final Simulation simulation;
   private final boolean strands;
   private final SimulatedCluster cluster;
@@ -60,6 +69,9 @@ public final class NodeScenario implements Scenario, World {
   private final Population population;
   private final SteadySides sides;
   private final Duration idleTimeout;
+  private final Duration stopTimeout;
+  private final SlowCode slowCode;
+  private final @Nullable MoveFaults moveFaults;
   private final @Nullable LastingFaults lastingFaults;
   private final Map<String, Long> killedAt = new HashMap<>();
   private @Nullable SimulatedNode draining;
@@ -95,22 +107,31 @@ public final class NodeScenario implements Scenario, World {
     } else {
       lastingFaults = simulation.random().nextInt(4) == 0 ? new LastingFaults(simulation) : null;
     }
+    stopTimeout = Duration.ofSeconds(simulation.pick(List.of(16, 30)));
+    slowCode = new SlowCode(simulation);
+    moveFaults = lastingFaults == null ? new MoveFaults(simulation) : null;
   }
 
   private void startApplication(WholeNode node) {
     SimulatedNode here = node.simulated();
     node.cluster().register(Message.class);
     var names = node.names();
-    names.keepAlive(
-        ROOM,
-        id -> new Entity(history, here, Keys.kept(ROOM, id), population.pace(), null),
-        OPTIONS);
-    names.keepAlive(
-        TWIN,
-        id -> new Entity(history, here, Keys.kept(TWIN, id), null, null),
-        OPTIONS.withIdleTimeout(idleTimeout));
-    names.keepAlive(
-        CART, id -> new Entity(history, here, Keys.kept(CART, id), null, idleTimeout), OPTIONS);
+    var options = OPTIONS.withStopTimeout(stopTimeout);
+    names.keepAlive(ROOM, id -> entity(here, ROOM, id), options);
+    names.keepAlive(TWIN, id -> entity(here, TWIN, id), options.withIdleTimeout(idleTimeout));
+    names.keepAlive(CART, id -> entity(here, CART, id), options);
+  }
+
+  /** The rooms are each other's friends in pairs, and those of the other kinds. */
+  private Entity entity(SimulatedNode node, String kind, String id) {
+    return new Entity(
+        history,
+        node,
+        Keys.kept(kind, id),
+        Keys.kept(ROOM, String.valueOf(Integer.parseInt(id) ^ 1)),
+        slowCode,
+        kind.equals(ROOM) ? population.pace() : null,
+        kind.equals(CART) ? idleTimeout : null);
   }
 
   @Override
@@ -133,6 +154,7 @@ public final class NodeScenario implements Scenario, World {
     sometimes(Duration.ofMillis(simulation.pick(List.of(200, 2_000))), this::move);
     sometimes(Duration.ofSeconds(5), this::stop);
     sometimes(Duration.ofSeconds(10), this::kill);
+    sometimes(Duration.ofMillis(500), this::lookUp);
   }
 
   @Override
@@ -143,6 +165,10 @@ public final class NodeScenario implements Scenario, World {
   @Override
   public void onHealed() {
     healed = true;
+    slowCode.end();
+    if (moveFaults != null) {
+      moveFaults.end();
+    }
     if (lastingFaults != null) {
       lastingFaults.end();
     }
@@ -162,7 +188,7 @@ public final class NodeScenario implements Scenario, World {
 
   @Override
   public Duration patience() {
-    return cluster.patience().plusSeconds(30);
+    return cluster.patience().plusSeconds(60);
   }
 
   /** Beside lasting faults come only those that excuse nothing. */
@@ -221,6 +247,16 @@ public final class NodeScenario implements Scenario, World {
 
   @Override
   public boolean mustHaveWorked(SimulatedNode sender, String name, long sentAt) {
+    return killedAt.getOrDefault(name, Long.MIN_VALUE) < sentAt - TO_RECOVER
+        && isInWorkingOrder(sender, name, sentAt);
+  }
+
+  @Override
+  public boolean mayComeBackAtOnce(SimulatedNode sender, String name, long sentAt) {
+    return REGISTERED.contains(name) && !mustHaveWorked(sender, name, sentAt);
+  }
+
+  private boolean isInWorkingOrder(SimulatedNode sender, String name, long sentAt) {
     long from = sentAt - TO_RECOVER;
     List<SimulatedNode> side = sides.sideSince(sender, from);
     var counting = side.stream().filter(node -> sides.mustCountSince(node, from)).toList();
@@ -229,8 +265,7 @@ public final class NodeScenario implements Scenario, World {
       return false;
     }
     if (KEPT.contains(name)) {
-      boolean hasHost = side.size() > 1 || sender != draining;
-      return hasHost && killedAt.getOrDefault(name, Long.MIN_VALUE) < from;
+      return side.size() > 1 || sender != draining;
     }
     Participant holder = history.holder(name);
     return holder != null && holder.hasHeldItsNameSince(sentAt) && side.contains(holder.node());
@@ -294,8 +329,28 @@ public final class NodeScenario implements Scenario, World {
   }
 
   private void move(WholeNode from, String name) {
-    String to = simulation.pick(simulation.machines()).name();
-    var _ = from.kept(Keys.kind(name), Keys.id(name)).moveTo(to);
+    Machine heir = simulation.pick(simulation.machines());
+    if (moveFaults != null
+        && simulation.random().nextInt(10) == 0
+        && history.holder(name) instanceof Participant holder
+        && slowCode.orderSlowHook(name)) {
+      moveFaults.aimAt(holder.node().machine(), heir);
+    }
+    var _ = from.kept(Keys.kind(name), Keys.id(name)).moveTo(heir.name());
+  }
+
+  /** The invariant of addressing: no application code keeps a pid from being found. */
+  private void lookUp(WholeNode from, String name) {
+    long began = simulation.now();
+    var found = from.kept(Keys.kind(name), Keys.id(name)).reach();
+    simulation.after(
+        TO_FIND,
+        () -> {
+          if (isInWorkingOrder(from.simulated(), name, began)) {
+            simulation.count("look-ups that were due");
+            check(found.isDone(), "progress: %s has not found %s in %s", from, name, TO_FIND);
+          }
+        });
   }
 
   private void stop(WholeNode from, String name) {
@@ -310,8 +365,30 @@ public final class NodeScenario implements Scenario, World {
       host.execute(
           () -> {
             killedAt.put(name, simulation.now());
-            WholeNode.of(host).processes().kill(holder.pidOn(host));
+            Script<Object> killer = self -> watchAndKill(self, holder, name);
+            WholeNode.of(host).processes().spawn(killer);
           });
+    }
+  }
+
+  /** The monitor keeps its place ahead of the kill. A young process has had no last try. */
+  private void watchAndKill(Context<Object> self, Participant holder, String name) {
+    SimulatedNode host = holder.node();
+    long began = simulation.now();
+    boolean wasAlive = holder.isAlive();
+    var _ = self.monitor(named(host, name));
+    self.processes().kill(holder.pidOn(host));
+    var signal = self.receiveSignal(_ -> true, Duration.ofSeconds(5));
+    killedAt.put(name, simulation.now());
+    if (isInWorkingOrder(host, name, began) && wasAlive && holder.wasKilledWithin(Duration.ofSeconds(5))) {
+      simulation.count("kills behind a monitor of the name");
+      simulation.guard(
+          () ->
+              check(
+                  signal.orElse(null) instanceof Down down && down.reason() == Reason.KILLED,
+                  "P2: a monitor of the name of %s got %s, and not its maker's kill",
+                  holder,
+                  signal));
     }
   }
 }
