@@ -41,7 +41,9 @@ public interface Behavior<M> {
 
   /**
    * Nothing has arrived within the {@linkplain Context#idleTimeout idle timeout}. A process that
-   * the cluster keeps alive may stop here, and loses no message that was sent to it by name.
+   * the cluster keeps alive may stop here, and loses no message that was sent to it by name. If
+   * this or its callbacks keep a sender waiting for a second, that stop is called off, so free
+   * resources in {@link #onStop}.
    */
   default void onIdle(Context<M> self) throws Exception {}
 
