@@ -107,7 +107,6 @@ final class SignalCheck {
     }
     check(
         watch.kind == Watch.Kind.CALL
-            || watch.mayBeOnSuccessor
             || now - Math.max(watch.successorSeenAt, node.awakeSince()) <= WITHIN
             || !history.isAttentive(watch.watcher),
         "P2: %s has not fired within 5 s of the end of the successor %s",
