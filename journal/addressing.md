@@ -52,3 +52,17 @@ Where the code differs from the first design:
 | `FinishingWorkTest`, the five minutes | Work that shrinks is finished. Work that goes on without shrinking ends after 30 s (`TriesTest`) |
 | `AliasesTest` | A `receive` waits 3 s and not 2. A long `onIdle` has its stop called off, and a brief one not. In a stop hook and after a last try, a registered name has no holder. A message for a hung process dies with it, which a monitor tells |
 | `WaitingSendersTest` | The stop timeout is 70 s, so that its 30 s of loading end before the last try |
+
+## The simulator
+`node` and `stranded` now draw handlers, saves, `onIdle` and stop hooks of up to 12 s, a stop timeout of 16 s so that last tries happen, and faults aimed at the two nodes of a move. Each entity greets another as it starts and as it stops. The new demands:
+
+- Without a fault, a look-up ends within 1.5 s, whatever the application does.
+- An entity's messages by name follow those of its earlier runs.
+- A watcher is told within 5 s of its target's stop hook, and of the end of a successor to which its node sends.
+- A kill by pid does not overtake its maker's monitor of the name. A drop fires its sender's monitors of the name.
+
+Three checks had to learn the new behaviour. Time in which the application holds mail up does not count towards a message's 15 s. After a last try, a message by name may pass a run that still gets messages by pid. And a drop, which excuses a `NO_CONNECTION`, can come 3.5 s after its sender's end, or at once for a registered name.
+
+A first version excused a message for 15 s after *any* slow code of its name. Short hooks are so frequent that some messages were never judged, so the holdups are now added up instead. Guessing the last try from old calls missed cases, so the checks ask each node whether it has cached a pid that has not started.
+
+Of the model's 15 mistakes, 14 are planted in `verify/planted` and caught, each within 60 seeds: twelve under their own names (a repeated send as `sent-twice`), and two as `overtaken-name` and `unfound-holder`. `drop-spares-monitor` changed no step of 60 seeds: a monitor that is still open then is on the holder, and the loss signal between the two fires it anyway. `monitor-ignores-successor` survived 200 seeds until the check followed the successor's pid.

@@ -17,7 +17,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>When it is moved, it first finishes its work: it handles all that was sent to it by name, also
  * what it has postponed, and runs the callbacks of its {@code ask} and {@code onComplete}. Then it
- * stops with {@link #MOVED}. Timers are not waited for. A message that is sent meanwhile waits a second at most, and then goes to it or to its successor.
+ * stops with {@link #MOVED}. Timers are not waited for. A message that is sent meanwhile waits a
+ * second at most, and then goes to it or to its successor.
  *
  * <p>It may be passivated, that is, stopped until its next use, by calling {@code stop()} in {@code
  * onIdle} or with {@link KeepAliveOptions#withIdleTimeout}. Neither loses a message sent by name.

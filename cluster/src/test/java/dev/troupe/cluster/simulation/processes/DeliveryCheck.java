@@ -285,7 +285,8 @@ final class DeliveryCheck {
     }
     boolean waiting = false;
     for (Watch watch : send.watches) {
-      boolean isToldOtherwise = send.undelivered && watch.watcher == send.sender && !watch.target.equals(send.target);
+      boolean isToldOtherwise =
+          send.undelivered && watch.watcher == send.sender && !watch.target.equals(send.target);
       if (watch.isOpen() && !isToldOtherwise) {
         long from = simulation.now() - FATE_WITHIN;
         check(

@@ -380,7 +380,9 @@ public final class NodeScenario implements Scenario, World {
     self.processes().kill(holder.pidOn(host));
     var signal = self.receiveSignal(_ -> true, Duration.ofSeconds(5));
     killedAt.put(name, simulation.now());
-    if (isInWorkingOrder(host, name, began) && wasAlive && holder.wasKilledWithin(Duration.ofSeconds(5))) {
+    if (isInWorkingOrder(host, name, began)
+        && wasAlive
+        && holder.wasKilledWithin(Duration.ofSeconds(5))) {
       simulation.count("kills behind a monitor of the name");
       simulation.guard(
           () ->
