@@ -24,6 +24,7 @@ import dev.troupe.process.supervision.DynamicSupervisorSpec;
 import dev.troupe.process.supervision.Supervisor;
 import dev.troupe.process.supervision.SupervisorSpec;
 import dev.troupe.state.State;
+import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Publisher;
@@ -180,6 +181,11 @@ final class RunningNode implements Node {
       Function<Saved<S>, ? extends Behavior<M>> factory,
       KeepAliveOptions options) {
     return parts.log.keepSaved(kind, type, initial, factory, options);
+  }
+
+  @Override
+  public AdmissionControl admission() {
+    return parts.topics.admission();
   }
 
   @Override

@@ -7,6 +7,9 @@ import java.util.function.Function;
 
 /** The cluster's topics, as seen from one node. */
 public interface PubSub {
+  /** This node's door for requests from outside, whether or not they lead to a topic. */
+  AdmissionControl admission();
+
   /**
    * Declares a kind of topic to which anybody may publish, and offers this node as a place to keep
    * them. Call it once on each node that should use them.

@@ -12,8 +12,15 @@ public sealed interface Receipt {
   /**
    * This request published nothing, because its node or the topic is too far behind. Try again
    * later.
+   *
+   * @param retryAfterMillis how long to wait at least. It grows while the topic stays too busy.
    */
-  record Overloaded() implements Receipt {}
+  record Overloaded(long retryAfterMillis) implements Receipt {
+    /** With the shortest wait. */
+    public Overloaded() {
+      this(20);
+    }
+  }
 
   /** This request published nothing, because the entity {@linkplain Publisher#reject would not}. */
   record Rejected(String why) implements Receipt {}

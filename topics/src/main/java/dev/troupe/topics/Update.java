@@ -22,9 +22,17 @@ public sealed interface Update<E>
    * The owner is within reach, and this is the position of its newest message.
    *
    * @param succession which epoch came before this one, if that is known
+   * @param silentMillis for how long the feed has passed on no messages, though there may have been
+   *     some. That counts against the time that a reader has to catch up before it is suspended.
    */
-  record Head<E>(String topic, Position position, @Nullable Succession succession)
+  record Head<E>(
+      String topic, Position position, @Nullable Succession succession, long silentMillis)
       implements Update<E> {
+    /** A head that follows no silence. */
+    public Head(String topic, Position position, @Nullable Succession succession) {
+      this(topic, position, succession, 0);
+    }
+
     /** A head that says nothing of earlier epochs. */
     public Head(String topic, Position position) {
       this(topic, position, null);
@@ -65,8 +73,8 @@ public sealed interface Update<E>
       implements Update<E> {}
 
   /**
-   * A fetch has to wait, since the owner is out of the reader's reach, is still copying the log
-   * after a move, or has many pages to send.
+   * A fetch has to wait, since the owner is out of the reader's reach or is still copying the log
+   * after a move. Or a live reader has not caught up in time.
    */
   record Delayed<E>(String topic) implements Update<E> {}
 }

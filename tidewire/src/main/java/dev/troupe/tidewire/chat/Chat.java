@@ -6,7 +6,6 @@ import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.node.Node;
-import dev.troupe.process.LoadShedder;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
@@ -24,12 +23,14 @@ import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
+import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Subscribers;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -88,7 +89,7 @@ public final class Chat {
 
   private final Node node;
   private final Hooks hooks;
-  private final LoadShedder shedder = new LoadShedder();
+  private final AdmissionControl admission;
   private final WatchBudget watchBudget = new WatchBudget();
   private final Exemptions exemptions = new Exemptions();
   private final Losses losses;
@@ -114,6 +115,7 @@ public final class Chat {
   public Chat(Node node, RestartLimit limit, Hooks hooks, Duration beforeAMove) {
     this.node = node;
     this.hooks = hooks;
+    admission = node.admission();
     losses = new Losses(node);
     losses.watch();
     blockages = new Blockages(node);
@@ -148,7 +150,7 @@ public final class Chat {
             users,
             UserMessage.BelongsHere::new,
             beforeAMove,
-            () -> shedder.isShedding(node.nanoTime()));
+            admission::isShedding);
     sessions = node.supervise(sessionSupervisor(limit));
     node.cluster().onOverdue(this::onOverdue);
     node.onDrain(this::drain, () -> isDraining = false);
@@ -166,6 +168,18 @@ public final class Chat {
     }
     // Clients come in a crowd when their node has died.
     return WorkClass.RECOVERY.call(() -> sessions.startChild(client));
+  }
+
+  /**
+   * The node's door. Ask once for each {@link Request.Say}, before it is sent to its session.
+   *
+   * @return the answer to give in its place, if the node is overloaded
+   */
+  public Optional<Notice.Refused> refusalOfAPost(long tag) {
+    return admission.admits()
+        ? Optional.empty()
+        : Optional.of(
+            new Notice.Refused(tag, Notice.Refusal.OVERLOADED, admission.retryAfter().toMillis()));
   }
 
   /** Whether clients may sign in here: the node is ready, and is not being drained. */
@@ -339,10 +353,6 @@ public final class Chat {
 
   Exemptions exemptions() {
     return exemptions;
-  }
-
-  LoadShedder shedder() {
-    return shedder;
   }
 
   Colocator<UserMessage> colocator() {

@@ -77,7 +77,7 @@ final class Enrolment implements Behavior<SessionMessage> {
               isSaved = true;
               awaitFeed(self, found);
             }
-            case Outcome.Replied<Answer>(Refused(var _, var why))
+            case Outcome.Replied<Answer>(Refused(var _, var why, var _))
                 when why == Refusal.TOO_MANY_ROOMS ->
                 done.completeExceptionally(
                     new IllegalStateException(

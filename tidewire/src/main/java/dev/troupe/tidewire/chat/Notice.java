@@ -2,6 +2,7 @@ package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Reason;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Receipt;
 import java.util.List;
 
 /** What a session tells its client, apart from the events of its rooms. */
@@ -45,8 +46,17 @@ public sealed interface Notice {
    */
   record Members(long tag, List<String> users, int total, boolean complete) implements Answer {}
 
-  /** The request had no effect. */
-  record Refused(long tag, Refusal why) implements Answer {}
+  /**
+   * The request had no effect.
+   *
+   * @param retryAfterMillis how long to wait before sending it again, if it met overload; else 0
+   */
+  record Refused(long tag, Refusal why, long retryAfterMillis) implements Answer {
+    /** With the shortest wait for that reason. */
+    public Refused(long tag, Refusal why) {
+      this(tag, why, why == Refusal.OVERLOADED ? new Receipt.Overloaded().retryAfterMillis() : 0);
+    }
+  }
 
   /** The request may or may not take effect. */
   record Unconfirmed(long tag, Reason reason) implements Answer {}

@@ -13,8 +13,8 @@ public sealed interface Request extends SessionMessage {
    *
    * @param key if not null, the user's posts with this key are published once, for as long as the
    *     room retains the first
-   * @param madeAt by {@link dev.troupe.process.Processes#nanoTime}. A post that has waited too long
-   *     for its session is refused, which sheds load where it enters.
+   * @param madeAt by {@link dev.troupe.process.Processes#nanoTime}. A post that has waited a second
+   *     for its session is refused.
    */
   record Say(long tag, String room, String text, @Nullable String key, long madeAt)
       implements Request {

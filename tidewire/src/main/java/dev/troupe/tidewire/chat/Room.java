@@ -20,7 +20,7 @@ record Room(Publisher<Post> topic, Hooks hooks) implements Behavior<Room.Publish
     return switch (receipt) {
       case Receipt.Accepted(var position, boolean repeat) ->
           new Notice.Accepted(tag, position, repeat);
-      case Receipt.Overloaded _ -> new Refused(tag, Refusal.OVERLOADED);
+      case Receipt.Overloaded(long millis) -> new Refused(tag, Refusal.OVERLOADED, millis);
       case Receipt.Rejected _ -> new Refused(tag, Refusal.FORBIDDEN);
       case Receipt.Unconfirmed _ -> new Notice.Unconfirmed(tag, Reason.TIMEOUT);
     };

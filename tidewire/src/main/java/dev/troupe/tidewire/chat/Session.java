@@ -415,7 +415,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   }
 
   private boolean isTooLate(Request.Say say) {
-    return chat.shedder().isTooLate(client.notHeldUpSince(say.madeAt()), chat.nanoTime());
+    return chat.nanoTime() - client.notHeldUpSince(say.madeAt()) >= Submitter.LONGEST_WAIT;
   }
 
   private Submitter submitter(Context<SessionMessage> self) {
@@ -435,8 +435,6 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       throws Exception {
     if (changes.containsKey(room)) {
       self.postpone();
-    } else if (chat.shedder().isShedding(self.processes().nanoTime())) {
-      refuse(tag, Refusal.OVERLOADED);
     } else if (admits(tag, room)) {
       var change =
           new Change(self, tag, room, reader, this::isWithheld, it -> onChanged(self, room, it));

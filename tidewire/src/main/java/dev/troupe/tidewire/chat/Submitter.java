@@ -43,8 +43,8 @@ final class Submitter {
   /** In units too. It is as much as the mailbox takes of short posts. */
   private static final int MOST_WAITING = 4096;
 
-  /** As for a post that waits in the mailbox. */
-  private static final long LONGEST_WAIT = Duration.ofSeconds(1).toNanos();
+  /** A post that has waited so long, here or in the mailbox, is refused. */
+  static final long LONGEST_WAIT = Duration.ofSeconds(1).toNanos();
 
   /** A post may never be read, as when its room is left. */
   private static final long LONGEST_WAY = Duration.ofSeconds(3).toNanos();

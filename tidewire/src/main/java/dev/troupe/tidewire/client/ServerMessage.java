@@ -44,7 +44,9 @@ record ServerMessage(JsonNode json) {
       case "watch_refused" -> new Notice.WatchRefused(text("user"));
       case "done" -> new Notice.Done(id());
       case "members" -> new Notice.Members(id(), texts("users"), number("total"), flag("complete"));
-      case "refused" -> new Notice.Refused(id(), reason(Notice.Refusal.class));
+      case "refused" ->
+          new Notice.Refused(
+              id(), reason(Notice.Refusal.class), json.path("retry_after_ms").longValue(0));
       case "unconfirmed" -> new Notice.Unconfirmed(id(), reason());
       case "error" -> {
         if (!text("reason").equals("too_fast")) {

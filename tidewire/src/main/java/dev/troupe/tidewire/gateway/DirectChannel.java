@@ -1,5 +1,7 @@
 package dev.troupe.tidewire.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -31,6 +33,14 @@ final class DirectChannel extends NioSocketChannel {
   /** Each takes up to 32 KiB, so together they take more than any client may send at once. */
   private static final int MOST_READS_AT_ONCE = 64;
 
+  /** A pause holds up the client's other requests and its pongs too, so it is short. */
+  private static final long LONGEST_PAUSE_MILLIS = 250;
+
+  /** Until when the client has been told to wait. */
+  private long awayUntil = System.nanoTime();
+
+  private boolean isPaused;
+
   /** Whether the last read found neither a byte nor the end of the stream. */
   private boolean wasDry;
 
@@ -56,11 +66,43 @@ final class DirectChannel extends NioSocketChannel {
     return wasDry && isActive();
   }
 
+  /**
+   * The client has been refused for overload. If it should still have been waiting then, nothing is
+   * read from it for a while, so its retries wait in its socket and cost the node nothing. It is
+   * for a task of the event loop.
+   */
+  void onToldToWait(long millis) {
+    long now = System.nanoTime();
+    if (now - awayUntil < 0 && !isPaused && isActive()) {
+      isPaused = true;
+      clearReadPending();
+      var _ =
+          eventLoop().schedule(this::resume, Math.min(millis, LONGEST_PAUSE_MILLIS), MILLISECONDS);
+    }
+    awayUntil = now + MILLISECONDS.toNanos(millis);
+  }
+
+  @Override
+  protected void doBeginRead() throws Exception {
+    if (!isPaused) {
+      super.doBeginRead();
+    }
+  }
+
   @Override
   protected int doReadBytes(ByteBuf into) throws Exception {
     int count = super.doReadBytes(into);
     wasDry = count == 0;
     return count;
+  }
+
+  private void resume() {
+    isPaused = false;
+    readAll(); // Or the next pause would come before the rest, and the client fall ever further
+    // behind.
+    if (isReadable()) {
+      read();
+    }
   }
 
   private boolean isReadable() {

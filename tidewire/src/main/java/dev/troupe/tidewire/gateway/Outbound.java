@@ -77,7 +77,10 @@ final class Outbound {
       case Notice.Done _ -> typed("done");
       case Notice.Members(_, var users, int total, boolean complete) ->
           typed("members").putPOJO("users", users).put("total", total).put("complete", complete);
-      case Notice.Refused(_, var why) -> typed("refused").put("reason", lowerCase(why));
+      case Notice.Refused(_, var why, long millis) -> {
+        ObjectNode refusal = typed("refused").put("reason", lowerCase(why));
+        yield millis == 0 ? refusal : refusal.put("retry_after_ms", millis);
+      }
       case Notice.Unconfirmed(_, var reason) -> typed("unconfirmed").put("reason", word(reason));
     };
   }

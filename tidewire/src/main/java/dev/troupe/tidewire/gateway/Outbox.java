@@ -187,6 +187,11 @@ final class Outbox {
     closeNow();
   }
 
+  /** See {@link DirectChannel#onToldToWait}. */
+  void onToldToWait(long millis) {
+    onEventLoop(() -> channel.onToldToWait(millis));
+  }
+
   /** Reads no more from a client that is being closed. A decoder would ask for more by itself. */
   void stopListening() {
     if (channel.config().isAutoRead()) {

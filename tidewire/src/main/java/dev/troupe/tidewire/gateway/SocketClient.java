@@ -83,6 +83,8 @@ final class SocketClient implements Client {
       forget(rooms);
     } else if (notice instanceof Notice.Left(var room)) {
       forget(List.of(room));
+    } else if (notice instanceof Notice.Refused refusal && refusal.retryAfterMillis() > 0) {
+      outbox.onToldToWait(refusal.retryAfterMillis());
     }
     outbox.send(Outbound.notice(notice, user, service.node().id().name()));
   }
@@ -129,10 +131,16 @@ final class SocketClient implements Client {
   /** Returns false if the session has yet to start. */
   boolean pass(Request request) {
     Pid<SessionMessage> started = session;
-    if (started != null) {
+    if (started == null) {
+      return false;
+    }
+    if (request instanceof Request.Say post
+        && service.chat().refusalOfAPost(post.tag()).orElse(null) instanceof Notice refusal) {
+      onNotice(refusal);
+    } else {
       started.send(request);
     }
-    return started != null;
+    return true;
   }
 
   /** The socket has closed. Either this sees the session, or {@link #onStart} sees this. */

@@ -193,6 +193,9 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
     said(room, published.position(), post.author(), post.text(), tag);
     if (device() == 0) {
       crowd.stage().witness().countHop(room, tag); // From the room to this client's user.
+      if (Ids.number(post.author()) == userNumber()) {
+        crowd.posts().onBack(tag, isSlow());
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import dev.troupe.tidewire.workload.Impact;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +27,25 @@ record Aftermath(Run run, Event fault) {
    * 10 ms or within twice the calm p99. It is null if that never happens.
    */
   @Nullable Double bystandersBack() {
+    return backAfter(fault.at(), _ -> true);
+  }
+
+  /** The same from its end, until no post is set back either. */
+  @Nullable Double calmAfterItsEnd() {
+    return backAfter(fault.until(), second -> second.setbacks() == 0);
+  }
+
+  private @Nullable Double backAfter(double from, Predicate<Totals> isAlsoCalm) {
     Double calm = Totals.millisOrNull(run.calm.latency(Totals.BYSTANDERS), 99);
     double limit = Math.max(Run.CAPACITY_P99_MILLIS, calm == null ? 0 : 2 * calm);
     int back = end();
-    while (back > (int) fault.at()
+    while (back > (int) from
+        && isAlsoCalm.test(run.bySecond.getOrDefault(back - 1, new Totals()))
         && p99(IntStream.of(back - 1), Totals.BYSTANDERS) instanceof Double millis
         && millis <= limit) {
       back--;
     }
-    return back == end() ? null : Math.max(0, back - fault.at());
+    return back == end() ? null : Math.max(0, back - from);
   }
 
   /** The p99 of joins and leaves, but for the 10 s after the start of each fault. */

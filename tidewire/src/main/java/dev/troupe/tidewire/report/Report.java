@@ -51,6 +51,7 @@ public final class Report {
     addCalm();
     addFaults();
     addHotRooms();
+    addSurges();
     json.put("above_capacity_in_calm", run.circumstances.aboveCapacity());
     conclude();
   }
@@ -211,6 +212,7 @@ public final class Report {
     if (run.hasSeparateClocks()) {
       json.set("round_trip_ms", percentiles(run.whole.latency(Totals.ROUND_TRIPS)));
     }
+    json.put("accepted_p99_ms", p99(run.whole, EnumSet.of(Series.ACCEPTED)));
     json.set("replay_ms", percentiles(run.whole.latency(EnumSet.of(Series.REPLAYED))));
     json.put("sign_in_p99_ms", p99(run.whole, Totals.SIGN_INS))
         .put("calm_sign_in_p99_ms", p99(run.whole, EnumSet.of(Series.CALM_SIGN_IN)))
@@ -358,6 +360,21 @@ public final class Report {
           .put("timed_deliveries", run.whole.hotRoom(number).getTotalCount())
           .put("bystander_p99_ms", Totals.millisOrNull(others, 99))
           .put("p99_ms", Totals.millisOrNull(run.whole.hotRoom(number), 99));
+    }
+  }
+
+  private void addSurges() {
+    for (Event.Surge event : run.workload.events(Event.Surge.class)) {
+      Collection<Totals> seconds = seconds(event.at(), event.until());
+      long messages = seconds.stream().mapToLong(Totals::messages).sum();
+      Histogram accepted = Latencies.histogram();
+      seconds.forEach(it -> accepted.add(it.latency(EnumSet.of(Series.ACCEPTED))));
+      json.withArrayProperty("surges")
+          .addObject()
+          .put("at_s", event.at())
+          .put("messages_per_node_s", messages / Math.max(1, seconds.size()) / run.workload.nodes())
+          .put("accepted_p99_ms", Totals.millisOrNull(accepted, 99))
+          .put("calm_after_s", new Aftermath(run, event).calmAfterItsEnd());
     }
   }
 

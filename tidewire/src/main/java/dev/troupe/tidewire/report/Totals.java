@@ -76,8 +76,16 @@ public final class Totals {
   /** The same, without what the nodes have used. */
   public String describeDeliveries() {
     Histogram timed = latency(TIMED);
-    return "%,10d deliveries  p99 %8.2f ms  max %8.1f ms  %5d posts set back"
-        .formatted(allDeliveries(), millis(timed, 99), millis(timed, 100), setbacks);
+    return "%,10d deliveries  p99 %8.2f ms  max %8.1f ms  %5d posts set back%s"
+        .formatted(
+            allDeliveries(),
+            millis(timed, 99),
+            millis(timed, 100),
+            setbacks,
+            setbacks == 0
+                ? ""
+                : ", p99 of the accepted %.1f ms"
+                    .formatted(millis(latency(EnumSet.of(Series.ACCEPTED)), 99)));
   }
 
   /** The latencies that the headline figures are of, in microseconds. */

@@ -37,7 +37,9 @@ public final class Latencies {
     /** From a session's start until all its rooms are live, while no event is felt. */
     CALM_SIGN_IN,
     /** The same at any other time. */
-    AFFECTED_SIGN_IN;
+    AFFECTED_SIGN_IN,
+    /** From the attempt that was accepted until the post is back at its author. */
+    ACCEPTED;
 
     /** The same size of room, affected. */
     public Series affected() {

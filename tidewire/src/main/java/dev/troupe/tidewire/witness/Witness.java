@@ -75,6 +75,14 @@ public final class Witness {
     }
   }
 
+  /** Times a post that is back at its author, from when it was due unless it was sent later. */
+  public void timeAccepted(long tag, @Nullable Long sentAt) {
+    long from = sentAt != null ? sentAt : due(tag);
+    if (from >= 0 && (!separateClocks || Stamp.node(tag) == node)) {
+      latencies.record(Series.ACCEPTED, now() - from);
+    }
+  }
+
   /** The latencies that have not been drained yet. */
   public Latencies latencies() {
     return latencies;

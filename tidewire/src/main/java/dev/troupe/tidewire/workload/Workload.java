@@ -29,6 +29,7 @@ public record Workload(
     RankBy rankBy,
     double maxPostsPerRoom,
     double presenceWatchedShare,
+    boolean ignoresRetryAfter,
     RestartLimit restartLimit,
     OptionalInt coresPerNode,
     OptionalInt memoryMibPerNode,

@@ -98,6 +98,7 @@ public final class WorkloadFile {
             fields.choice("rank_by", RankBy.SHUFFLE),
             fields.positive("max_posts_per_room_s", Double.POSITIVE_INFINITY),
             fields.share("presence_watched_share", 0),
+            fields.flag("ignore_retry_after"),
             restartLimit(fields.object("restart_limit")),
             optional(fields, "cores_per_node", 1),
             optional(fields, "memory_mib_per_node", 256),

@@ -32,6 +32,15 @@ final class Attachments {
 
     int enoughBytes;
 
+    /** Whether it has yet to answer a probe of the topic's {@link Pace}. */
+    boolean owesProbe;
+
+    long probedAt;
+    long quickestProbe = Long.MAX_VALUE;
+
+    /** As it has last said. */
+    int subscribers = 1;
+
     private Attachment(Link link, long number) {
       this.link = link;
       this.number = number;
@@ -40,8 +49,7 @@ final class Attachments {
 
   private static final Attachment[] NONE = {};
 
-  /** Never changed in place, since {@link #areMostlyPaused} reads it without the lock. */
-  private volatile Attachment[] all = NONE;
+  private Attachment[] all = NONE;
 
   /** The caller must not change the array. Later changes here do not change it either. */
   Attachment[] all() {

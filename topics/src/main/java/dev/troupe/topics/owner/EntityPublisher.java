@@ -10,7 +10,6 @@ import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Ticket;
 import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.wire.Frame;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -21,19 +20,10 @@ final class EntityPublisher<E> implements Publisher<E> {
   /** Refusing is far cheaper than a fan-out, so the entity's mailbox stays well below its bound. */
   static final int MOST_BACKLOG = 2000;
 
-  /**
-   * On a strained node a reader may wait long for its turn, and the busiest topics would overflow
-   * its mailbox meanwhile. So there each message spends so much of a second's credit.
-   */
-  private static final long COST_UNDER_STRAIN = Duration.ofMillis(1).toNanos() / 2;
-
-  private static final long CREDIT = Duration.ofSeconds(1).toNanos();
-
   private final OwnedTopic topic;
   private final Codec codec;
   private final Submissions submissions;
   private final Clock clock;
-  private long creditSpentUntil = Long.MIN_VALUE;
 
   EntityPublisher(OwnedTopic topic, Codec codec, Submissions submissions, Clock clock) {
     this.topic = topic;
@@ -58,8 +48,10 @@ final class EntityPublisher<E> implements Publisher<E> {
     Receipt receipt;
     if (findEarlier(ticket, now) instanceof Position first) {
       receipt = new Receipt.Accepted(first, true);
-    } else if (isOverloaded(now)) {
+    } else if (Engine.backlogOfCaller() > MOST_BACKLOG) {
       receipt = new Receipt.Overloaded();
+    } else if (topic.refusal(now) instanceof Receipt.Overloaded refusal) {
+      receipt = refusal;
     } else {
       receipt = new Receipt.Accepted(append(ticket.key(), message, now), false);
     }
@@ -87,19 +79,6 @@ final class EntityPublisher<E> implements Publisher<E> {
   private Position append(@Nullable Key key, E message, long now) {
     var frame = new Frame(key, message, codec);
     return act(() -> topic.publish(key, frame, now));
-  }
-
-  private boolean isOverloaded(long now) {
-    if (Engine.backlogOfCaller() > MOST_BACKLOG || topic.isAheadOfItsRelays()) {
-      return true;
-    }
-    if (submissions.isStrained()) {
-      if (creditSpentUntil > now + CREDIT) {
-        return true;
-      }
-      creditSpentUntil = Math.max(creditSpentUntil, now) + COST_UNDER_STRAIN;
-    }
-    return false;
   }
 
   /** Like a send, this is refused to an entity that has been killed or has lost its lease. */

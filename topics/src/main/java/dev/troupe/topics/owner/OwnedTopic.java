@@ -10,6 +10,7 @@ import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.owner.Attachments.Attachment;
@@ -68,6 +69,8 @@ public final class OwnedTopic implements Resource {
   /** The nodes that were attached before a move or before the seal, and have not attached since. */
   private List<NodeId> expected = List.of();
 
+  private @Nullable Pace pace;
+  private byte requests;
   private boolean isSealed;
   private long lastUsed;
   private boolean reportedUnused;
@@ -130,9 +133,20 @@ public final class OwnedTopic implements Resource {
     }
   }
 
-  /** It takes no lock, and so may be a moment out of date. */
-  boolean isAheadOfItsRelays() {
-    return attachments.areMostlyPaused();
+  /** Null if one more request may be published. */
+  Receipt.@Nullable Overloaded refusal(long now) {
+    lock.lock();
+    try {
+      if (attachments.areMostlyPaused()) {
+        return new Receipt.Overloaded();
+      }
+      if (pace == null && ++requests >= Pace.FIRST_REQUESTS) {
+        pace = new Pace(attachments, now);
+      }
+      return pace == null ? null : pace.refusal(now);
+    } finally {
+      lock.unlock();
+    }
   }
 
   Position publish(@Nullable Key key, Frame frame, long now) {
@@ -144,7 +158,7 @@ public final class OwnedTopic implements Resource {
       onUsed(now);
       for (Attachment attachment : attachments.all()) {
         if (!attachment.paused && !attachment.link.offer(attachment.number, frame)) {
-          attachment.paused = true;
+          pause(attachment);
           attachment.link.whenClear(Lane.LIVE, () -> lock.run(() -> resume(attachment)));
         }
       }
@@ -263,8 +277,13 @@ public final class OwnedTopic implements Resource {
         }
         resume(attachments.findOrAdd(from, number));
       }
+      case TopicMessage.Probed probed -> {
+        if (known != null && pace != null) {
+          pace.onProbed(known, probed.subscribers(), surroundings.clock().now());
+        }
+      }
       case TopicMessage.Detach _ -> detachIf(attachment -> attachment == known);
-      case TopicMessage.Pause _ when known != null -> known.paused = true;
+      case TopicMessage.Pause _ when known != null -> pause(known);
       case TopicMessage.Fetch fetch when known != null -> {
         known.fetch = fetch.after();
         known.isUrgent = fetch.isUrgent();
@@ -276,6 +295,14 @@ public final class OwnedTopic implements Resource {
       case TopicMessage.Pause _, TopicMessage.Fetch _ ->
           from.send(new TopicMessage.Ended(number, null, false));
     }
+  }
+
+  /**
+   * The relay is told at once, however congested the lane is, since its readers have a deadline.
+   */
+  private static void pause(Attachment attachment) {
+    attachment.paused = true;
+    attachment.link.send(new TopicMessage.Paused(attachment.number, 0));
   }
 
   private void resume(Attachment attachment) {

@@ -26,7 +26,7 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
       cursor.onMessage(entry.position());
       tellEvents(delivery);
       sendIfNext(entry, delivery);
-      fetchIfBehind();
+      fetchIfBehind(0);
     }
   }
 
@@ -35,14 +35,27 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
     if (hasRoom()) {
       cursor.onHead(head.position(), head.succession());
       tellEvents(delivery);
-      fetchIfBehind();
+      fetchIfBehind(head.silentMillis());
     }
+  }
+
+  /** The silence before such a head is of its own making. */
+  @Override
+  void onOwnHead(Update.Head<Object> head, Delivery delivery) {
+    onHead(new Update.Head<>(head.topic(), head.position(), head.succession()), delivery);
+  }
+
+  /** It has as much mail as it can take, so it is not waiting for any. */
+  @Override
+  void onStillLagging(long nanos, Delivery delivery) {
+    cursor.dropDeadline();
   }
 
   @Override
   void suspend(Event.Suspended<Object> suspension, Delivery delivery) {
     if (cursor.onSuspended()) {
       delivery.send(process, suspension, toMessage);
+      keepDeadline(0);
     }
   }
 
@@ -57,7 +70,7 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
     }
     cursor.onPageEnd(page.head());
     tellEvents(delivery);
-    fetchIfBehind();
+    fetchIfBehind(0);
   }
 
   @Override
@@ -65,6 +78,7 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
     if (!hasLeft()) {
       cursor.onDelayed();
       tellEvents(delivery);
+      keepDeadline(0);
     }
   }
 
@@ -100,7 +114,17 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
     delivery.send(process, entry, entry.weight(), open, toMessage);
   }
 
-  private void fetchIfBehind() {
+  private void keepDeadline(long silentMillis) {
+    cursor.keepDeadline(() -> relay().kind.afterPatience(silentMillis, this::onDeadline));
+  }
+
+  private void onDeadline() {
+    Relay relay = relay();
+    relay.execute(() -> onDelayed(new Update.Delayed<>(relay.id), new Delivery(relay.kind.engine)));
+  }
+
+  private void fetchIfBehind(long silentMillis) {
+    keepDeadline(silentMillis);
     if (hasRoom() && cursor.beginFetch() instanceof Position after) {
       cursor.workClass().run(() -> relay().fetch(after, this, cursor.doubtsItsEpoch()));
     }

@@ -1,5 +1,6 @@
 package dev.troupe.topics.relay;
 
+import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Update;
@@ -65,6 +66,14 @@ final class FeedSubscriber extends Subscriber {
     if (!suspended) {
       suspended = true;
       delivery.send(process, suspension, toMessage);
+    }
+  }
+
+  /** Its readers cannot know that it is behind. */
+  @Override
+  void onStillLagging(long nanos, Delivery delivery) {
+    if (nanos >= Upstream.SUSPEND_AFTER) {
+      onSuspended(new Event.Suspended<>(relay().id, Reason.TIMEOUT), delivery);
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.troupe.topics.relay;
 
 import dev.troupe.process.WorkClass;
-import dev.troupe.process.time.Alarm;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.wire.TopicMessage;
 import java.util.ArrayList;
@@ -42,9 +41,6 @@ final class Fetches {
     /** While this is the open fetch's number, one of them must not be served by that fetch. */
     private long tooLateFor = -1;
 
-    /** How often they have been found waiting. Negative once they have been told of the delay. */
-    private int looks;
-
     private Group(Position after) {
       this.after = after;
     }
@@ -72,9 +68,6 @@ final class Fetches {
   /** Those who wait for the owner to copy their page from its predecessor. */
   private final List<Group> putOff = new ArrayList<>(0);
 
-  /** The relay's next call of {@link #takeOverdue}, if one is due. */
-  @Nullable Alarm nextLook;
-
   private @Nullable Group open;
   private long opened;
 
@@ -83,7 +76,6 @@ final class Fetches {
     Group group = groupAt(after);
     group.waiters.add(waiter);
     group.isUrgent |= isUrgent;
-    group.looks = Math.max(0, group.looks);
     if (needsNews) {
       group.tooLateFor = opened;
     }
@@ -181,22 +173,6 @@ final class Fetches {
     waiting.values().forEach(group -> all.addAll(group.waiters));
     putOff.forEach(group -> all.addAll(group.waiters));
     return all;
-  }
-
-  /** Those for whom live work waits, and who have now been found waiting so many times. */
-  List<PageWaiter> takeOverdue(int mostLooks) {
-    var groups = new ArrayList<>(byArrival);
-    if (open != null) {
-      groups.add(open);
-    }
-    var overdue = new ArrayList<PageWaiter>();
-    for (Group group : groups) {
-      if (group.isUrgent && group.looks >= 0 && ++group.looks >= mostLooks) {
-        group.looks = -1;
-        overdue.addAll(group.waiters);
-      }
-    }
-    return overdue;
   }
 
   void dropThoseGone() {

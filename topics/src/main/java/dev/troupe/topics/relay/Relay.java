@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -43,11 +44,6 @@ final class Relay extends Upstream {
 
   private static final long BETWEEN_LOOKS_AT_LAGGARDS = Duration.ofMillis(10).toNanos();
   private static final long BETWEEN_ASKS_DURING_A_COPY = Duration.ofMillis(20).toNanos();
-
-  /** Who has waited 3 to 4 s for a page is told. */
-  private static final int LOOKS_UNTIL_DELAYED = 4;
-
-  private static final long BETWEEN_LOOKS_AT_WAITERS = Duration.ofSeconds(1).toNanos();
 
   /** A page is handed out in slices of about so many messages. */
   private static final int MESSAGES_A_SLICE = 16 * SLICE;
@@ -92,7 +88,7 @@ final class Relay extends Upstream {
       }
       subscribers[size++] = subscriber;
       kind.table.subscribers.increment();
-      tellWhereItStands(subscriber);
+      tellWhereItStands(subscriber, 0);
     }
     retireIfUnused();
   }
@@ -112,12 +108,13 @@ final class Relay extends Upstream {
     retireIfUnused();
   }
 
-  void tellWhereItStands(Subscriber subscriber) {
+  /** The subscriber has been passed over for {@code silentFor} nanoseconds. */
+  void tellWhereItStands(Subscriber subscriber, long silentFor) {
     var delivery = new Delivery(kind.engine);
-    if (isAttached()) {
-      subscriber.onOwnHead(head(), delivery);
-    } else if (suspension() instanceof Reason reason) {
+    if (suspension() instanceof Reason reason) {
       subscriber.onSuspended(new Event.Suspended<>(id, reason), delivery);
+    } else if (isAttached()) {
+      subscriber.onOwnHead(head(silentFor), delivery);
     } else {
       headIsOwed = true;
     }
@@ -200,6 +197,8 @@ final class Relay extends Upstream {
         case TopicMessage.Head head -> onHead(head);
         case TopicMessage.Page page -> onPage(page);
         case TopicMessage.NotYet _ -> onNotYet();
+        case TopicMessage.Paused notice -> onSilence(notice.nanosAgo());
+        case TopicMessage.Probe probe -> onProbe(probe);
         case TopicMessage.Ended ended -> onEnded(ended);
       }
     }
@@ -249,13 +248,15 @@ final class Relay extends Upstream {
     }
   }
 
-  private Update.Head<Object> head() {
-    return new Update.Head<>(id, new Position(epoch, offset), succession);
+  private Update.Head<Object> head(long silentFor) {
+    long millis = TimeUnit.NANOSECONDS.toMillis(silentFor);
+    return new Update.Head<>(id, new Position(epoch, offset), succession, millis);
   }
 
   private void onHead(TopicMessage.Head message) {
     Position head = message.position();
     boolean news = headIsOwed || head.epoch() != epoch || head.offset() != offset;
+    long silentFor = silentFor();
     WorkClass workClass = onAttached();
     headIsOwed = false;
     epoch = head.epoch();
@@ -266,11 +267,17 @@ final class Relay extends Upstream {
           attachment(), new HeadRequest.Reply(head, Objects.requireNonNull(link()).node()));
     }
     if (news && size > 0) {
-      Update.Head<Object> update = head();
+      Update.Head<Object> update = head(silentFor);
       workClass.run(
           () -> inSlices(subscriberList(), (each, delivery) -> each.onHead(update, delivery)));
     }
     sendFetch();
+  }
+
+  private void onProbe(TopicMessage.Probe probe) {
+    Link owner = Objects.requireNonNull(link());
+    var answer = new TopicMessage.Probed(name(), probe.attachment(), size);
+    kind.afterReadersTurns(() -> owner.send(answer));
   }
 
   private void onPage(TopicMessage.Page answer) {
@@ -322,9 +329,6 @@ final class Relay extends Upstream {
 
   private void sendFetch() {
     if (fetches != null && fetches.isEmpty()) {
-      if (fetches.nextLook != null) {
-        fetches.nextLook.cancel();
-      }
       fetches = null;
       retireIfUnused();
     } else if (fetches != null
@@ -333,25 +337,6 @@ final class Relay extends Upstream {
       int bytes = next.enoughBytes();
       Objects.requireNonNull(link())
           .send(new TopicMessage.Fetch(name(), attachment(), next.after, next.isUrgent, bytes));
-      lookAtWaitersLater(fetches);
-    }
-  }
-
-  private void lookAtWaitersLater(Fetches all) {
-    if (all.nextLook == null) {
-      all.nextLook = after(BETWEEN_LOOKS_AT_WAITERS, () -> lookAtWaiters(all));
-    }
-  }
-
-  /** A page may stand in line for long, here or at the owner, although the owner is in reach. */
-  private void lookAtWaiters(Fetches all) {
-    all.nextLook = null;
-    if (all == fetches && isAttached()) {
-      lookAtWaitersLater(all);
-      var delayed = new Update.Delayed<>(id);
-      inSlices(
-          all.takeOverdue(LOOKS_UNTIL_DELAYED),
-          (waiter, delivery) -> waiter.onDelayed(delayed, delivery));
     }
   }
 

@@ -3,8 +3,10 @@ package dev.troupe.topics.relay;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.process.Pid;
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.time.Alarm;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Feed;
 import dev.troupe.topics.From;
@@ -22,6 +24,7 @@ import dev.troupe.topics.wire.TopicName;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -95,6 +98,20 @@ public final class RelayKind {
   /** See {@link Relay#expectFetch}. */
   void expectFetch(String id, BooleanSupplier isStillComing) {
     withRelay(id, relay -> relay.expectFetch(isStillComing));
+  }
+
+  /**
+   * Runs a task behind the turns of the subscribers that have mail now, and of the readers that
+   * those forward to. It waits for no reader that blocks, or that has more mail than a turn takes.
+   */
+  void afterReadersTurns(Runnable task) {
+    engine.execute(WorkClass.LIVE, () -> engine.execute(() -> engine.execute(task)));
+  }
+
+  /** Runs a task, as a signal, when a live reader whose feed was silent so long has to be told. */
+  Alarm afterPatience(long silentMillis, Runnable task) {
+    long left = Upstream.SUSPEND_AFTER - TimeUnit.MILLISECONDS.toNanos(Math.max(0, silentMillis));
+    return engine.clock().after(Math.max(0, left), () -> engine.execute(WorkClass.SIGNAL, task));
   }
 
   Update<Object> open(String id, Entry entry) {

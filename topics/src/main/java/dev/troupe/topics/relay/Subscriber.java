@@ -10,6 +10,7 @@ import dev.troupe.topics.Event;
 import dev.troupe.topics.Feed;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.wire.Entry;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,8 @@ abstract sealed class Subscriber extends Watch implements Feed
     permits FeedSubscriber, CheckedSubscriber {
   private static final int GONE = -1;
 
-  /** About a second of them. Other mail may keep a mailbox from ever being nearly empty. */
-  private static final int LOOKS_FOR_MUCH_ROOM = 100;
+  /** Other mail may keep a mailbox from ever being nearly empty. */
+  private static final long LONGEST_WAIT_FOR_MUCH_ROOM = Duration.ofSeconds(1).toNanos();
 
   final AnyPid<Object> process;
   private volatile @Nullable Relay relay;
@@ -33,7 +34,9 @@ abstract sealed class Subscriber extends Watch implements Feed
   private @Nullable String name;
   private int index = GONE;
   private boolean lagging;
-  private byte looks;
+
+  /** Null once it has been told where the topic stands. */
+  private @Nullable Long laggingSince;
 
   /** The weight of the message for which it had no room. */
   private int bytesAwaited;
@@ -57,6 +60,9 @@ abstract sealed class Subscriber extends Watch implements Feed
   boolean hasUnreadHead() {
     return false;
   }
+
+  /** It has been sent nothing for so many nanoseconds. */
+  abstract void onStillLagging(long nanos, Delivery delivery);
 
   /** There is room to tell it. */
   abstract void suspend(Event.Suspended<Object> suspended, Delivery delivery);
@@ -129,6 +135,7 @@ abstract sealed class Subscriber extends Watch implements Feed
   final void lag() {
     if (!lagging) {
       lagging = true;
+      laggingSince = laggingSince != null ? laggingSince : relay().kind.engine.nanoTime();
       relay().onLagging(this);
     }
   }
@@ -138,20 +145,23 @@ abstract sealed class Subscriber extends Watch implements Feed
     if (hasLeft()) {
       return;
     }
+    long laggingFor = relay().kind.engine.nanoTime() - Objects.requireNonNull(laggingSince);
     if (untoldSuspension != null) {
       onSuspended(untoldSuspension, delivery);
+    } else {
+      onStillLagging(laggingFor, delivery);
     }
     lagging = false;
-    looks = (byte) Math.min(LOOKS_FOR_MUCH_ROOM, looks + 1);
-    boolean hasWaitedEnough = looks == LOOKS_FOR_MUCH_ROOM || Fit.isNearlyEmpty(process);
+    boolean hasWaitedEnough =
+        laggingFor >= LONGEST_WAIT_FOR_MUCH_ROOM || Fit.isNearlyEmpty(process);
     if (untoldSuspension != null
         || !hasWaitedEnough
         || Fit.of(process, bytesAwaited) == Fit.LATER) {
       lag();
     } else if (hasRoom()) {
       bytesAwaited = 0;
-      looks = 0;
-      relay().tellWhereItStands(this);
+      laggingSince = null;
+      relay().tellWhereItStands(this, laggingFor);
     }
   }
 
@@ -162,7 +172,7 @@ abstract sealed class Subscriber extends Watch implements Feed
           () -> {
             if (!hasLeft()) {
               onRepeat();
-              joined.tellWhereItStands(this);
+              joined.tellWhereItStands(this, 0);
             }
           });
     }

@@ -1,5 +1,6 @@
 package dev.troupe.topics.runtime;
 
+import dev.troupe.topics.admission.Door;
 import dev.troupe.topics.relay.RelayTable;
 import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.wire.Answer;
@@ -15,6 +16,7 @@ record Dispatcher(
     Map<String, LocalKind> kinds,
     RelayTable relays,
     Submissions submissions,
+    Door door,
     Links links,
     OwedLists lists)
     implements Link.Listener {
@@ -40,6 +42,11 @@ record Dispatcher(
   @Override
   public void onOutcome(TopicMessage.Outcome outcome) {
     submissions.onReceipt(outcome.ticket(), outcome.receipt());
+  }
+
+  @Override
+  public void onPong(Link from, long round) {
+    door.onPong(from, round);
   }
 
   @Override

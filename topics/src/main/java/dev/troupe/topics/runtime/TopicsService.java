@@ -8,12 +8,14 @@ import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.runtime.Engine;
+import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Numbering;
 import dev.troupe.topics.PubSub;
 import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Retention;
 import dev.troupe.topics.Topics;
+import dev.troupe.topics.admission.Door;
 import dev.troupe.topics.log.LogStore;
 import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.owner.OwnedTopic;
@@ -61,6 +63,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
   private final Resources names;
   private final RelayTable relays;
   private final SharedSurveys surveys;
+  private final Door door;
   private final OpenRequests requests = new OpenRequests();
   private final Map<String, LocalKind> kinds = new ConcurrentHashMap<>();
 
@@ -93,9 +96,16 @@ public final class TopicsService implements PubSub, AutoCloseable {
             engine, codec, links, new LogStore(retention, engine.clock()), submissions, random);
     relays = new RelayTable(engine);
     surveys = new SharedSurveys(engine);
-    links.serve(streams, new Dispatcher(kinds, relays, submissions, links, new OwedLists(engine)));
+    door = new Door(engine, links);
+    links.serve(
+        streams, new Dispatcher(kinds, relays, submissions, door, links, new OwedLists(engine)));
     names.onReviving(links.searches()::onReviving);
     names.onDrain(links::announceDrain);
+  }
+
+  @Override
+  public AdmissionControl admission() {
+    return door;
   }
 
   @Override

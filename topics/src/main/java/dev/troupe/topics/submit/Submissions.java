@@ -107,11 +107,6 @@ public final class Submissions {
     }
   }
 
-  /** Whether queues are building up, though perhaps only for a moment. */
-  public boolean isStrained() {
-    return placesTaken.get() > PLACES / 8;
-  }
-
   public int openCount() {
     return open.size();
   }

@@ -66,6 +66,8 @@ public interface Link {
 
     void onOutcome(TopicMessage.Outcome outcome);
 
+    void onPong(Link from, long round);
+
     void onCopied(TopicMessage.Copied copied);
 
     void onQuestion(Question question, Reply reply);

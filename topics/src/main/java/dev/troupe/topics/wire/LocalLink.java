@@ -46,6 +46,8 @@ final class LocalLink implements Link {
       case TopicMessage.Draining _,
           TopicMessage.DrainHeard _,
           TopicMessage.Searching _,
+          TopicMessage.Ping _,
+          TopicMessage.Pong _,
           TopicMessage.Time _ -> {}
       case TopicMessage.Asked _, TopicMessage.Answered _ ->
           throw new IllegalArgumentException("Questions go through ask()");

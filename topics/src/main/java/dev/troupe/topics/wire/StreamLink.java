@@ -201,6 +201,8 @@ final class StreamLink implements Link, Receiver {
 
   private void onMessage(TopicMessage message) {
     switch (message) {
+      case TopicMessage.Paused paused ->
+          listener.onToRelay(new TopicMessage.Paused(paused.attachment(), stream.lag()));
       case TopicMessage.ToRelay toRelay -> listener.onToRelay(toRelay);
       case TopicMessage.ToOwner toOwner -> listener.onToOwner(this, toOwner);
       case TopicMessage.Outcome outcome -> listener.onOutcome(outcome);
@@ -211,6 +213,8 @@ final class StreamLink implements Link, Receiver {
       }
       case TopicMessage.DrainHeard(boolean isDraining) -> peerHasHeardOfDrain = isDraining;
       case TopicMessage.Searching(boolean isSearching) -> peerIsSearching = isSearching;
+      case TopicMessage.Ping(long round) -> send(new TopicMessage.Pong(round));
+      case TopicMessage.Pong(long round) -> listener.onPong(this, round);
       case TopicMessage.Time(long micros) -> time.onHeard(micros);
       case TopicMessage.Asked(long number, Question question) ->
           listener.onQuestion(question, new StreamReply(this, number));

@@ -38,6 +38,9 @@ public sealed interface TopicMessage {
   /** The relay has more frames queued than it should. The owner leaves out the next ones. */
   record Pause(TopicName topic, long attachment) implements ToOwner {}
 
+  /** Answers a {@link Probe}, and says how many subscribers the relay has. */
+  record Probed(TopicName topic, long attachment, int subscribers) implements ToOwner {}
+
   record Detach(TopicName topic, long attachment) implements ToOwner {}
 
   /**
@@ -54,6 +57,16 @@ public sealed interface TopicMessage {
 
   record Head(long attachment, Position position, Update.@Nullable Succession succession)
       implements ToRelay {}
+
+  /**
+   * The owner leaves out the frames from here on, until its next {@link Head}.
+   *
+   * @param nanosAgo how long this may have been on its way. The receiving link fills it in.
+   */
+  record Paused(long attachment, long nanosAgo) implements ToRelay {}
+
+  /** Asks for {@link Probed} once the readers have had their turns for the frames before it. */
+  record Probe(long attachment) implements ToRelay {}
 
   /** Messages that follow {@code after}, and the offset of the owner's newest. */
   record Page(long attachment, Position after, long head, List<Bytes> messages)
@@ -84,6 +97,11 @@ public sealed interface TopicMessage {
 
   /** Whether the sender has relays that are not attached. See {@link Searches}. */
   record Searching(boolean isSearching) implements TopicMessage {}
+
+  /** Asks for a {@link Pong} at once, to time the live lane's queues. */
+  record Ping(long round) implements TopicMessage {}
+
+  record Pong(long round) implements TopicMessage {}
 
   /** See {@link LatestTime}. */
   record Time(long micros) implements TopicMessage {}

@@ -90,37 +90,10 @@ class OverloadTest {
   }
 
   @Test
-  void onAStrainedNodeATopicIsRefusedOnceItHasSpentItsCredit() {
-    strainTheOwner();
-
-    assertThat(submitAtOnce(1_000, "word")).hasOnlyElementsOfType(Receipt.Accepted.class);
-    assertThat(submitAtOnce(1_000, "word")).hasOnlyElementsOfType(Receipt.Accepted.class);
-    assertThat(submitAtOnce(1_000, "word")).contains(new Receipt.Overloaded());
-    assertRecoversAndHasPublishedOnlyTheAccepted();
-  }
-
-  @Test
-  void withoutStrainATopicNeedsNoCredit() {
+  void burstsAreNotRefused() {
     for (int i = 0; i < 3; i++) {
       assertThat(submitAtOnce(1_000, "word")).hasOnlyElementsOfType(Receipt.Accepted.class);
     }
-  }
-
-  /** Leaves it with 2,100 open requests, to a topic whose node does not answer for a second. */
-  private void strainTheOwner() {
-    TopicName other = TopicName.room("other");
-    cluster.place(other, 0);
-    cluster.post(OWNER, other, "hello");
-    cluster.machine(0).node().pause(ofSeconds(1));
-    var topic = TopicsNode.of(cluster.machine(OWNER).node()).entityTopic(other);
-    var post = new Post(other.toString(), 0, Room.FORBIDDEN);
-    cluster.nodes.run(
-        OWNER,
-        _ -> {
-          for (int i = 0; i < 2_100; i++) {
-            var _ = topic.submit(null, ticket -> new Room.Say(post, ticket));
-          }
-        });
   }
 
   private Network.Damage stallTheWayTo(int... machines) {

@@ -8,7 +8,6 @@ import dev.troupe.topics.From;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,31 +116,6 @@ class PublishingTest {
 
     assertThat(receipts.subList(0, 10)).containsOnly(new Receipt.Overloaded());
     assertThat(receipts.subList(10, 2011)).hasOnlyElementsOfType(Receipt.Accepted.class);
-  }
-
-  @Test
-  void onAStrainedNodeABusyTopicRefusesOnceItsCreditIsSpent() {
-    TopicName silent = TopicName.room("silent");
-    cluster.place(LOBBY, 0);
-    cluster.place(silent, 1);
-    cluster.post(0, LOBBY, "first");
-    cluster.post(0, silent, "first");
-    cluster.machine(1).crash();
-    IntStream.range(0, 4000)
-        .forEach(i -> cluster.submit(cluster.machine(0).node(), silent, null, "unanswered " + i));
-    cluster.simulation().runFor(Duration.ofMillis(50));
-
-    long began = cluster.simulation().now();
-    long accepted =
-        IntStream.range(0, 5)
-            .mapToObj(_ -> submitAtOnce(1000))
-            .flatMap(List::stream)
-            .map(cluster::await)
-            .filter(Receipt.Accepted.class::isInstance)
-            .count();
-
-    long earned = (cluster.simulation().now() - began) / 500_000;
-    assertThat(accepted).isBetween(2001L, 2001 + earned).isLessThan(3000);
   }
 
   /** All are in the lobby's mailbox before it handles the first. */

@@ -1,0 +1,29 @@
+package dev.troupe.topics;
+
+import java.time.Duration;
+
+/**
+ * A node's door: it refuses requests before they queue anywhere, while work waits too long for the
+ * node's workers or its network. Thread-safe.
+ *
+ * <p>A hiccup does not close it. It admits all until a probe through those queues has waited over
+ * 40 ms for a quarter of a second, or for 8,192 requests. Then it admits as many requests as keep
+ * that wait at about 15 ms. A process that blocks or is behind by itself does not count, and
+ * neither does another node as long as any answers quickly.
+ */
+public interface AdmissionControl {
+  /**
+   * Whether to take on a request. Call it once for each, where it enters the node and before it is
+   * sent to any process. A refusal costs a lock and a look at the clock.
+   */
+  boolean admits();
+
+  /**
+   * How long a client that is refused now should wait: from 20 ms to 30 s, and about as long as the
+   * overload has lasted. Retries that come sooner do no harm beyond what it costs to refuse them.
+   */
+  Duration retryAfter();
+
+  /** Whether it has refused a request in the last second, so that work which can wait should. */
+  boolean isShedding();
+}

@@ -1,0 +1,95 @@
+package dev.troupe.topics.admission;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Before one queue that serves 50,000 requests a second, in virtual time. */
+class AdmissionWindowTest {
+  private static final long COST = 20_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private record Spell(long admitted, long refused, Duration longestWait) {}
+
+  private final AdmissionWindow window = new AdmissionWindow(ofMillis(40), ofMillis(8), 16, 0);
+  private final Random random = new Random(1);
+  private long now;
+  private long idleAt;
+  private long probeEndsAt = NEVER;
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1.2, 3, 40})
+  void overloadKeepsTheQueueBusyAndShort(double load) {
+    offer(0.5, ofSeconds(1));
+    assertThat(offer(load, ofSeconds(3)).longestWait()).isLessThan(ofSeconds(2));
+
+    Spell spell = offer(load, ofSeconds(5));
+
+    assertThat(spell.admitted()).isBetween(240_000L, 255_000L);
+    assertThat(spell.longestWait()).isLessThan(ofMillis(30));
+  }
+
+  @Test
+  void aShortStallRefusesNothing() {
+    offer(0.5, ofSeconds(1));
+    idleAt = now + ofMillis(100).toNanos();
+
+    assertThat(offer(0.5, ofSeconds(2)).refused()).isZero();
+  }
+
+  @Test
+  void norDoesALongPauseOfTheWholeNode() {
+    offer(0.5, ofSeconds(1));
+    now += ofSeconds(2).toNanos();
+    idleAt = now + ofMillis(100).toNanos();
+
+    assertThat(offer(0.5, ofSeconds(2)).refused()).isZero();
+  }
+
+  @Test
+  void retriesArePutOffAsOverloadLastsAndAllIsAdmittedOnceItEnds() {
+    offer(3, ofSeconds(1));
+    assertThat(window.retryAfter()).isLessThan(ofSeconds(1));
+    offer(3, ofSeconds(20));
+    assertThat(window.retryAfter()).isBetween(ofSeconds(10), ofSeconds(20));
+    offer(3, ofSeconds(40));
+    assertThat(window.retryAfter()).isBetween(ofSeconds(29), ofSeconds(30));
+
+    offer(0.5, ofMillis(100));
+    assertThat(offer(0.5, ofSeconds(1)).refused()).isZero();
+    assertThat(window.isShedding(now)).isFalse();
+    assertThat(window.retryAfter()).isEqualTo(AdmissionWindow.SOONEST_RETRY);
+  }
+
+  /** {@code load} is a multiple of what the queue serves. */
+  private Spell offer(double load, Duration time) {
+    long admitted = 0;
+    long refused = 0;
+    long longestWait = 0;
+    for (long end = now + time.toNanos(); now < end; ) {
+      now += (long) (random.nextExponential() * COST / load);
+      if (probeEndsAt <= now) {
+        window.endProbe(probeEndsAt, 0);
+        probeEndsAt = NEVER;
+      }
+      idleAt = Math.max(idleAt, now);
+      if (window.admits(now)) {
+        admitted++;
+        idleAt += COST;
+        longestWait = Math.max(longestWait, idleAt - now);
+      } else {
+        refused++;
+      }
+      if (window.beginProbe(now)) {
+        probeEndsAt = idleAt;
+      }
+    }
+    return new Spell(admitted, refused, Duration.ofNanos(longestWait));
+  }
+}
