@@ -204,6 +204,9 @@ abstract class KeptName extends Enrolment {
       addCacher(summons.asker().node());
     }
     summons.asker().reply(here);
+    if (succession instanceof Successor successor) {
+      successor.onOfferedTo(summons.asker().node());
+    }
     return true;
   }
 

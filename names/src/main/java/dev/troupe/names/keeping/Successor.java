@@ -1,5 +1,9 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.names.wire.Question;
+import dev.troupe.process.NodeId;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.resource.Resource;
 import dev.troupe.names.wire.Answer;
@@ -14,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Successor implements Succession {
   private final Ward ward;
+  private final Set<NodeId> senders = new LinkedHashSet<>(0);
   private Worker.Unstarted next;
 
   Successor(Ward ward) {
@@ -29,9 +34,16 @@ final class Successor implements Succession {
     return next.worker();
   }
 
+  /** That node has been given its pid, and is to hold heavy senders back until the start. */
+  void onOfferedTo(NodeId node) {
+    senders.add(node);
+    ward.keeper.site.tell(node, new Question.Unstarted(ward.name(), true));
+  }
+
   Worker start(Hold hold, @Nullable Resource resource) {
     Worker worker = worker();
     next.start(hold, resource);
+    senders.forEach(node -> ward.keeper.site.tell(node, new Question.Unstarted(ward.name(), false)));
     return worker;
   }
 

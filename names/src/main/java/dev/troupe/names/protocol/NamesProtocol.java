@@ -29,6 +29,9 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
   public interface Cache {
     /** Stops sending by this name to {@code holder}; {@code then} is a step after the last send. */
     void recall(NodeId holder, String name, Runnable then);
+
+    /** See {@link Question.Unstarted}. */
+    default void setUnstarted(NodeId holder, String name, boolean isSo) {}
   }
 
   public final Site site;
@@ -108,6 +111,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
           keeper.aliases.confirm(asker, name, caching);
       case Question.Recall(String name) ->
           cache.recall(from, name, () -> asker.reply(Answer.Plain.YES));
+      case Question.Unstarted(String name, boolean isSo) -> cache.setUnstarted(from, name, isSo);
       case Question.StillWanted _ -> throw new IllegalStateException("a conversation answers this");
     }
   }

@@ -27,6 +27,9 @@ final class Binding extends Watch implements Slot {
   /** The holder has died or is out of reach. */
   private volatile boolean lost;
 
+  /** Null unless the holder is a successor that has not started. */
+  private volatile @Nullable HeavySenders heavySenders;
+
   /** What waits for the last sender to leave. The lock guards it. */
   private @Nullable Runnable onStill;
 
@@ -63,6 +66,33 @@ final class Binding extends Watch implements Slot {
     if ((int) STATE.getAndAdd(this, -1) == CLOSED + 1) {
       runIfStill();
     }
+  }
+
+  /** The caller has sent a message of this weight. */
+  void count(int bytes) {
+    if (heavySenders instanceof HeavySenders counted) {
+      counted.count(bytes);
+    }
+  }
+
+  /** May block the caller, after its send. */
+  void pace() {
+    holder.pace();
+    if (heavySenders instanceof HeavySenders counted) {
+      counted.holdBack(routes.router.engine, holder);
+    }
+  }
+
+  boolean isUnstarted() {
+    return heavySenders != null;
+  }
+
+  /** Only the protocol's thread calls this. */
+  void setUnstarted(boolean unstarted) {
+    if (heavySenders instanceof HeavySenders counted) {
+      counted.onStarted();
+    }
+    heavySenders = unstarted ? new HeavySenders() : null;
   }
 
   /** Lets no more senders in, and runs {@code then} when those inside have left. */

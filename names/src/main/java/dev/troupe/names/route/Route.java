@@ -59,6 +59,7 @@ public abstract class Route<M> extends Destination<M> {
     try {
       extendCallersTrail(binding);
       binding.holder.deliver(message, bytes);
+      binding.count(bytes);
       return true;
     } finally {
       binding.leave();
@@ -94,7 +95,7 @@ public abstract class Route<M> extends Destination<M> {
   public final void pace() {
     Binding binding = binding();
     if (binding != null) {
-      binding.holder.pace();
+      binding.pace();
     } else if (routes.slot(id) instanceof Lobby lobby && lobby.getInTurn(lobby::isCongested)) {
       lobby.holdBack();
     }
@@ -182,6 +183,7 @@ public abstract class Route<M> extends Destination<M> {
         if (outbox == null || !outbox.holds(binding.holder)) {
           extendCallersTrail(binding);
           mail.deliver(binding.holder, callersNumber(), message, bytes);
+          binding.count(bytes);
           return;
         }
         // With the holder known, a message that cannot be encoded fails in its sender.
@@ -235,7 +237,7 @@ public abstract class Route<M> extends Destination<M> {
   /** Whether this process of this node holds the name. */
   protected final boolean isHeldBy(AnyPid<?> process) {
     Binding binding = binding();
-    return binding != null
+    return binding != null && !binding.isUnstarted()
         ? binding.holder == process
         : process.engine() == engine() && engine().holds(process, name());
   }

@@ -41,6 +41,11 @@ public final class Router {
     routes(Keys.kind(name)).recall(node, Keys.id(name), then);
   }
 
+  /** Says whether the holder on {@code node} is a successor that has yet to start. */
+  public void setUnstarted(NodeId node, String name, boolean unstarted) {
+    routes(Keys.kind(name)).bindingsTo(node, Keys.id(name)).forEach(it -> it.setUnstarted(unstarted));
+  }
+
   /** Fails all that waits for a holder. Call it once the resolver fails every new search. */
   public void close() {
     byKind.values().forEach(Routes::close);

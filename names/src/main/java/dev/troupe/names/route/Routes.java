@@ -101,13 +101,18 @@ public final class Routes {
     slots.remove(id, slot);
   }
 
-  void recall(NodeId node, String id, Runnable then) {
+  List<Binding> bindingsTo(NodeId node, String id) {
     // In this order, since a binding gets its slot before it leaves the list.
     List<Binding> bindings = new ArrayList<>(listed.getOrDefault(id, List.of()));
     if (slots.get(id) instanceof Binding bound) {
       bindings.add(bound);
     }
     bindings.removeIf(binding -> !binding.holder.node().equals(node));
+    return bindings;
+  }
+
+  void recall(NodeId node, String id, Runnable then) {
+    List<Binding> bindings = bindingsTo(node, id);
     var open = new AtomicInteger(bindings.size() + 1);
     Runnable onStill =
         () -> {

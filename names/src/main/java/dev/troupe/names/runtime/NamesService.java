@@ -422,6 +422,11 @@ public final class NamesService implements Names, Resources, AutoCloseable {
     public void recall(NodeId holder, String name, Runnable then) {
       router.recall(holder, name, () -> protocol.site.soon(then));
     }
+
+    @Override
+    public void setUnstarted(NodeId holder, String name, boolean isSo) {
+      router.setUnstarted(holder, name, isSo);
+    }
   }
 
   private record Declared<M>(

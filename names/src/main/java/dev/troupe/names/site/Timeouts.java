@@ -20,6 +20,9 @@ public final class Timeouts {
   /** How long a sender waits for an activation to end or start, before it gets the successor. */
   public static final Duration SUCCESSOR = Duration.ofMillis(50);
 
+  /** How long a heavy sender waits for room in a successor's mailbox, after each allowance. */
+  public static final Duration HOLD_BACK = Duration.ofSeconds(1);
+
   /** From the end of a process's stop timeout until it is killed. */
   public static final Duration STOP_HOOK = Duration.ofSeconds(5);
 

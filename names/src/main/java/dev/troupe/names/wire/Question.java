@@ -36,6 +36,9 @@ public sealed interface Question {
   /** Stop sending to the holder that you cached, and answer once your last message is out. */
   record Recall(String name) implements Question {}
 
+  /** The holder that you have cached is a successor that has yet to start, or is so no longer. */
+  record Unstarted(String name, boolean isSo) implements Question {}
+
   /** Do you still want an answer to your question of this number? */
   record StillWanted(long number) implements Question {}
 

@@ -1,5 +1,6 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.process.CallFailedException;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,6 +40,7 @@ class SuccessorTest {
   private static final int HEIR = 2;
 
   private final List<String> handled = new ArrayList<>();
+  private final List<Reason> ownCalls = new ArrayList<>();
 
   /** The node of each activation that has started, and how many of them are running. */
   private final List<String> starts = new ArrayList<>();
@@ -49,6 +51,7 @@ class SuccessorTest {
   private Duration opening = Duration.ZERO;
   private KeepAliveOptions options = KeepAliveOptions.DEFAULT;
   private boolean hasResource;
+  private boolean callsItself;
   private @Nullable SimulatedCluster cluster;
 
   @ParameterizedTest
@@ -166,6 +169,48 @@ class SuccessorTest {
 
     assertThat(handled).isEqualTo(all);
     assertThat(down).isNotDone();
+  }
+
+  /** Unchecked, it would send 600 MB, and the mailbox would overflow. */
+  @ParameterizedTest
+  @ValueSource(ints = {SENDER, HEIR})
+  void aHeavySenderIsHeldBackUntilTheStartAndALightOneIsNot(int node) {
+    options = options.withMailbox(new MailboxLimit(10_000, 8 << 20));
+    start();
+    var _ = room().moveTo("n2");
+    var down = whenDown(sendThreeFrom(node));
+    Kept<String> room = cluster().node(node).kept("room", "lobby");
+    String heavy = "x".repeat(100_000);
+    var flood =
+        cluster()
+            .spawn(
+                node,
+                self -> {
+                  for (int count = 0; count < 6000 && starts.size() == 1; count++) {
+                    room.send(heavy);
+                    self.processes().sleep(ofMillis(1));
+                  }
+                });
+    runFor(ofSeconds(5));
+    var light = cluster().spawn(node, _ -> List.of("4", "5").forEach(room::send));
+    runFor(ofMillis(10));
+    assertThat(light).isDone();
+    cluster().await(flood);
+    runFor(ofSeconds(30));
+
+    assertThat(down).isNotDone();
+    assertThat(handled).containsSubsequence("1", "2", "3", "4", "5").hasSizeBetween(45, 200);
+  }
+
+  @Test
+  void theOldActivationsCallByItsNameIsStillACallToItself() {
+    callsItself = true;
+    start();
+    var _ = room().moveTo("n2");
+    sendThreeFrom(OLD);
+    runFor(ofSeconds(30));
+
+    assertThat(ownCalls).containsExactly(Reason.CALLING_SELF);
   }
 
   @Test
@@ -388,6 +433,12 @@ class SuccessorTest {
       int mine = starts.size();
       try {
         self.processes().sleep(mine == 1 ? firstHook : Duration.ZERO);
+        if (callsItself) {
+          Kept<String> own = cluster().node(OLD).kept("room", "lobby");
+          var _ = own.<String>call(_ -> "call", ofSeconds(1));
+        }
+      } catch (CallFailedException failed) {
+        ownCalls.add(failed.reason());
       } finally {
         running = mine == starts.size() ? 0 : running;
       }
