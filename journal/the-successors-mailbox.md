@@ -39,3 +39,20 @@ A node that closes picks an heir for each entity that has waiting senders. A mov
 
 - An entity has two mailboxes for a while, so offers can put twice the high mark in front of it.
 - A stop hook after a crash had no deadline, and its senders' messages expired. They no longer do, so that hook is killed after the stop timeout.
+
+## Heavy senders
+
+The mailbox is overdrawn until the start, by 128 MiB at most, and a long stop hook gives one sender time to pass that.
+
+| Option | |
+| --- | --- |
+| Recall the senders at the high mark | They would wait for the stop hook again, the light ones too. |
+| The successor's node says when it is full | A sender on that node can send hundreds of megabytes between two looks. |
+| **Each sender waits for room after 256 KiB, for a second at most** | The holder's node says that the pid is unstarted, and later that it has started. The wait is that of an offer. A cached send pays for it with two reads of a field that is null. |
+
+The second is a bound and not a release: a stop hook may call the very process that is held back.
+
+## What the simulator found
+
+- An heir that was cut off after the hand-over kept its successor for as long as a claim lasts, over 5 s, while the others could already run the entity (`node`, 1 seed in 60). The successor now ends with the reservation.
+- After a last try, the old activation's call by its own name went to its successor, and timed out where it should fail at once. Found by reading such a trace.

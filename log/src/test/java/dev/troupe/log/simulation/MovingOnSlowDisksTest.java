@@ -76,7 +76,8 @@ class MovingOnSlowDisksTest {
 
   private SimulatedCluster start(long seed) {
     var simulation = new Simulation(seed);
-    var cluster = new SimulatedCluster(simulation, ofMinutes(10), node -> declare(simulation, node));
+    var cluster =
+        new SimulatedCluster(simulation, ofMinutes(10), node -> declare(simulation, node));
     simulation.start(cluster, 5);
     cluster.awaitReady();
     cluster.await(cluster.node(1).kept("counter", "main").start(Placement.NEAR_CALLER));

@@ -1,13 +1,13 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.wire.Question;
-import dev.troupe.process.NodeId;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.resource.Resource;
 import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.Question;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,8 @@ final class Successor implements Succession {
   Worker start(Hold hold, @Nullable Resource resource) {
     Worker worker = worker();
     next.start(hold, resource);
-    senders.forEach(node -> ward.keeper.site.tell(node, new Question.Unstarted(ward.name(), false)));
+    senders.forEach(
+        node -> ward.keeper.site.tell(node, new Question.Unstarted(ward.name(), false)));
     return worker;
   }
 

@@ -43,7 +43,9 @@ public final class Router {
 
   /** Says whether the holder on {@code node} is a successor that has yet to start. */
   public void setUnstarted(NodeId node, String name, boolean unstarted) {
-    routes(Keys.kind(name)).bindingsTo(node, Keys.id(name)).forEach(it -> it.setUnstarted(unstarted));
+    routes(Keys.kind(name))
+        .bindingsTo(node, Keys.id(name))
+        .forEach(it -> it.setUnstarted(unstarted));
   }
 
   /** Fails all that waits for a holder. Call it once the resolver fails every new search. */

@@ -1,6 +1,5 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.process.CallFailedException;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import dev.troupe.names.resource.Resource;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.process.Behavior;
+import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.NodeId;
