@@ -52,7 +52,8 @@ The mailbox is overdrawn until the start, by 128 MiB at most, and a long stop ho
 
 The second is a bound and not a release: a stop hook may call the very process that is held back.
 
-## What the simulator found
+## What was found later
 
 - An heir that was cut off after the hand-over kept its successor for as long as a claim lasts, over 5 s, while the others could already run the entity (`node`, 1 seed in 60). The successor now ends with the reservation.
 - After a last try, the old activation's call by its own name went to its successor, and timed out where it should fail at once. Found by reading such a trace.
+- The design leaves the senders of a crashed activation cached until it dies, and an outbox can now put that off by 3.5 s. All that they sent meanwhile was lost. They are now recalled 50 ms into its stop hook.

@@ -204,6 +204,13 @@ public final class Keeper {
     }
   }
 
+  /** A process has begun its stop hook. */
+  public void onStopping(String name, Worker worker) {
+    if (directory.get(name) instanceof Ward ward && ward.worker() == worker) {
+      successions.onStopping(ward, worker);
+    }
+  }
+
   /** The idle timeout that a process has set itself has passed. */
   public void onIdle(String name, Worker worker) {
     if (directory.get(name) instanceof Ward ward && ward.worker() == worker) {

@@ -49,6 +49,22 @@ final class Successions {
     }
   }
 
+  /**
+   * An activation that has crashed or stopped itself has recalled nobody. If it is slow to die, its
+   * senders must not go on filling a mailbox that nobody reads.
+   */
+  void onStopping(Ward ward, Worker last) {
+    if (!ward.isCommitted()) {
+      keeper.site.afterAbout(
+          Timeouts.SUCCESSOR.toNanos(),
+          () -> {
+            if (ward.worker() == last) {
+              keeper.aliases.recall(ward, () -> {});
+            }
+          });
+    }
+  }
+
   /** Answers {@link Question.Expect}. A node that has the name, or is claiming it, is no heir. */
   void onExpect(Asker origin, String name, @Nullable Kind kind) {
     if (kind == null || keeper.isDraining() || keeper.directory.get(name) != null) {

@@ -206,6 +206,11 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
     return true;
   }
 
+  @Override
+  public void onStopping() {
+    desk.post(() -> desk.protocol.keeper.onStopping(name, this));
+  }
+
   /** The senders are recalled first, so that a stop in {@code onIdle} loses nothing. */
   @Override
   public boolean deferIdle() {

@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** While a room is slow to end or to start, its mail goes to the mailbox of its next activation. */
@@ -67,11 +68,12 @@ class SuccessorTest {
     assertThatAllGoTo(successor, "n1", "n2");
   }
 
+  /** In the last two cases, the sender has the old activation cached. */
   @ParameterizedTest
-  @ValueSource(strings = {"crash", "stop"})
-  void afterAnEndOfItsOwnItWaitsOnTheSameNode(String order) {
+  @CsvSource({"crash, 1", "stop, 1", "crash, 0", "stop, 0"})
+  void afterAnEndOfItsOwnItWaitsOnTheSameNode(String order, int from) {
     start();
-    cluster().run(OLD, _ -> cluster().node(OLD).<String>kept("room", "lobby").send(order));
+    cluster().run(from, _ -> cluster().node(from).<String>kept("room", "lobby").send(order));
 
     assertThatAllGoTo(sendThree(), "n1", "n1");
   }

@@ -44,6 +44,9 @@ public interface Attachment {
     return false;
   }
 
+  /** Runs on the process's thread before its stop hook. It will handle no more messages. */
+  default void onStopping() {}
+
   /** What the process dies of when it gets an exit signal that it does not trap. */
   default Reason deathBy(Reason signal) {
     return signal;

@@ -64,6 +64,11 @@ record Attachments(List<Attachment> all) implements Attachment {
   }
 
   @Override
+  public void onStopping() {
+    all.forEach(Attachment::onStopping);
+  }
+
+  @Override
   public boolean requestsStops() {
     return all.stream().anyMatch(Attachment::requestsStops);
   }

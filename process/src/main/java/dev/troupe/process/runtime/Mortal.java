@@ -138,6 +138,12 @@ abstract class Mortal<M> extends Mailbox<M> {
     return held != null && held.deferIdle();
   }
 
+  final void onStopping() {
+    if (attached instanceof Attachment held) {
+      held.onStopping();
+    }
+  }
+
   final boolean stopsOnRequest() {
     Attachment held = attached;
     return held != null && held.requestsStops();

@@ -384,6 +384,7 @@ final class Process<M> extends Mortal<M> {
     mine.handling = null;
     stoppingInOrder = reason.isOrderly();
     inStopHook = true;
+    onStopping();
     Reason end = reason;
     try {
       if (started) {
