@@ -16,7 +16,6 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -59,9 +58,6 @@ abstract class KeptName extends Enrolment {
   /** Runs a process that is kept already. */
   abstract void run();
 
-  /** See {@link Successions#watch}. */
-  abstract void watch(Summons summons);
-
   /** This has left the directory. Everyone who waits gets the answer. */
   abstract void onGone(Answer answer);
 
@@ -89,7 +85,6 @@ abstract class KeptName extends Enrolment {
       answerLocators();
       if (!ready) {
         phase = new Preparing(memory);
-        Objects.requireNonNullElse(waiting, List.<Summons>of()).forEach(this::watch);
         return;
       }
     }

@@ -44,7 +44,7 @@ final class Successions {
    * message, and can wait for the start.
    */
   void watch(Ward ward, Summons summons) {
-    if (summons.purpose() == Question.Purpose.USE && summons.live()) {
+    if (summons.purpose() == Question.Purpose.USE && summons.live() && ward.isAwaitedBy(summons)) {
       keeper.site.afterAbout(Timeouts.SUCCESSOR.toNanos(), () -> look(ward, summons));
     }
   }

@@ -146,13 +146,6 @@ final class Ward extends KeptName {
       departure.onSenderWaits();
     }
     serve();
-    if (phase != Simple.CLAIMING && phase != Simple.VERIFYING && isAwaitedBy(summons)) {
-      watch(summons);
-    }
-  }
-
-  @Override
-  void watch(Summons summons) {
     keeper.successions.watch(this, summons);
   }
 
