@@ -326,8 +326,10 @@ final class Session implements Receiver, HeldFrames.Owner {
     long bytes =
         Math.min(shareOf(room.bytes()), nodeBytes == 0 ? UNBUDGETED_BYTES : Long.MAX_VALUE);
     long belowBrim = shareOf(peers.engine.roomBelowBrim());
-    return new Control.Room(
-        number, shareOf(room.messages()), bytes, nodeBytes, belowBrim, room.isIdle());
+    // This node's own senders take no credit, and may fill all the room meanwhile. So the other
+    // nodes together get less than that, and the two stay below the limit.
+    long messages = Math.max(Math.min(1, room.messages()), room.messages() / (otherNodes() + 1));
+    return new Control.Room(number, messages, bytes, nodeBytes, belowBrim, room.isIdle());
   }
 
   private Control.Room noRoom(long number) {
@@ -337,7 +339,11 @@ final class Session implements Receiver, HeldFrames.Owner {
 
   /** Every node may be asking, so each gets a share. */
   private long shareOf(long room) {
-    return Math.ceilDiv(room, Math.max(1, peers.events.reachable().size()));
+    return Math.ceilDiv(room, otherNodes());
+  }
+
+  private int otherNodes() {
+    return Math.max(1, peers.events.reachable().size());
   }
 
   private AnyPid<?> remote(long number) {

@@ -202,13 +202,13 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   }
 
   @Override
-  public boolean requestsStops() {
-    return true;
+  public void onStopping() {
+    desk.post(() -> desk.protocol.keeper.onStopping(name, this));
   }
 
   @Override
-  public void onStopping() {
-    desk.post(() -> desk.protocol.keeper.onStopping(name, this));
+  public boolean requestsStops() {
+    return true;
   }
 
   /** The senders are recalled first, so that a stop in {@code onIdle} loses nothing. */
