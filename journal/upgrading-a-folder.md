@@ -39,4 +39,5 @@ Its views have no locations and its stops left no note, so at first the converte
 
 ## The tests
 
-One application ran on eight commits, and the folders of its three nodes are kept, at about 80 KB a commit. With 4,000 rows of ballast, to push rows out of memory, they took 420 KB; 400 larger ones do the same.
+One application ran on eight commits, and the folders of its three nodes are kept. At first it wrote 40 MB of ballast, to push rows out of memory and into the table.
+A count of the rows showed none there: a row of over 2 KB never enters memory. So one long element now does that, and the ballast is gone.

@@ -132,7 +132,7 @@ class FolderUpgradeTest {
     try {
       nodes.forEach(node -> node.awaitReady(PATIENCE));
       for (Node node : nodes) {
-        assertThat(new Theatre(node, "recent/").register("nulls", Account.class).read().join())
+        assertThat(new Theatre(node).register("nulls", Account.class).read().join())
             .containsExactly(Theatre.NULLS);
       }
     } finally {

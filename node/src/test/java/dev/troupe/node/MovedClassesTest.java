@@ -64,13 +64,12 @@ class MovedClassesTest {
     onFoldersOfTheLastRelease(
         state -> {
           var seat = new Moved.Seat(1);
-          var seats = state.set("recent/seats", Moved.Seat.class);
-          var colours = state.set("recent/colours", Moved.Colour.class);
-          var tickets = state.set("recent/tickets", Moved.Ticket.class);
-          var sales = state.map("recent/sales", Moved.Seat.class, Kind.counter());
-          var lights = state.map("recent/lights", Moved.Seat.class, Kind.flag());
-          var seated =
-              state.map("recent/seated", Moved.Seat.class, Kind.register(Moved.Account.class));
+          var seats = state.set("seats", Moved.Seat.class);
+          var colours = state.set("colours", Moved.Colour.class);
+          var tickets = state.set("tickets", Moved.Ticket.class);
+          var sales = state.map("sales", Moved.Seat.class, Kind.counter());
+          var lights = state.map("lights", Moved.Seat.class, Kind.flag());
+          var seated = state.map("seated", Moved.Seat.class, Kind.register(Moved.Account.class));
           List.of(
                   seats.read(),
                   seats.readAgreed(),
@@ -84,7 +83,7 @@ class MovedClassesTest {
                   sales.at(seat).read(),
                   sales.at(seat).readAgreed(),
                   sales.at(seat).subscribe(_ -> {}).ended(),
-                  state.register("recent/nulls", Moved.Account.class).read())
+                  state.register("nulls", Moved.Account.class).read())
               .forEach(MovedClassesTest::assertFails);
           List.of(
                   seats.add(seat),
@@ -97,9 +96,7 @@ class MovedClassesTest {
                   sales.remove(seat),
                   lights.at(seat).enable(),
                   seated.at(seat).set(new Moved.Account("bob", 1, true)),
-                  state
-                      .register("recent/nulls", Moved.Account.class)
-                      .set(new Moved.Account("", 1, true)))
+                  state.register("nulls", Moved.Account.class).set(new Moved.Account("", 1, true)))
               .forEach(MovedClassesTest::assertRefused);
 
           seats.clear().join();
@@ -112,8 +109,8 @@ class MovedClassesTest {
   void withItAllWorksAsBefore() throws IOException {
     onFoldersOfTheLastRelease(
         state -> {
-          var seats = state.set("recent/seats", Place.class);
-          var sales = state.map("recent/sales", Place.class, Kind.counter());
+          var seats = state.set("seats", Place.class);
+          var sales = state.map("sales", Place.class, Kind.counter());
 
           seats.remove(new Place(1)).join();
           sales.at(new Place(1)).add(1).join();
@@ -124,7 +121,7 @@ class MovedClassesTest {
               .containsExactlyInAnyOrder(new Place(0), new Place(2), new Place(3));
           assertThat(sales.readAgreed().join().value())
               .isEqualTo(Map.of(new Place(1), 12L, new Place(2), 7L));
-          assertThat(state.set("recent/colours", Tint.class).contains(Tint.RED).join()).isTrue();
+          assertThat(state.set("colours", Tint.class).contains(Tint.RED).join()).isTrue();
         });
   }
 

@@ -52,16 +52,14 @@ class OldFoldersTest {
     assertThat(OldFolders.formatOf(folder.resolve("n0"))).isEqualTo(format);
 
     start(writtenBy);
-    for (String copy : Theatre.COPIES) {
-      nodes.forEach(node -> assertAsWritten(new Theatre(node, copy)));
-      change(new Theatre(nodes.getLast(), copy));
-    }
+    nodes.forEach(node -> assertAsWritten(new Theatre(node)));
+    change(new Theatre(nodes.getLast()));
     assertOnlyOneUsherRuns();
     stop();
     assertThat(OldFolders.formatOf(folder.resolve("n0"))).isEqualTo(Upgrade.FORMAT);
 
     start(writtenBy);
-    Theatre.COPIES.forEach(copy -> assertChanged(new Theatre(nodes.getFirst(), copy)));
+    assertChanged(new Theatre(nodes.getFirst()));
     assertOnlyOneUsherRuns();
   }
 
@@ -93,7 +91,8 @@ class OldFoldersTest {
     try (var _ = it.seated().at(new Seat(1)).subscribe(told::complete)) {
       assertThat(told).succeedsWithin(PATIENCE).isEqualTo(Set.of(Theatre.NULLS));
     }
-    assertThat(it.state.keys("ballast", 1).join().items()).isEmpty();
+    assertThat(it.set("long", Account.class).read().join())
+        .containsExactly(new Account(Theatre.LONG_NAME, null, false));
   }
 
   private static void change(Theatre it) {

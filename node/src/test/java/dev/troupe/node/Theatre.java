@@ -1,7 +1,6 @@
 package dev.troupe.node;
 
 import dev.troupe.names.KeepAlive;
-import dev.troupe.process.Bytes;
 import dev.troupe.state.Kind;
 import dev.troupe.state.SharedCounter;
 import dev.troupe.state.SharedFlag;
@@ -98,17 +97,15 @@ final class Theatre {
           Optional.empty(),
           null);
 
-  /** The first copy of the data is pushed out of memory, so both kinds of row are in a store. */
-  static final List<String> COPIES = List.of("settled/", "recent/");
+  /** A row that is so long has an entry of its own in the store. The others are in its log. */
+  static final String LONG_NAME = "ada".repeat(1_000);
 
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
   final State state;
-  private final String prefix;
 
-  Theatre(Node node, String prefix) {
+  Theatre(Node node) {
     state = node.state();
-    this.prefix = prefix;
   }
 
   /** Founds a cluster in a folder, stores the data and stops. */
@@ -121,17 +118,12 @@ final class Theatre {
     KeepAlive<String> ushers = nodes.stream().map(Theatre::ushers).toList().getFirst();
     List.of("runs", "stopped").forEach(id -> ushers.get(id).start().join());
     ushers.get("stopped").stop().join();
-    for (String copy : COPIES) {
-      var theatre = new Theatre(nodes.get(0), copy);
-      theatre.write();
-      new Theatre(nodes.get(1), copy).writeMore();
-      ushers.get("runs").send(copy);
-      while (!theatre.state.flag(copy + "ushered").read().join()) {
-        Thread.sleep(10);
-      }
-      if (copy.equals(COPIES.getFirst())) {
-        theatre.crowdMemory();
-      }
+    var theatre = new Theatre(nodes.get(0));
+    theatre.write();
+    new Theatre(nodes.get(1)).writeMore();
+    ushers.get("runs").send("seat them");
+    while (!theatre.state.flag("ushered").read().join()) {
+      Thread.sleep(10);
     }
     close(nodes);
   }
@@ -166,42 +158,42 @@ final class Theatre {
     return node.keepAlive(
         "usher",
         _ ->
-            (_, prefix) -> {
-              var theatre = new Theatre(node, prefix);
+            (_, _) -> {
+              var theatre = new Theatre(node);
               theatre.seated().at(new Seat(1)).set(ZEROS).join();
               theatre.seated().at(new Seat(1)).set(NULLS).join();
               theatre.seated().at(new Seat(2)).set(ZEROS).join();
               theatre.seated().remove(new Seat(2)).join();
-              theatre.state.flag(prefix + "ushered").enable().join();
+              theatre.state.flag("ushered").enable().join();
             });
   }
 
   <T> SharedSet<T> set(String key, Class<T> type) {
-    return state.set(prefix + key, type);
+    return state.set(key, type);
   }
 
   <T> SharedRegister<T> register(String key, Class<T> type) {
-    return state.register(prefix + key, type);
+    return state.register(key, type);
   }
 
   SharedCounter counter(String key) {
-    return state.counter(prefix + key);
+    return state.counter(key);
   }
 
   SharedMap<Seat, SharedCounter, Long> sales() {
-    return state.map(prefix + "sales", Seat.class, Kind.counter());
+    return state.map("sales", Seat.class, Kind.counter());
   }
 
   SharedMap<Seat, SharedRegister<Account>, Set<Account>> seated() {
-    return state.map(prefix + "seated", Seat.class, Kind.register(Account.class));
+    return state.map("seated", Seat.class, Kind.register(Account.class));
   }
 
   SharedMap<Vote, SharedSet<Seat>, Set<Seat>> voters() {
-    return state.map(prefix + "voters", Vote.class, Kind.set(Seat.class));
+    return state.map("voters", Vote.class, Kind.set(Seat.class));
   }
 
   SharedMap<Seat, SharedFlag, Boolean> lights() {
-    return state.map(prefix + "lights", Seat.class, Kind.flag());
+    return state.map("lights", Seat.class, Kind.flag());
   }
 
   private void write() {
@@ -215,6 +207,8 @@ final class Theatre {
     set("tickets", Ticket.class).addAll(TICKETS).join();
     set("seats", Seat.class).addAll(IntStream.range(0, 5).mapToObj(Seat::new).toList()).join();
     set("seats", Seat.class).add(new Seat(1)).join();
+    set("long", Account.class).add(new Account(LONG_NAME, null, false)).join();
+    set("long", Account.class).add(new Account(LONG_NAME, 7, null)).join();
     set("numbers", Integer.class).addAll(List.of(0, 1, 2)).join();
     set("colours", Colour.class).add(Colour.RED).join();
     set("words", String.class).addAll(List.of("stays", "goes")).join();
@@ -229,19 +223,11 @@ final class Theatre {
 
   private void writeMore() {
     set("seats", Seat.class).remove(new Seat(4)).join();
+    set("long", Account.class).remove(new Account(LONG_NAME, 7, null)).join();
     set("words", String.class).remove("goes").join();
     sales().at(new Seat(1)).add(1).join();
     sales().at(new Seat(2)).reset().join();
     sales().at(new Seat(2)).add(7).join();
     counter("visits").add(100).join();
-  }
-
-  private void crowdMemory() {
-    Bytes filler = Bytes.copyOf(new byte[100_000]);
-    var ballast = state.map("ballast", Integer.class, Kind.register(Bytes.class));
-    for (int index = 0; index < 400; index++) {
-      ballast.at(index).set(filler).join();
-    }
-    state.delete("ballast").join();
   }
 }
