@@ -58,14 +58,10 @@ final class Saves {
       order(drivers, Step.SAVE);
       List<Result> results = order(drivers, Step.SAVE);
       order(drivers, Step.STOP);
-      long began = System.nanoTime();
       order(drivers, Step.LOAD);
-      long loading = System.nanoTime() - began;
       return Map.of(
           key,
           results.stream().mapToLong(Result::saves).sum() / TIME.toSeconds(),
-          "saved_starts_per_s",
-          Math.round(1e9 * NODES * IDS_PER_NODE / loading),
           "save_p99_ms",
           results.stream().mapToLong(Result::p99Nanos).max().orElseThrow() / 1e6);
     }

@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +30,8 @@ class SavedStateInAClusterTest {
   record Add(long sum, Pid<Long> reply) {}
 
   @TempDir Path folder;
+  @TempDir Path backup;
+  private String cluster = "first";
   private final int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
   private final List<Node> nodes = new ArrayList<>();
   private final List<KeepAlive<Add>> counters = new ArrayList<>();
@@ -55,11 +59,37 @@ class SavedStateInAClusterTest {
     addToAll(1, 4);
   }
 
+  @Test
+  void aRestoreBringsBackWhatWasSavedBeforeTheBackup() throws IOException {
+    startAll(3);
+    addToAll(0, 1);
+    Theatre.close(nodes);
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.skip(1).toList()) {
+        Files.copy(file, backup.resolve(folder.relativize(file)));
+      }
+    }
+    startAll(0);
+    addToAll(1, 2);
+    Theatre.close(nodes);
+
+    folder = backup;
+    cluster = "restored";
+    IntStream.range(0, 3).forEach(index -> builder(index).markRestored());
+    startAll(0);
+
+    addToAll(2, 2);
+  }
+
+  private NodeBuilder builder(int index) {
+    return Theatre.builder(folder, index, port).cluster(cluster).messages(Add.class);
+  }
+
   private void startAll(int founders) {
     nodes.clear();
     counters.clear();
     for (int index = 0; index < 3; index++) {
-      NodeBuilder builder = Theatre.builder(folder, index, port).messages(Add.class);
+      NodeBuilder builder = builder(index);
       Node node = (founders > 0 ? builder.founders(founders) : builder).start();
       nodes.add(node);
       counters.add(node.keepSaved("counter", Long.class, 0L, SavedStateInAClusterTest::counter));
