@@ -178,6 +178,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N101](N101-a-monitor-in-a-move-fires-no-process.md). A monitor that is made in a slow move fires `NO_PROCESS`
 - [N107](N107-senders-by-a-registered-name-give-up-in-a-long-move.md). Messages and monitors by a registered name give up in a move that has earned more time
 - [N113](N113-a-goodbye-loses-its-place-when-another-is-given-up.md). A last send loses its place when another one is given up
+- [N114](N114-a-late-message-waits-on-with-a-successor.md). A message that a fault has delayed waits on with a successor, past its 15 s
 - [N124](N124-offers-from-every-node-overflow-a-mailbox.md). Offers from every node at once overflow a mailbox
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream
 - [N134](N134-one-callback-holds-up-all-others.md). One callback's send by a registered name holds up all other callbacks

@@ -1,6 +1,7 @@
 package dev.troupe.names.route;
 
 import dev.troupe.names.NameUnavailableException;
+import dev.troupe.names.site.Timeouts;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Undelivered;
@@ -19,6 +20,7 @@ final class SendByName extends Parcel {
   private final Mail mail;
   private final Object message;
   private final int bytes;
+  private final long sentAt;
   private final long newestMonitor;
   private final @Nullable Trail trail;
   private @Nullable Binding binding;
@@ -28,6 +30,7 @@ final class SendByName extends Parcel {
     this.mail = mail;
     this.message = message;
     this.bytes = bytes;
+    sentAt = route.engine().nanoTime();
     newestMonitor = route.routes.monitors.newest();
     trail = Trail.ofCaller(route.engine());
   }
@@ -65,6 +68,7 @@ final class SendByName extends Parcel {
         trail.extendTo(holder.node());
       }
       mail.deliver(holder, outbox().sender(), message, bytes);
+      boundTheWait(entered);
     } catch (InvalidMessageException unfit) {
       route.routes.router.onUnsendable(route, unfit);
       if (tell(Reason.Crashed.by(unfit))) {
@@ -89,6 +93,26 @@ final class SendByName extends Parcel {
   }
 
   /**
+   * Only a fault makes a look-up this long. If more of them keep a successor from starting, the
+   * message would have no fate in time. So it is then signalled as lost, though it may be handled.
+   */
+  private void boundTheWait(Binding to) {
+    long waited = route.engine().nanoTime() - sentAt;
+    if (waited > Timeouts.AFTER_THE_END.toNanos()) {
+      Runnable signal =
+          () -> {
+            if (to.isUnstarted() && !to.isLost()) {
+              mail.fail(Reason.NO_CONNECTION);
+              if (!(mail instanceof NameCall)) {
+                fireMonitors(Reason.NO_CONNECTION);
+              }
+            }
+          };
+      var _ = route.routes.router.after(Timeouts.FATE.toNanos() - waited, signal);
+    }
+  }
+
+  /**
    * Tells the sender of a drop. Returns true unless the send has an outcome of its own for that.
    */
   private boolean tell(Reason reason) {
@@ -98,8 +122,11 @@ final class SendByName extends Parcel {
     }
     outbox().tell(new Undelivered(route, message, reason));
     // Any other reason would tell a monitor that the holder has died of it.
-    Reason signal = reason == Reason.NO_PROCESS ? reason : Reason.NO_CONNECTION;
-    route.routes.monitors.onDropped(route.id(), outbox().sender(), newestMonitor, signal);
+    fireMonitors(reason == Reason.NO_PROCESS ? reason : Reason.NO_CONNECTION);
     return true;
+  }
+
+  private void fireMonitors(Reason reason) {
+    route.routes.monitors.onDropped(route.id(), outbox().sender(), newestMonitor, reason);
   }
 }

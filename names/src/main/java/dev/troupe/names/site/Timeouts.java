@@ -29,6 +29,9 @@ public final class Timeouts {
   /** How long a message waits for an entity: for a node to be lost, and then its heir. */
   public static final Duration ENTITY_LOOK_UP = Duration.ofSeconds(10);
 
+  /** How long after its send a message that a fault has delayed waits for a successor to start. */
+  public static final Duration FATE = Duration.ofSeconds(14);
+
   /** How long a message waits for the holder of a registered name. */
   public static final Duration REGISTERED_LOOK_UP = Duration.ofMillis(4800);
 

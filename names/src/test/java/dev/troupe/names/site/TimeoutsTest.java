@@ -45,6 +45,7 @@ class TimeoutsTest {
   @Test
   void aMessageThatLeavesAtItsDeadlineStillHasItsFateInTime() {
     assertThat(Timeouts.ENTITY_LOOK_UP.plus(SIGNAL_IS_DUE)).isLessThanOrEqualTo(FATE_IS_DUE);
+    assertThat(Timeouts.FATE.plus(SLACK)).isBetween(Timeouts.ENTITY_LOOK_UP, FATE_IS_DUE);
   }
 
   @Test
