@@ -13,7 +13,7 @@ Of the 88 bugs of `names`, 62 were one family, and twelve of those were open. At
 The second row was the root. A send could wait minutes for a moving process, so its sender's end could not wait for it, and so came last sends, fetches and couriers.
 
 ## The invariant
-**A message is given to one pid, once, while its sender lives, and finding that pid waits at most a second for application code.** From there it is a message by pid. The rules are in [the guide](../docs/names.md).
+**A message is given to one pid, once, while its sender lives, and finding that pid waits at most a second for application code.** From there it is a message by pid. The rules are in [the guide](../docs/names.md). [The outbox](the-outbox.md) and [the successor's mailbox](the-successors-mailbox.md) have pages of their own.
 
 | Turned down | Why |
 | --- | --- |
@@ -62,6 +62,8 @@ Where the code differs from the first design:
 - A kill by pid does not overtake its maker's monitor of the name. A drop fires its sender's monitors of the name.
 
 Three checks had to learn the new behaviour. Time in which the application holds mail up does not count towards a message's 15 s. After a last try, a message by name may pass a run that still gets messages by pid. And a drop, which excuses a `NO_CONNECTION`, can come 3.5 s after its sender's end, or at once for a registered name.
+
+One seed in some 1,400 broke the 15 s, which is [N114](bugs/N114-a-late-message-waits-on-with-a-successor.md). The first answer was to let the check count from when a message gets its pid. That weakened the promise, so the system was mended instead.
 
 A first version excused a message for 15 s after *any* slow code of its name. Short hooks are so frequent that some messages were never judged, so the holdups are now added up instead. Guessing the last try from old calls missed cases, so the checks ask each node whether it has cached a pid that has not started.
 

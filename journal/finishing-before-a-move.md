@@ -1,5 +1,7 @@
 # Finishing before a move
 
+The waiting and letting in that this page tells of have given way to [tries](addressing.md).
+
 ## The problem
 A kept process that was moved stopped as soon as its mailbox was empty. One that handled a job at a time, and postponed the others while it waited for a
 database, had done 8 of 100 jobs. The documented way to passivate a process failed 3,642 of 20,000 calls. Now it is 100 of 100, and none of 20,000,

@@ -26,7 +26,7 @@ class LastStretchTest {
   private final List<Object> saved = new ArrayList<>();
   private Consumer<Runnable> later = _ -> {};
 
-  /** A process lets senders in at random times. */
+  /** The last try comes at a random time. */
   static LongStream seeds() {
     return LongStream.rangeClosed(1, 8);
   }
@@ -47,7 +47,7 @@ class LastStretchTest {
         0,
         _ -> {
           slow.send(1);
-          holder.send("queued behind the note, so that its sender is let in at any turn");
+          holder.send("queued behind the note, so that its sender is in a hurry");
         });
     cluster.simulation().runFor(ofSeconds(5));
 
