@@ -26,6 +26,17 @@ A process that has ended closes its mailbox and dies when the outbox is empty, s
 - Entries overdrew their receiver only after a wait of 10 ms. Whether 300 messages fitted a mailbox for 100 then depended on how fast the look-up was. Messages that leave a lobby together now always overdraw.
 - A holder that is leaving is not cached, so its node's recall found no binding, and would have been answered while an entry was still inside. Such bindings are listed until they are still.
 
+## What it gains
+`names` has 4,030 lines fewer for this change alone, and all main sources 4,250. These runs alternated with `54a85b3e` on one node and three cores of a busy machine:
+
+| | Before | After |
+| --- | --- | --- |
+| A cached send by name (`bin/micro named_message_by_name_ns`), eight runs | 119 to 140 ns, median 121 | 122 to 144 ns, median 129 |
+| The same process by pid, as a measure of the noise | 105 to 123 ns | 105 to 127 ns |
+| One process sends to 50,000 entities that have to start, three runs | 1.45 to 1.83 s | 1.27 to 1.44 s |
+| It sends to one | 1.9 to 2.5 ms | 2.1 to 5.9 ms |
+| It makes first publishes to 2,000 groups | 532 to 710 ms | 50 to 73 ms |
+
 ## What it costs
 - A burst by a name that is not cached is no longer paced by the receiver's room. Beyond the first 256 KiB it overflows a slow receiver, as it always did once the name was cached.
 - In a fault, an end is signalled up to 3.5 s later, and last sends survive 3.5 s and not 10.
