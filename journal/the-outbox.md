@@ -65,3 +65,10 @@ A test of a mechanism went with it. Every story whose assertions a user could ma
 | `RestartBehindLastSendsTest`, `WaitingSendersTest`, `GoodbyeToAMovingRoomTest` | The successor starts after 3.5 s, where it was 1 s after a crash and 7 s after a move. A goodbye that is out of reach for longer is dropped, and never overtaken |
 | `SlowLinkTest` | All stories stay, three of them with a mailbox that holds the rows. Its known bug passes |
 | `MonitorThenSendTest`, `PublishThenSendTest` | Unchanged. Their five known bugs pass |
+
+## Review
+A separate model review read the outbox, the lobby and the frames for the order of their locks, lost wake-ups and ways to overtake, and tried three stories in the simulator.
+- It found N134, where one callback held up all others of its node for 3 s.
+- It found that an entity which dies only when its outbox is empty loses what cached senders send meanwhile. They are now [recalled](the-successors-mailbox.md).
+- It read the changes to the tests against the table above. Each weaker one follows a change of behaviour that the changelog lists: a larger mailbox or an offer where a send no longer waits for room, and a shorter stall where the 3.5 s now apply.
+- Not changed: the 3.5 s are flat, so a node that is closed without a drain can drop goodbyes if it has more uncached names to look up than it can in that time. That is signalled, and was not measured.

@@ -57,3 +57,15 @@ The second is a bound and not a release: a stop hook may call the very process t
 - An heir that was cut off after the hand-over kept its successor for as long as a claim lasts, over 5 s, while the others could already run the entity (`node`, 1 seed in 60). The successor now ends with the reservation.
 - After a last try, the old activation's call by its own name went to its successor, and timed out where it should fail at once. Found by reading such a trace.
 - The design leaves the senders of a crashed activation cached until it dies, and an outbox can now put that off by 3.5 s. All that they sent meanwhile was lost. They are now recalled 50 ms into its stop hook.
+
+## On real nodes
+
+Six nodes with one core each, on a shared machine, with the workloads scaled down and the drains closer together. No run lost, doubled or reordered a delivery.
+
+| Workload | Users and messages a second, for each node | Result |
+| --- | --- | --- |
+| `rolling-restart`, a drain every 25 s | 5,000; 8,000 | Failed: 428 signals took over 5 s. The report says that it was above capacity even in calm. |
+| `rolling-restart`, a drain every 30 s | 1,500; 2,000 | Failed: 34 signals took over 5 s, and one room was called live too early. The cores were saturated in each drain. |
+| `shapes/faults-during-moves` | 1,500; 2,000 | Passed, once. |
+
+The guess was that a third of the load would fit. It did not, and with no run of the old code at this size, these failures cannot be put down to either.
