@@ -30,7 +30,8 @@ record Restarts(Path folder, int count) {
     try (var rig = new Rig(folder, NODES, "-XX:TieredStopAtLevel=1")) {
       rig.everywhere("turnover " + RATE);
       for (int restart = 0; restart < count; restart++) {
-        rig.awaitWrites(3 * RATE);
+        long goal = rig.total("metric writesAcknowledged") + 2 * NODES * RATE;
+        Rig.await("writes", () -> rig.total("metric writesAcknowledged") >= goal);
         RealNode node = rig.node(restart % NODES);
         samples.add(killAndMeasure(node));
         node.restart(Disk.KEPT).awaitReady().ask("turnover " + RATE);
