@@ -1,5 +1,6 @@
 package dev.troupe.cluster.membership;
 
+import dev.troupe.cluster.membership.MembershipMessage.Promised;
 import dev.troupe.cluster.membership.MembershipMessage.WhoIsThere;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Member;
@@ -19,6 +20,9 @@ final class Convener {
   private static final long MOST_BACKOFF = Duration.ofSeconds(1).toNanos();
   private static final long BETWEEN_TURNS = Duration.ofSeconds(3).toNanos();
 
+  /** Machines take different times to boot, and each voter that is there adds to the safety. */
+  private static final long FOR_THE_LAST_VOTER = Duration.ofSeconds(10).toNanos();
+
   private final Host<MembershipMessage> host;
   private final MembershipSettings settings;
   private final InstantSource clock;
@@ -29,6 +33,8 @@ final class Convener {
   private final Declarations declarations;
   private int expected;
   private long notBefore;
+  private long lacksAtMostOneSince;
+  private long highestBallot;
   private @Nullable EpochCall call;
 
   Convener(
@@ -48,6 +54,7 @@ final class Convener {
     this.heartbeats = heartbeats;
     this.gossip = gossip;
     this.declarations = declarations;
+    lacksAtMostOneSince = host.nanoTime();
     gather();
   }
 
@@ -65,6 +72,10 @@ final class Convener {
   }
 
   void tick() {
+    if (heartbeats.leader().isPresent()
+        || quorum(true).missing(peers.all(), heartbeats.evidence()).isPresent()) {
+      lacksAtMostOneSince = host.nanoTime();
+    }
     if (call != null && call.hasFailed(agreements.known())) {
       call = null;
       notBefore = host.nanoTime() + host.random().nextLong(MOST_BACKOFF);
@@ -84,9 +95,10 @@ final class Convener {
     notBefore = host.nanoTime() + settings.gathering().toNanos();
   }
 
-  void onPromised(NodeId from, long id, Evidence evidence) {
+  void onPromised(NodeId from, Promised promise) {
+    highestBallot = Math.max(highestBallot, promise.earlier());
     if (call != null) {
-      call.onPromised(from, id, evidence);
+      call.onPromised(from, promise);
       if (!call.hasFailed(agreements.known())) {
         call.proposeIfPromised();
       }
@@ -132,7 +144,9 @@ final class Convener {
 
   private void callIfGathered() {
     if (host.nanoTime() - notBefore >= Math.max(0, turn()) * BETWEEN_TURNS) {
-      call = new EpochCall(host, peers, quorum(), settings.shards(), clock);
+      long number = ViewNumbers.afterRestart(agreements.known().number(), clock.instant());
+      highestBallot = Math.max(number, highestBallot + 1);
+      call = new EpochCall(host, peers, quorum(), settings.shards(), highestBallot);
     }
   }
 
@@ -151,7 +165,7 @@ final class Convener {
     return declarations.names().isEmpty() ? quorum().keepers().indexOf(host.self().name()) : 0;
   }
 
-  /** Whether all the keepers have reported, and too few of them vote to elect a leader. */
+  /** Whether enough keepers have reported, and too few of them vote to elect a leader. */
   private boolean tooFewVote() {
     Agreement known = agreements.known();
     List<String> keepers = quorum().keepers();
@@ -159,13 +173,17 @@ final class Convener {
         keepers.stream()
             .flatMap(name -> peers.named(name).map(Member::id).flatMap(heartbeats::report).stream())
             .toList();
-    return reports.size() == keepers.size()
+    return reports.size() >= keepers.size() - (quorum().mayLackOne() ? 1 : 0)
         && reports.stream().filter(report -> report.voting() >= known.epoch()).count()
             < known.majority();
   }
 
   private Quorum quorum() {
+    return quorum(host.nanoTime() - lacksAtMostOneSince >= FOR_THE_LAST_VOTER);
+  }
+
+  private Quorum quorum(boolean mayLackOne) {
     return new Quorum(
-        agreements.known(), Set.copyOf(declarations.names()), settings.seeds(), expected);
+        agreements.known(), Set.copyOf(declarations.names()), settings.seeds(), expected, mayLackOne);
   }
 }

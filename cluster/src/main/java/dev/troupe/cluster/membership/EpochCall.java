@@ -1,5 +1,6 @@
 package dev.troupe.cluster.membership;
 
+import dev.troupe.cluster.membership.MembershipMessage.Promised;
 import dev.troupe.cluster.membership.MembershipMessage.Convene;
 import dev.troupe.cluster.membership.MembershipMessage.Propose;
 import dev.troupe.cluster.placement.Placement;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p><b>Invariant:</b> the proposal is released only once every keeper has promised, and then saved
  * it with its promise still standing. Of two rival calls, the later therefore finds the earlier's
- * proposal or makes it fail.
+ * proposal or makes it fail. That holds also if each does without one of five, and then its number
+ * is higher than all earlier {@link Ballots}.
  */
 final class EpochCall {
   private static final long REMIND_AFTER = Duration.ofMillis(700).toNanos();
@@ -35,22 +37,23 @@ final class EpochCall {
   private final Peers peers;
   private final Quorum quorum;
   private final int shards;
-  private final InstantSource clock;
+  private final long number;
   private final long id;
   private final long startedAt;
   private final Map<NodeId, Member> invited = new LinkedHashMap<>();
   private final Map<String, Member> promised = new LinkedHashMap<>();
   private final Map<NodeId, Evidence> shown = new HashMap<>();
   private final Set<NodeId> yetToAccept = new HashSet<>();
+  private long earlier;
   private long convenedAt;
   private @Nullable Agreement proposal;
 
-  EpochCall(Host<?> host, Peers peers, Quorum quorum, int shards, InstantSource clock) {
+  EpochCall(Host<?> host, Peers peers, Quorum quorum, int shards, long number) {
     this.host = host;
     this.peers = peers;
     this.quorum = quorum;
     this.shards = shards;
-    this.clock = clock;
+    this.number = number;
     id = host.random().nextLong();
     startedAt = host.nanoTime();
     peers.all().forEach(member -> invited.put(member.id(), member));
@@ -70,11 +73,12 @@ final class EpochCall {
         || (known.number() != quorum.base().number() && !known.equals(proposal));
   }
 
-  void onPromised(NodeId from, long call, Evidence evidence) {
+  void onPromised(NodeId from, Promised promise) {
     Member member = invited.get(from);
-    if (call == id && member != null) {
+    if (promise.call() == id && member != null) {
+      earlier = Math.max(earlier, promise.earlier());
       promised.put(member.name(), member);
-      shown.put(from, evidence);
+      shown.put(from, promise.evidence());
     }
   }
 
@@ -86,7 +90,8 @@ final class EpochCall {
     if (proposal != null
         || !mayGoOn
         || !promised.containsKey(host.self().name())
-        || quorum.missing(promised.values(), shown).isPresent()) {
+        || quorum.missing(promised.values(), shown).isPresent()
+        || (number <= earlier && !quorum.absent(promised.values()).isEmpty())) {
       return;
     }
     proposal = (quorum.base().exists() ? restart(quorum.base()) : found()).locating(shown);
@@ -111,7 +116,7 @@ final class EpochCall {
 
   private void convene() {
     convenedAt = host.nanoTime();
-    Convene convene = new Convene(id, Change.whole(quorum.base()));
+    Convene convene = new Convene(id, number, Change.whole(quorum.base()));
     invited.values().stream()
         .filter(member -> !promised.containsKey(member.name()))
         .forEach(member -> peers.send(member.id(), convene));
@@ -132,7 +137,6 @@ final class EpochCall {
     members.put(host.self().name(), host.self());
     Set<String> leaving = new HashSet<>(old.leaving());
     leaving.removeIf(name -> promised.containsKey(name) && !old.holds(promised.get(name).id()));
-    long number = ViewNumbers.afterRestart(old.number(), clock.instant());
     var replacements = new Replacements(base, number);
     shown.forEach(replacements::admit);
     Map<String, Long> unconfirmed = replacements.among(members.keySet());

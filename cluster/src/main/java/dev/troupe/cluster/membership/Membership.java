@@ -43,7 +43,7 @@ import java.util.function.Supplier;
  * committed view is used only once it is on a majority of their disks. To change voters, the leader
  * commits a view that seals the epoch and names the next ones. A vote belongs to one start of a
  * node, so when most voters have stopped their epoch is over, and the next begins with a {@link
- * EpochCall} to all of them. So does the first. A node that takes the name of one that may still be
+ * EpochCall} to all of them, or to four of five. So does the first. A node that takes the name of one that may still be
  * running counts towards majorities only by the rules of {@link Replacements} and {@link Quorum}.
  *
  * <p>The methods that it adds to {@link Protocol} are thread-safe.
@@ -67,6 +67,7 @@ public final class Membership implements Protocol<MembershipMessage> {
   private final Declarations declarations;
   private final Gossip gossip;
   private final Voting voting;
+  private final Ballots ballots;
   private final Witness witness;
   private final Convener convener;
   private final Notices notices;
@@ -126,7 +127,8 @@ public final class Membership implements Protocol<MembershipMessage> {
     gossip = new Gossip(host, peers, agreements, heartbeats, this::report);
     Steward steward = new Steward(self, heartbeats, settings.repairAfter());
     voting = new Voting(host, peers, agreements, heartbeats, gossip, steward);
-    witness = new Witness(host, peers, agreements, voting);
+    ballots = new Ballots(host, disk, this::onAgreementsChange);
+    witness = new Witness(host, peers, agreements, voting, ballots);
     convener =
         new Convener(
             host, settings, platform.clock(), peers, agreements, heartbeats, gossip, declarations);
@@ -238,7 +240,7 @@ public final class Membership implements Protocol<MembershipMessage> {
   @Override
   public void onStart() {
     peers.dial(settings.seeds());
-    pulses.load(() -> agreements.load(this::onLoaded));
+    pulses.load(() -> ballots.load(() -> agreements.load(this::onLoaded)));
   }
 
   private void onLoaded() {
@@ -279,7 +281,7 @@ public final class Membership implements Protocol<MembershipMessage> {
           peers.send(from, new Neighbours(peers.others().stream().map(Member::address).toList()));
       case Neighbours(List<Address> addresses) -> peers.dial(addresses);
       case Convene convene -> onConvene(from, convene);
-      case Promised(long call, Evidence shown) -> convener.onPromised(from, call, shown);
+      case Promised promised -> convener.onPromised(from, promised);
       case Propose propose -> witness.onPropose(from, propose);
       case Accepted(long call) -> convener.onAccepted(from, call);
     }

@@ -36,11 +36,19 @@ public sealed interface MembershipMessage {
   /** The answer to {@link WhoIsThere}. */
   record Neighbours(List<Address> addresses) implements MembershipMessage {}
 
-  /** Unless you know of something newer than this base, stop voting and heed only this call. */
-  record Convene(long call, Change base) implements MembershipMessage {}
+  /**
+   * Unless you know of something newer than this base, stop voting and heed only this call.
+   *
+   * @param number the one that its proposal will have
+   */
+  record Convene(long call, long number, Change base) implements MembershipMessage {}
 
-  /** The answer to {@link Convene}. */
-  record Promised(long call, Evidence evidence) implements MembershipMessage {}
+  /**
+   * The answer to {@link Convene}.
+   *
+   * @param earlier the highest number that the sender's disk had promised before
+   */
+  record Promised(long call, long earlier, Evidence evidence) implements MembershipMessage {}
 
   /** If your promise stands, save this first agreement of a new epoch. */
   record Propose(long call, Change whole) implements MembershipMessage {}

@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  * Answers a {@link Convener}.
  *
  * <p><b>Invariant:</b> between promising and accepting, a node has not voted, has learned nothing
- * newer than the base, and has promised nobody else. A promise need not be saved, because the
- * proposal goes to this very start of the node.
+ * newer than the base, and has promised nobody else. The proposal goes to this very start of the
+ * node, so of a promise only its {@linkplain Ballots number} is saved.
  */
 final class Witness {
-  private record Promise(NodeId convener, long call, long base, long cluster, long madeAt) {}
+  private record Promise(NodeId convener, long call, long base, long cluster, long earlier, long madeAt) {}
 
   private record Reply(NodeId to, MembershipMessage message, Agreement once) {}
 
@@ -25,14 +25,16 @@ final class Witness {
   private final Peers peers;
   private final Agreements agreements;
   private final Voting voting;
+  private final Ballots ballots;
   private @Nullable Promise promise;
   private @Nullable Reply owed;
 
-  Witness(Host<?> host, Peers peers, Agreements agreements, Voting voting) {
+  Witness(Host<?> host, Peers peers, Agreements agreements, Voting voting, Ballots ballots) {
     this.host = host;
     this.peers = peers;
     this.agreements = agreements;
     this.voting = voting;
+    this.ballots = ballots;
   }
 
   void onConvene(NodeId from, Convene convene, Evidence evidence) {
@@ -49,11 +51,16 @@ final class Witness {
     }
     voting.quitThrough(base.number());
     agreements.learn(base);
-    promise = new Promise(from, convene.call(), base.number(), base.cluster(), host.nanoTime());
+    long earlier =
+        promise != null && promise.call() == convene.call() ? promise.earlier() : ballots.highest();
+    promise =
+        new Promise(from, convene.call(), base.number(), base.cluster(), earlier, host.nanoTime());
+    var promised = new Promised(convene.call(), earlier, evidence);
     if (base.keepers().contains(host.self().name())) {
-      replyOnceSaved(from, new Promised(convene.call(), evidence));
+      ballots.promise(convene.number());
+      replyOnceSaved(from, promised);
     } else {
-      peers.send(from, new Promised(convene.call(), evidence));
+      peers.send(from, promised);
     }
   }
 
@@ -71,7 +78,7 @@ final class Witness {
 
   /** Sends the reply that was waiting for the disk, unless it has become untrue. */
   void replyIfSaved() {
-    if (owed != null && agreements.isSaved()) {
+    if (owed != null && agreements.isSaved() && ballots.isSaved()) {
       if (agreements.known().equals(owed.once())) {
         peers.send(owed.to(), owed.message());
       }

@@ -2,6 +2,8 @@ package dev.troupe.state.repair;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.troupe.cluster.view.Group;
+import java.util.Objects;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
@@ -32,6 +34,10 @@ import org.slf4j.LoggerFactory;
  * an operator can excuse one. Only an answer given in the view that made this node a home, or a
  * later one, counts: after that view nobody lets go of a fact before this node has it.
  *
+ * <p>After a restart of the cluster four of five seats will do, if one view has admitted them all
+ * and the fifth has not shown up. It counts as one of the two disks that may be lost, so three of
+ * the four must have whole stores.
+ *
  * <p>If no home has caught up or has a whole store, acknowledged writes may be gone. The shard then
  * waits until the view records that {@link Loss}, and takes what a stale store had of it.
  *
@@ -47,11 +53,14 @@ public final class CatchUp {
   /** Streams take a moment to open after a start. */
   private static final Duration GRACE = Duration.ofSeconds(1);
 
+  /** Machines take different times to boot, and each seat that is there adds to the safety. */
+  private static final Duration FOR_THE_LAST_SEAT = Duration.ofSeconds(10);
+
   private static final class Progress {
     final long sinceView;
     final Set<NodeId> absorbed = new HashSet<>();
     boolean absorbedCaughtUpHome;
-    boolean absorbedWholeHome;
+    final Set<String> absorbedWhole = new HashSet<>();
     boolean isSalvaged;
 
     /** Homes that had not caught up when they were absorbed, and are due to be asked again. */
@@ -79,6 +88,8 @@ public final class CatchUp {
   private final Set<NodeId> asked = new HashSet<>();
   private final Set<NodeId> withoutDisk = new HashSet<>();
   private final Set<NodeId> whole = new HashSet<>();
+  private final Set<String> met = new HashSet<>();
+  private final long startedAt;
   private boolean open;
   private boolean founder;
   private boolean storeHasFailed;
@@ -91,6 +102,7 @@ public final class CatchUp {
     this.traffic = traffic;
     this.queue = queue;
     this.salvage = salvage;
+    startedAt = host.nanoTime();
     nextRound = new Alarm(host, BETWEEN_ROUNDS, this::round);
     nextComplaint = new Alarm(host, BETWEEN_COMPLAINTS, this::complain);
     nextSecondLook = new Alarm(host, BETWEEN_SECOND_LOOKS, this::askHomesAgain);
@@ -135,6 +147,9 @@ public final class CatchUp {
   /** Starts on the shards that have come to this node, and lets go of those that have left. */
   public void onView() {
     founder |= peers.view().number() == 1;
+    if (peers.hasJoined()) {
+      met.retainAll(peers.view().members().keySet());
+    }
     if (caughtUp.isEmpty() && pending.isEmpty()) {
       graceEnds = host.nanoTime() + GRACE.toNanos();
     }
@@ -149,6 +164,11 @@ public final class CatchUp {
       }
     }
     round();
+  }
+
+  /** It is running, so it is waited for. */
+  public void onPeerUp(NodeId peer) {
+    met.add(peer.name());
   }
 
   /** Its question, if any, is lost. */
@@ -192,8 +212,9 @@ public final class CatchUp {
       progress.absorbed.add(peer);
       progress.askAgain.remove(peer);
       progress.absorbedCaughtUpHome |= holding.caughtUp();
-      progress.absorbedWholeHome |=
-          whole.contains(peer) && peers.isHome(peer.name(), holding.shard());
+      if (whole.contains(peer)) {
+        progress.absorbedWhole.add(peer.name());
+      }
       if (isEnough(holding.shard(), progress)) {
         pending.remove(holding.shard());
         caughtUp.set(holding.shard());
@@ -250,18 +271,39 @@ public final class CatchUp {
   private boolean isEnough(int shard, Progress progress) {
     return hasAllSources(shard, progress)
         && !mustSalvage(shard, progress)
-        && (!lacksCurrentCopy(progress) || isOnRecord(shard, progress));
+        && (!lacksCurrentCopy(shard, progress) || isOnRecord(shard, progress));
   }
 
   private boolean hasAllSources(int shard, Progress progress) {
     return hasAllInReach(progress)
-        && (progress.absorbedCaughtUpHome || missingSeats(shard, progress).findAny().isEmpty());
+        && (progress.absorbedCaughtUpHome
+            || missingSeats(shard, progress).findAny().isEmpty()
+            || hasFourOfFive(shard, progress));
   }
 
-  private boolean lacksCurrentCopy(Progress progress) {
+  private boolean hasFourOfFive(int shard, Progress progress) {
+    if (host.nanoTime() - startedAt < FOR_THE_LAST_SEAT.toNanos()) {
+      return false;
+    }
+    View view = peers.view();
+    List<String> seats = view.group(shard).seats();
+    Long restart = view.admitted().get(peers.self().name());
+    List<NodeId> missing = missingSeats(shard, progress).toList();
+    long wholeSeats =
+        seats.stream().filter(progress.absorbedWhole::contains).count()
+            + (queue.content() == Content.WHOLE ? 1 : 0);
+    return seats.size() >= Group.SEATS
+        && missing.size() == 1
+        && !met.contains(missing.getFirst().name())
+        && seats.stream().filter(seat -> Objects.equals(view.admitted().get(seat), restart)).count()
+            >= seats.size() - 1
+        && wholeSeats >= seats.size() - 2;
+  }
+
+  private boolean lacksCurrentCopy(int shard, Progress progress) {
     return queue.content() != Content.WHOLE
         && !progress.absorbedCaughtUpHome
-        && !progress.absorbedWholeHome;
+        && peers.view().group(shard).homes().stream().noneMatch(progress.absorbedWhole::contains);
   }
 
   private boolean isOnRecord(int shard, Progress progress) {
@@ -277,7 +319,7 @@ public final class CatchUp {
   /** The shards that wait for their loss to be recorded. */
   List<Integer> lostShards() {
     return pending.entrySet().stream()
-        .filter(it -> lacksCurrentCopy(it.getValue()) && !isOnRecord(it.getKey(), it.getValue()))
+        .filter(it -> lacksCurrentCopy(it.getKey(), it.getValue()) && !isOnRecord(it.getKey(), it.getValue()))
         .filter(it -> hasAllSources(it.getKey(), it.getValue()))
         .map(Map.Entry::getKey)
         .toList();

@@ -297,6 +297,11 @@ public final class MembershipScenario implements Scenario {
     long newest = history.newest().map(View::number).orElse(0L);
     if (view.number() > newest) {
       simulation.count(view.number() - newest < 5 ? "views" : "restarts of the cluster");
+      if (view.number() - newest >= 5 && behind.size() > 1 && lacksAMember(node, view)) {
+        // Two lost disks and one that was done without are three, so the last views may be lost.
+        simulation.count("restarts without a member and beside two lost disks");
+        history.forgetViews();
+      }
       destroyed.retainAll(view.members().keySet());
       ambush.onNewView(node.machine());
     }
@@ -312,6 +317,17 @@ public final class MembershipScenario implements Scenario {
         () -> history.settled(name, settled.accumulateAndGet(view.number(), Math::max));
     long delay = simulation.random().nextLong(setup.settling().toNanos());
     simulation.after(Duration.ofNanos(delay), () -> node.execute(settle));
+  }
+
+  private boolean lacksAMember(SimulatedNode seenFrom, View view) {
+    return view.members().values().stream()
+        .filter(member -> !destroyed.contains(member.name()))
+        .anyMatch(
+            member ->
+                simulation.nodes().stream()
+                    .filter(node -> node.id().equals(member.id()) && !node.isPaused())
+                    .noneMatch(
+                        node -> simulation.network().isHealthy(node.machine(), seenFrom.machine())));
   }
 
   private void leave(SimulatedNode node) {

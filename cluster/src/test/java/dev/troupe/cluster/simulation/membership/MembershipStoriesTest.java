@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.io.IOException;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.membership.Stage;
@@ -172,22 +174,37 @@ class MembershipStoriesTest {
   }
 
   @Test
-  void aRestartOfTheClusterWaitsForEveryVoterOrForAnOperator() {
+  void aRestartOfTheClusterWaitsForFourOfFiveVotersOrForAnOperator() {
     form(7);
-    Machine missing = voters().getFirst();
-    missing.retire();
+    List<Machine> missing = voters().subList(0, 2);
+    missing.forEach(Machine::retire);
     simulation.machines().forEach(Machine::crash);
     simulation.machines().forEach(Machine::start);
     Machine machine = simulation.machines().getLast();
 
     simulation.runFor(ofSeconds(90));
     assertThat(simulation.nodes()).allMatch(node -> node.view().isEmpty());
-    assertThat(status(machine).waitingFor().orElseThrow()).contains("[" + missing + "]", "declare");
+    assertThat(status(machine).waitingFor().orElseThrow()).contains(missing.toString(), "declare");
 
-    scenario.history().declared(missing.name());
-    CompletableFuture<Void> removed = membership(machine).declareDown(missing.name());
+    missing.forEach(it -> scenario.history().declared(it.name()));
+    var removed = missing.stream().map(it -> membership(machine).declareDown(it.name())).toList();
     simulation.runUntilPasses(ofSeconds(60), scenario::checkProgress);
-    assertThat(removed).isCompleted();
+    assertThat(removed).allMatch(it -> it.isDone() && !it.isCompletedExceptionally());
+  }
+
+  /** That voter has saved a restart that came to nothing, under a number that is far ahead. */
+  @Test
+  void aRestartWithoutOneVoterOutbidsWhatThatVoterMayHave() throws IOException {
+    form(5);
+    long ahead = 1L << 31;
+    byte[] ballot = ByteBuffer.allocate(Long.BYTES).putLong(ahead).array();
+    simulation.machine(3).node().disk().write("ballot", ballot);
+    simulation.machines().forEach(Machine::crash);
+    simulation.machines().subList(0, 4).forEach(Machine::start);
+
+    simulation.runUntil(ofSeconds(40), () -> simulation.machine(0).node().view().isPresent());
+
+    assertThat(view().number()).isGreaterThan(ahead);
   }
 
   @Test

@@ -1,0 +1,80 @@
+package dev.troupe.names.simulation.node;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.process.Behavior;
+import dev.troupe.state.SharedFlag;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All nodes lose power, and one does not come back. It counts as one of P4's two disks. */
+class PowerCutTest {
+  private static final int KEYS = 40;
+
+  record Nothing() {}
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0", "2, 4", "3, 2", "4, 3"})
+  void fourOfFiveServeByThemselvesAlthoughOneOfThemHasAnOldDisk(int absent, int old) {
+    SimulatedCluster cluster = start(5);
+    Simulation simulation = cluster.simulation();
+    cluster.machine(old).backUpDisk();
+    flags(cluster, old).forEach(flag -> cluster.await(flag.enable()));
+    cluster.await(cluster.node(absent).kept("room", "lobby").start());
+    simulation.machines().forEach(Machine::crash);
+    cluster.machine(old).restoreOldDisk();
+    simulation.machines().stream().filter(it -> it.index() != absent).forEach(Machine::start);
+
+    simulation.runUntil(
+        ofSeconds(25), () -> simulation.nodes().stream().allMatch(it -> WholeNode.of(it).isReady()));
+
+    assertThat(flags(cluster, old)).allMatch(flag -> cluster.await(flag.read()));
+    cluster.await(cluster.node(old).kept("room", "lobby").reach());
+    cluster.await(cluster.node(old).state().flag("later").enable());
+
+    cluster.machine(absent).start();
+    cluster.awaitReady();
+    assertThat(flags(cluster, absent)).allMatch(flag -> cluster.await(flag.read()));
+    assertThat(cluster.await(cluster.node(absent).state().flag("later").read())).isTrue();
+  }
+
+  @Test
+  void theyWaitIfTwoOfThemHaveEmptyDisks() {
+    SimulatedCluster cluster = start(5);
+    List<Machine> machines = cluster.simulation().machines();
+    machines.forEach(Machine::crash);
+    machines.subList(2, 4).forEach(Machine::emptyDisk);
+    machines.subList(0, 4).forEach(Machine::start);
+
+    cluster.simulation().runFor(ofSeconds(90));
+
+    assertThat(cluster.simulation().nodes()).allMatch(node -> node.view().isEmpty());
+  }
+
+  @Test
+  void twoOfThreeWaitForTheThird() {
+    SimulatedCluster cluster = start(3);
+    List<Machine> machines = cluster.simulation().machines();
+    machines.forEach(Machine::crash);
+    machines.subList(0, 2).forEach(Machine::start);
+
+    cluster.simulation().runFor(ofSeconds(90));
+
+    assertThat(cluster.simulation().nodes()).allMatch(node -> node.view().isEmpty());
+  }
+
+  private static SimulatedCluster start(int nodes) {
+    Behavior<Nothing> room = (_, _) -> {};
+    return SimulatedCluster.start(1, nodes, node -> node.names().keepAlive("room", _ -> room));
+  }
+
+  private static List<SharedFlag> flags(SimulatedCluster cluster, int node) {
+    return IntStream.range(0, KEYS).mapToObj(i -> cluster.node(node).state().flag("k" + i)).toList();
+  }
+}
