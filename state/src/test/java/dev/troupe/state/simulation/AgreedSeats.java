@@ -72,7 +72,7 @@ public final class AgreedSeats implements Seats {
 
   @Override
   public View view() {
-    return history.newest().orElse(new View(0, Map.of(), Set.of(), List.of()));
+    return history.newest().orElseGet(() -> new View(0, Map.of(), Set.of(), List.of()));
   }
 
   @Override
