@@ -184,6 +184,10 @@ final class Convener {
 
   private Quorum quorum(boolean mayLackOne) {
     return new Quorum(
-        agreements.known(), Set.copyOf(declarations.names()), settings.seeds(), expected, mayLackOne);
+        agreements.known(),
+        Set.copyOf(declarations.names()),
+        settings.seeds(),
+        expected,
+        mayLackOne);
   }
 }

@@ -1,7 +1,7 @@
 package dev.troupe.cluster.membership;
 
-import dev.troupe.cluster.membership.MembershipMessage.Promised;
 import dev.troupe.cluster.membership.MembershipMessage.Convene;
+import dev.troupe.cluster.membership.MembershipMessage.Promised;
 import dev.troupe.cluster.membership.MembershipMessage.Propose;
 import dev.troupe.cluster.placement.Placement;
 import dev.troupe.cluster.protocol.Host;
@@ -9,7 +9,6 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

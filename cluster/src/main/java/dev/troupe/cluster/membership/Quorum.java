@@ -1,8 +1,7 @@
 package dev.troupe.cluster.membership;
 
-import dev.troupe.cluster.view.Group;
-import java.util.stream.Stream;
 import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Who must answer before an epoch may start without a leader.
@@ -31,7 +31,8 @@ import java.util.Set;
  * @param expected how many nodes a founding waits for
  * @param mayLackOne whether the others have waited long enough for one of five voters
  */
-record Quorum(Agreement base, Set<String> declared, List<Address> seeds, int expected, boolean mayLackOne) {
+record Quorum(
+    Agreement base, Set<String> declared, List<Address> seeds, int expected, boolean mayLackOne) {
   List<String> keepers() {
     return base.keepers().stream().filter(name -> !declared.contains(name)).toList();
   }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * node, so of a promise only its {@linkplain Ballots number} is saved.
  */
 final class Witness {
-  private record Promise(NodeId convener, long call, long base, long cluster, long earlier, long madeAt) {}
+  private record Promise(
+      NodeId convener, long call, long base, long cluster, long earlier, long madeAt) {}
 
   private record Reply(NodeId to, MembershipMessage message, Agreement once) {}
 

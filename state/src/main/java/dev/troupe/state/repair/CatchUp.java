@@ -2,9 +2,8 @@ package dev.troupe.state.repair;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.troupe.cluster.view.Group;
-import java.util.Objects;
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
@@ -20,6 +19,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -319,7 +319,10 @@ public final class CatchUp {
   /** The shards that wait for their loss to be recorded. */
   List<Integer> lostShards() {
     return pending.entrySet().stream()
-        .filter(it -> lacksCurrentCopy(it.getKey(), it.getValue()) && !isOnRecord(it.getKey(), it.getValue()))
+        .filter(
+            it ->
+                lacksCurrentCopy(it.getKey(), it.getValue())
+                    && !isOnRecord(it.getKey(), it.getValue()))
         .filter(it -> hasAllSources(it.getKey(), it.getValue()))
         .map(Map.Entry::getKey)
         .toList();

@@ -327,7 +327,8 @@ public final class MembershipScenario implements Scenario {
                 simulation.nodes().stream()
                     .filter(node -> node.id().equals(member.id()) && !node.isPaused())
                     .noneMatch(
-                        node -> simulation.network().isHealthy(node.machine(), seenFrom.machine())));
+                        node ->
+                            simulation.network().isHealthy(node.machine(), seenFrom.machine())));
   }
 
   private void leave(SimulatedNode node) {

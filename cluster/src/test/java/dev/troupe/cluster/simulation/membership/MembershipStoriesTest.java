@@ -4,8 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
-import java.io.IOException;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.membership.Stage;
@@ -15,6 +13,8 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.simulation.membership.MembershipScenario.Setup;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

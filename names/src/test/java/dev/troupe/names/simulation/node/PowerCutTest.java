@@ -32,7 +32,8 @@ class PowerCutTest {
     simulation.machines().stream().filter(it -> it.index() != absent).forEach(Machine::start);
 
     simulation.runUntil(
-        ofSeconds(25), () -> simulation.nodes().stream().allMatch(it -> WholeNode.of(it).isReady()));
+        ofSeconds(25),
+        () -> simulation.nodes().stream().allMatch(it -> WholeNode.of(it).isReady()));
 
     assertThat(flags(cluster, old)).allMatch(flag -> cluster.await(flag.read()));
     cluster.await(cluster.node(old).kept("room", "lobby").reach());
@@ -75,6 +76,8 @@ class PowerCutTest {
   }
 
   private static List<SharedFlag> flags(SimulatedCluster cluster, int node) {
-    return IntStream.range(0, KEYS).mapToObj(i -> cluster.node(node).state().flag("k" + i)).toList();
+    return IntStream.range(0, KEYS)
+        .mapToObj(i -> cluster.node(node).state().flag("k" + i))
+        .toList();
   }
 }
