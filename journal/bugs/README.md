@@ -86,6 +86,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S48](S48-a-cleared-field-comes-back-in-a-cut.md). In a partition, a `set` after a `clear` brings back a field that the `clear` had seen
 - [S49](S49-a-reminder-removes-what-a-setting-told-apart.md). After a restart, a reminder removes an add that a setting had told apart
 - [S50](S50-a-replaced-jar-gives-a-false-fingerprint.md). In an upgrade, a reminder removes an add that the old version had told apart
+- [S51](S51-a-dead-stand-in-keeps-a-write-open.md). A stand-in that dies before its announcement keeps a write open for ever
 - [S60](S60-a-remove-on-a-slow-link-has-no-effect.md). An acknowledged remove on a slow link has no effect
 - [S61](S61-a-counter-wraps.md). A counter wraps
 - [S62](S62-a-moved-class-gives-wrong-answers.md). A class that has moved gives wrong answers

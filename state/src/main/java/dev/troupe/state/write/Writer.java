@@ -262,6 +262,8 @@ public final class Writer {
   /** The copies that were sent while a home was still expected to answer are sent once more. */
   private void announce(Delivery delivery) {
     delivery.isStranded = true;
+    // A node that has gone can announce nothing, and what is sent to it would stay open for ever.
+    delivery.copies.removeIf(copy -> !copy.isAnnounced && !peers.isInReach(copy.node.id()));
     for (Copy copy : delivery.copies) {
       if (copy.counts && copy.status == Status.STORED && !copy.isAnnounced) {
         delivery.checked = false;

@@ -9,6 +9,7 @@ import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.disk.MemoryStorage;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,28 @@ class StrandedWritesTest {
   @Test
   void control_theyDoIfTheyHaveNot() {
     assertThat(afterAZoneIsReplaced(false)).containsOnly("paid");
+  }
+
+  /** S51. It has stored the write, and is gone by the time that it should announce it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aStandInThatHasDiedDoesNotKeepAWriteOpenForEver(int index) {
+    var story = new Story(1, 7, 1);
+    List<Machine> homes = story.homes(KEY);
+    List<Machine> others = story.others(KEY);
+    SimulatedStorage.of(homes.getFirst()).become(MemoryStorage.Condition.FULL);
+    homes.subList(1, 3).forEach(machine -> machine.hangDisk(ofSeconds(2)));
+    Machine writer = others.get(index);
+    var _ = orders(writer).add("paid");
+    story.pass(60);
+    List<Machine> standIns = others.stream().filter(it -> it != writer).toList();
+    standIns.forEach(Machine::kill);
+    standIns.forEach(Machine::start);
+    story.pass(3_000);
+    SimulatedStorage.of(homes.getFirst()).become(MemoryStorage.Condition.SOUND);
+    story.pass(30_000);
+
+    assertThat(story.seating.view().horizon().isCurrent()).isTrue();
   }
 
   /**
