@@ -52,7 +52,7 @@ So each answer names the seats that its start has never had a stream to. The fif
 ## The model
 
 [`log.pml`](../log/src/test/resources/models/log.pml) has holders without leases that all write at once. `log/src/test/resources/models/run` searches each scenario of its `cases`, and demands that each planted mistake is caught.
-It leaves out progress and concurrent merges.
+It leaves out progress and concurrent merges. The power cut holds in `power-cut` (5.7 million states, with an old or empty disk) and in `the-absent-returns` (28 million, where the fifth comes back with any disk).
 
 The first form of the power cut had the old disk come with a restart of its own. That took 39 million states, and with the absent node's return it did not finish in 109 million. Letting the old disk come with the cut saves a roster.
 
@@ -68,7 +68,28 @@ Most of its 96 names lie still for seconds, since the next commit would write ov
 | `old-roster-accepted` | 33 |
 | `merge-from-any-majority` | 50 |
 
+Four more were not caught by the first 120 seeds, or not tried on them, so tests of their own catch them: `late-commit-overwrites` (which one stream's order rules out) and `merge-without-promises` in `AcceptorTest`, `excused-without-power-cut` and a lost store that votes in `SavedStoriesTest`.
+The model's `new-seat-votes` is the same line as `restarted-seat-votes`. `smaller-group-counted` was not planted, and `write-back-without-block` waits for blocks.
+
 - `saved` found a real bug at once: a successor that had waited 5 s for its killed predecessor's save then spun, since a `Wait` opens only once.
 - Seed 128 of `logs` lost a value. Two nodes of five were replaced beyond a cut, their side shrank the group to three, loaded an unacknowledged commit there on two disks, and both were then destroyed. That is two disks of three, which the invariant does not cover.
   The scenario now voids its checks when a group shrinks with two disks unrepaired, or when a fifth seat is excused beside two lost disks, and counts such runs.
 
+
+## What it costs
+
+The machine was busy with other work throughout, so these are rough.
+
+| | |
+| --- | --- |
+| `bin/micro saves_per_s`: five nodes on 8 cores together, 1 GB of heap each, 1,000 calls in flight | 40,400, 39,600 and 36,900 saves of 1 KB a second, with a p99 of 112 to 132 ms |
+| The same on 3 cores, with 2% of each node's calls going to one entity | 1,600 a second. The JVMs never got warm, and the closed loop queues at that entity, which saves once a round trip. The two causes were not told apart |
+| Starting 20,000 new entities, three nodes in one JVM on 3 cores, once warm | 9,400 a second and 293 µs of CPU each, against 17,000 and 202 µs without a saved state. The log's threads take 76 to 106 µs of that |
+| The first 10,000 starts after the saves of the first row | 2,200 to 2,900 a second. No stall after a stop could be found in one JVM; cold code is a guess |
+| A local round trip, before and after `Pause`, alternately | 187, 196, 188, 186 ns and 187, 185, 181, 208 ns |
+
+So a takeover of 80,000 entities costs the survivors' logs about 7 s of CPU in all. That is arithmetic; no such takeover was run.
+
+## Not built
+
+Blocks and durable topics, reminders, and dropping the heads of cleared entities. A `Commit` has room for a block, a row has a format byte, and keys of other rows begin with other bytes.

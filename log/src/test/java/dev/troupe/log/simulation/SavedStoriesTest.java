@@ -138,7 +138,11 @@ class SavedStoriesTest {
     simulation.runFor(ofSeconds(5));
     seats(id).subList(0, 3).stream()
         .filter(home -> home != third)
-        .forEach(home -> LogDisk.of(home).become(Condition.DAMAGED));
+        .forEach(
+            home -> {
+              LogDisk.of(home).become(Condition.DAMAGED);
+              home.node().holdUp(Membership.NAME, ofSeconds(4)); // So its seats are renewed late.
+            });
     assertThat(add(asker, id, 0)).isInstanceOf(Outcome.Failed.class);
 
     cut.heal();
