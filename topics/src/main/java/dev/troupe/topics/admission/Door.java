@@ -8,7 +8,9 @@ import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.Links;
 import dev.troupe.topics.wire.TopicMessage;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +51,8 @@ public final class Door implements AdmissionControl {
   private int pings;
   private @Nullable Link answeredLast;
 
-  /** Of all round trips, so that distance does not count as a queue. */
-  private long quickest = Long.MAX_VALUE;
+  /** By name, each node's quickest round trip, so that distance does not count as a queue. */
+  private final Map<String, Long> quickest = new HashMap<>();
 
   public Door(Engine engine, Links links) {
     this.engine = engine;
@@ -95,9 +97,8 @@ public final class Door implements AdmissionControl {
         () -> {
           if (ofRound == round && firstPingAt instanceof Long sent) {
             long now = engine.nanoTime();
-            quickest = Math.min(quickest, now - sent);
             answeredLast = from;
-            end(now, quickest);
+            end(now, quickest.merge(from.node().name(), now - sent, Math::min));
           }
         });
   }

@@ -297,9 +297,7 @@ public final class OwnedTopic implements Resource {
     }
   }
 
-  /**
-   * The relay is told at once, however congested the lane is, since its readers have a deadline.
-   */
+  /** The notice follows the last frame, and does not wait for the lane to clear. */
   private static void pause(Attachment attachment) {
     attachment.paused = true;
     attachment.link.send(new TopicMessage.Paused(attachment.number, 0));
