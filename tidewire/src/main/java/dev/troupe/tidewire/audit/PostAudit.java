@@ -95,14 +95,17 @@ record PostAudit(
         : explanations.explains(post, post.seat(), time, post.setback().cause());
   }
 
-  /** A post that had to wait, or to be sent again, may be overtaken by its client's later ones. */
+  /**
+   * A post that had to wait, or to be sent again, may be overtaken by its connection's later ones.
+   */
   private void checkOrder(List<Post> inOrder) {
-    record Poster(long epoch, int user, Seat seat) {}
+    record Poster(long epoch, int user, Seat seat, int connection) {}
     Map<Poster, Post> latest = new HashMap<>();
     Post previous = null;
     for (Post post : inOrder) {
       if (!post.setback().delayed()) {
-        Post earlier = latest.put(new Poster(post.epoch(), post.user(), post.seat()), post);
+        Post earlier =
+            latest.put(new Poster(post.epoch(), post.user(), post.seat(), post.connection()), post);
         if (earlier != null && earlier.due() > post.due()) {
           findings.add(Count.REORDERED, 1);
           findings.violation("P1: a post overtook an earlier one of its client", earlier);

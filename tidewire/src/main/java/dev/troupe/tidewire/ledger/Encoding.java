@@ -29,7 +29,7 @@ final class Encoding {
   static void write(Entry entry, FastByteArrayOutputStream out) {
     switch (entry) {
       case Post post -> {
-        write(out, 'P', post.room(), post.user(), pack(post.seat()), post.due());
+        write(out, 'P', post.room(), post.user(), pack(post.seat()), post.connection(), post.due());
         write(out, post.answered() - post.due(), post.answer().ordinal(), pack(post.setback()));
         write(out, post.epoch(), post.offset());
       }
@@ -82,9 +82,19 @@ final class Encoding {
 
   private static Post post(int room, int user, InputStream in) throws IOException {
     Seat seat = seat(number(in));
+    int connection = (int) number(in);
     long due = number(in);
     return new Post(
-        room, user, seat, due, due + number(in), answer(in), setback(in), number(in), number(in));
+        room,
+        user,
+        seat,
+        connection,
+        due,
+        due + number(in),
+        answer(in),
+        setback(in),
+        number(in),
+        number(in));
   }
 
   private static Listing listing(int room, int user, InputStream in) throws IOException {

@@ -32,6 +32,7 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
   private volatile boolean retired;
   private volatile short watchedSessions = -1;
   private volatile boolean isNew = true;
+  private short connection;
 
   Recorder(Crowd crowd, int user, int device) {
     super(crowd.stage().witness(), user, device, crowd.slowReceivers().includes(user, device));
@@ -124,6 +125,7 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
   synchronized Recorder succeed() {
     Recorder successor = crowd.stage().access().newClient(crowd, userNumber(), device());
     successor.isNew = isNew;
+    successor.connection = (short) (connection + 1);
     handOverTo(successor);
     retired = true;
     return successor;
@@ -133,6 +135,11 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
   synchronized void depart() {
     retired = true;
     clear();
+  }
+
+  /** Tells this connection from its client's earlier ones. */
+  int connection() {
+    return connection;
   }
 
   boolean isRetired() {

@@ -167,7 +167,7 @@ final class Story {
     Position told = answer == Answer.ACCEPTED ? position : new Position(0, 0);
     ledger.add(
         new Entry.Post(
-            0, 0, client.seat(), now, now, answer, setback, told.epoch(), told.offset()));
+            0, 0, client.seat(), 0, now, now, answer, setback, told.epoch(), told.offset()));
     String text = "text " + position;
     return new Posted(position, text, witness.stamp(now, client, 0, "ada", text));
   }
