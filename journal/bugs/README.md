@@ -180,6 +180,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N107](N107-senders-by-a-registered-name-give-up-in-a-long-move.md). Messages and monitors by a registered name give up in a move that has earned more time
 - [N113](N113-a-goodbye-loses-its-place-when-another-is-given-up.md). A last send loses its place when another one is given up
 - [N114](N114-a-late-message-waits-on-with-a-successor.md). A message that a fault has delayed waits on with a successor, past its 15 s
+- [N115](N115-an-ask-to-oneself-overtakes-a-send.md). An entity's ask by its own name overtakes its earlier send
+- [N116](N116-a-bystander-misses-the-end-of-a-try.md). A sender misses the end of each try, beside one that is in a hurry
 - [N124](N124-offers-from-every-node-overflow-a-mailbox.md). Offers from every node at once overflow a mailbox
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream
 - [N134](N134-one-callback-holds-up-all-others.md). One callback's send by a registered name holds up all other callbacks

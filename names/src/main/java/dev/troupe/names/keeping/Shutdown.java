@@ -56,6 +56,10 @@ final class Shutdown {
 
   private State state = State.RECALLING;
   private boolean isRecallOpen;
+
+  /** Whether the present try has let senders in, and so has had to recall them again. */
+  private boolean hasLetIn;
+
   private long timeout;
 
   /** How long the work may stall before the last try. */
@@ -181,6 +185,7 @@ final class Shutdown {
 
   private void beginTry() {
     isLastTry = isLastTryDue;
+    hasLetIn = false;
     recall();
   }
 
@@ -193,7 +198,12 @@ final class Shutdown {
 
   private void onRecalled() {
     isRecallOpen = false;
-    if (state == State.OPEN) {
+    if (state == State.OPEN
+        && hasLetIn
+        && !isLastTryDue
+        && ward.worker() instanceof Worker worker) {
+      awaitCatchingUp(worker);
+    } else if (state == State.OPEN) {
       beginTry(); // The last one failed for a slow node, which says nothing of the work.
     } else if (state == State.RECALLING && ward.worker() instanceof Worker worker) {
       askToStop(worker);
@@ -217,6 +227,15 @@ final class Shutdown {
             asked.submit();
           }
         });
+  }
+
+  /** A request that is withdrawn from the start only tells when the process has no work. */
+  private void awaitCatchingUp(Worker worker) {
+    StopRequest probe = worker.stopWhenFinished(reason, this::onFinished);
+    request = probe;
+    if (probe.withdraw()) {
+      probe.submit();
+    }
   }
 
   private void onFinished(StopRequest finished) {
@@ -251,6 +270,7 @@ final class Shutdown {
         && isAnyHurrierWaiting()
         && withdraw()) {
       hurrying.clear();
+      hasLetIn = true;
       ward.admitHurriedSenders();
       recall();
     } else {

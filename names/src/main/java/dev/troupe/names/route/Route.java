@@ -144,12 +144,14 @@ public abstract class Route<M> extends Destination<M> {
     return new NameMonitor<>(this);
   }
 
-  /** The holder's own call is for itself, even while other senders wait for its successor. */
   @Override
   public final Destination<M> bindForCall() {
-    return Engine.currentProcess() instanceof AnyPid<?> caller && isHeldBy(caller)
-        ? typed(caller)
-        : new NameCall<>(this);
+    return new NameCall<>(this);
+  }
+
+  @Override
+  public final boolean isCaller() {
+    return Engine.currentProcess() instanceof AnyPid<?> caller && isHeldBy(caller);
   }
 
   @Override

@@ -133,6 +133,20 @@ class TriesTest {
     assertThat(events).containsExactly("rest", "saving", "change");
   }
 
+  /** N115. */
+  @Test
+  void anAskByItsOwnNameDoesNotOvertakeItsSendThatGoesToTheSuccessor() {
+    send(0, "work", ofMillis(100));
+    var _ = cluster.node(1).drain();
+    cluster.simulation().runFor(ofSeconds(20));
+    first.send("write to yourself");
+    cluster.simulation().runFor(ofSeconds(2));
+    work.complete(true);
+    cluster.simulation().runFor(ofSeconds(1));
+
+    assertThat(events).containsExactly("work", "write to yourself", "sent", "asked");
+  }
+
   private void send(int from, String message, Duration thenWait) {
     account(from).send(message);
     cluster.simulation().runFor(thenWait);
@@ -153,6 +167,10 @@ class TriesTest {
         case "loop" -> {
           self.processes().sleep(ofMillis(100));
           self.continueWith("loop");
+        }
+        case "write to yourself" -> {
+          account(1).send("sent");
+          self.<String, Boolean>ask(account(1), _ -> "asked", ofSeconds(1), _ -> {});
         }
         case "rest" -> self.idleTimeout(ofMillis(100));
         default -> {}

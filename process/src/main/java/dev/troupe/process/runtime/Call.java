@@ -96,7 +96,7 @@ final class Call<R> extends Phantom<R> {
     var wait = new Wait();
     Destination<M> bound = target.bindForCall();
     var call = new Call<R>(bound, Style.BLOCKING, _ -> wait.open());
-    if (call.caller == call.target) {
+    if (call.caller == call.target || target.isCaller()) {
       throw call.failure(Reason.CALLING_SELF);
     }
     Patience patience = Patience.of(call.engine, Clock.nanos(timeout));

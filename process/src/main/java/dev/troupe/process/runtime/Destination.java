@@ -75,6 +75,11 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
     return bind();
   }
 
+  /** Whether this is a name of the running process, which so cannot wait for its reply. */
+  public boolean isCaller() {
+    return false;
+  }
+
   /**
    * For a name, how many nanoseconds ago the search for its holder began. If there is no need for
    * one, {@link Long#MAX_VALUE}.

@@ -305,7 +305,8 @@ final class DeliveryCheck {
   /** After its last try a process still gets messages by pid, but those by name go past it. */
   private boolean mayBeForASuccessor(Send send) {
     return send.target instanceof Target.ByName(String name)
-        && (heldUpFor(send) > 0 || history.successorAt(send.sender.node, name) != null);
+        && (history.holdups.ofTarget(send) > send.targetHeldBefore
+            || history.successorAt(send.sender.node, name) != null);
   }
 
   private void checkGapWasSignalled(Participant receiver, Send lost, Send later) {
@@ -383,6 +384,7 @@ final class DeliveryCheck {
   private Send add(Participant sender, Target target, List<Watch> watches) {
     var send = new Send(sends.size(), sender, target, simulation.now(), watches);
     send.heldBefore = history.holdups.of(send);
+    send.targetHeldBefore = history.holdups.ofTarget(send);
     sends.add(send);
     simulation.note("sends", send);
     return send;

@@ -17,11 +17,14 @@ final class Holdups {
 
   /** The total so far for both ends of a message. */
   long of(Send send) {
-    return of(send.sender.name)
-        + switch (send.target) {
-          case Target.ByPid(Participant process) -> of(process.name);
-          case Target.ByName(String name) -> of(name);
-        };
+    return of(send.sender.name) + ofTarget(send);
+  }
+
+  long ofTarget(Send send) {
+    return switch (send.target) {
+      case Target.ByPid(Participant process) -> of(process.name);
+      case Target.ByName(String name) -> of(name);
+    };
   }
 
   private long of(@Nullable String name) {

@@ -24,6 +24,8 @@ final class Send {
   /** The {@link Holdups} of its two ends before it was sent. */
   long heldBefore;
 
+  long targetHeldBefore;
+
   boolean isCall;
   boolean handled;
   long handledAt;

@@ -188,7 +188,7 @@ public final class NodeScenario implements Scenario, World {
 
   @Override
   public Duration patience() {
-    return cluster.patience().plusSeconds(60);
+    return cluster.patience().plusSeconds(30);
   }
 
   /** Beside lasting faults come only those that excuse nothing. */
