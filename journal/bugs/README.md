@@ -292,12 +292,12 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W2](W2-repeated-joins-keep-a-removed-member-in.md). A user who is put out of a room can stay in it, by joining another room again and again
 - [W3](W3-a-hook-that-throws-crashes-the-session.md). If `mayJoin` throws for some name, one user can stop any node in five seconds
 - [W4](W4-slow-clients-stop-their-node.md). Ten thousand slow clients stop their node
-- [W5](W5-left-is-told-for-an-unconfirmed-leave.md). `left` is told for a leave that is on too few disks, and the next connection gets old posts again (*open*)
+- [W5](W5-left-is-told-for-an-unconfirmed-leave.md). `left` is told for a leave that is on too few disks, and the next connection gets old posts again
 - [W6](W6-one-client-makes-an-idle-node-shed.md). One client can make an idle node refuse everybody's joins and leaves
 - [W7](W7-unread-http-responses-fill-the-heap.md). A stranger without a token can fill the gateway's memory with unread HTTP responses
 - [W8](W8-a-cut-off-node-never-answers-a-sign-in.md). A node that is cut off takes new clients, and never answers their `sign_in`
 - [W9](W9-a-client-that-was-away-is-never-told-left.md). A client that was away when its user left a room is never told `left`
-- [W10](W10-joins-at-once-pass-the-limit.md). Joins that do not wait for each other pass the limit of 1,000 rooms (*open*)
+- [W10](W10-joins-at-once-pass-the-limit.md). Joins that do not wait for each other pass the limit of 1,000 rooms
 - [W11](W11-the-audit-passes-an-unanswered-join.md). The benchmark's audit passes a join that is never answered
 - [W12](W12-names-of-fields-stall-the-gateway.md). A stranger's names of fields stall all clients of a node
 - [W13](W13-a-wrong-clock-moves-a-members-limit.md). With a wrong clock, a repeated join withholds posts, and numbers fall
@@ -318,7 +318,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W28](W28-an-interrupted-session-forgets-that-a-fetch-is-delayed.md). An interrupted session forgets that its fetches are delayed, and healthy rooms never catch up
 - [W29](W29-a-session-gives-up-on-its-presence.md). A client that signs in during a long outage of writes stays offline
 - [W30](W30-a-pause-makes-a-client-a-flood.md). A node's pause makes a client that keeps to its rate a flood
-- [W31](W31-a-cut-that-heals-but-for-a-link-withholds-rooms.md). After a cut that heals but for one link, a node withholds new rooms (*open*)
+- [W31](W31-a-cut-that-heals-but-for-a-link-withholds-rooms.md). After a cut that heals but for one link, a node withholds new rooms
 - [W32](W32-a-slow-reader-of-buffered-posts-is-closed-as-silent.md). A client that slowly reads what the kernels hold is closed as `silent`
 - [W33](W33-a-pong-costs-a-slow-reader-its-close-code.md). A pong costs a slow reader the code of its close
 - [W34](W34-the-retry-of-a-published-post-is-forbidden.md). The retry of a published post is refused as `forbidden`

@@ -1,5 +1,7 @@
 # W10. Joins that do not wait for each other pass the limit of 1,000 rooms
 
+**Mended** by [notes](../notes-of-the-chats-users.md): every run of the user counts all noted joins, and writes them again. `LateJoinTest#norDoesOneThatItHasMadeWhileItHadFewRooms` has lost its mark. Writers that bypass the user are not limited, as two sides of a cut can each add the thousandth room. The rest of this page tells of the code that was deleted.
+
 **Found by** the search for bugs at `fd9fed19`, in the chat.
 
 **How it showed.** A user in 999 rooms sent 100 joins at once, and was then in up to 1,099.

@@ -1,5 +1,7 @@
 # W31. After a cut that heals but for one link, a node withholds new rooms
 
+**Mended** by [notes](../notes-of-the-chats-users.md): no room is withheld any more. All stories of `WithheldRoomTest` now demand the post. The rest of this page tells of the code that was deleted.
+
 **Found by** a tester of the fix of [W5](W5-left-is-told-for-an-unconfirmed-leave.md), on real nodes. That fix caused it.
 
 **How it showed.** One of six nodes was cut off for 8 s, and one of its links stayed down. For 9 of 30 phones on it, a room that the user joined elsewhere was out of reach until that link healed, 85 s later. Its posts were evicted meanwhile, with a gap.

@@ -1,5 +1,7 @@
 # W44. The leave of a withheld room is `done` while the user is still in it
 
+No room is withheld any more, since users have [notes](../notes-of-the-chats-users.md). The fix and its test went with that.
+
 **Found by** reading. It had been mended within the cure of [W5](W5-left-is-told-for-an-unconfirmed-leave.md) by two homes, and came back when that was undone.
 
 **How it showed.** In a staged story the leave was acknowledged while the user's replica still showed the room. The client got `done` before `left`, and the user went on serving the room.

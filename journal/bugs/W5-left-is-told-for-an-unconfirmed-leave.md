@@ -1,5 +1,7 @@
 # W5. `left` is told for a leave that is on too few disks, and the next connection gets old posts again
 
+**Mended** by [notes](../notes-of-the-chats-users.md): a leave is saved with the user before it is written or told, and every later run lays it over what the homes show. The proof below assumed that only homes and stand-ins record a leave. `UnconfirmedLeaveTest` has no marked story any more, and `NotesTest` stages the variants. The rest of this page tells of the earlier cures, which are deleted but for `left`.
+
 **Found by** the search for bugs at `fd9fed19`, in the chat.
 
 **How it showed.** A client left a room just as its node was cut off. The leave was `unconfirmed`, but the client was told `left` and forgot its position. On the majority's side it was still a member, and got all retained posts again.

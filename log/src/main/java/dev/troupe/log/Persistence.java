@@ -29,4 +29,21 @@ public interface Persistence {
       String kind, Class<S> type, S initial, Function<Saved<S>, ? extends Behavior<M>> factory) {
     return keepSaved(kind, type, initial, factory, KeepAliveOptions.DEFAULT);
   }
+
+  /**
+   * Like {@link #keepSaved}, for a state that is mostly {@linkplain Saved#clear cleared}: notes of
+   * work that a process has begun elsewhere, and that its successor must know of.
+   *
+   * <p>A process without notes starts after one read, with no write to any disk, and its first save
+   * takes one more round trip. A save needs only a majority of the name's seats. In a cluster of
+   * three that is two disks, so it goes on while a node is dead, and survives only one lost disk.
+   *
+   * @param none the state of an id that has no notes
+   */
+  <M, S> KeepAlive<M> keepWithNotes(
+      String kind,
+      Class<S> type,
+      S none,
+      Function<Saved<S>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options);
 }

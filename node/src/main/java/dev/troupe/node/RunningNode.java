@@ -189,6 +189,16 @@ final class RunningNode implements Node {
   }
 
   @Override
+  public <M, S> KeepAlive<M> keepWithNotes(
+      String kind,
+      Class<S> type,
+      S none,
+      Function<Saved<S>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options) {
+    return parts.log.keepWithNotes(kind, type, none, factory, options);
+  }
+
+  @Override
   public <E> Topics<E> topics(String kind, Class<E> type) {
     return parts.topics.topics(kind, type);
   }

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * will, and what it starts with stands.</b> It has a majority promise its ballot, which fences off
  * the earlier holders, and commits the highest head among them again under that ballot. That needs
  * no clock and no lease.
+ *
+ * <p>A log of {@linkplain #read notes} is open only while it is not empty, so an empty head is the
+ * last of its ballot. If a majority holds that very head and has promised no more, no commit is on
+ * its way, and the holder starts without a write.
  */
 public final class OpenLog {
   /** So long an opening or a commit may take. */
@@ -42,6 +46,12 @@ public final class OpenLog {
   private Version version = Version.NONE;
   private @Nullable Round round;
   private long deadline;
+
+  /** The commit that waits for the promises. */
+  private @Nullable Bytes deferred;
+
+  private boolean holdsNotes;
+  private boolean isLoaded;
   private boolean isOpen;
   private boolean isClosed;
 
@@ -61,11 +71,23 @@ public final class OpenLog {
     bid();
   }
 
-  /** Only once it is open, and while no other commit is in flight. */
+  /** In place of {@link #open}. It opens the log only if that may not be empty, or to commit. */
+  public void read() {
+    holdsNotes = true;
+    deadline = holder.now() + PATIENCE.toNanos();
+    start(new Operation.Read(key()), 1);
+  }
+
+  /** Only once it is loaded, and while no other commit is in flight. */
   public void commit(Bytes state) {
     deadline = holder.now() + PATIENCE.toNanos();
-    version = version.next();
-    start(new Operation.Commit(key(), new Head(version, state)), holder.copies);
+    if (isOpen) {
+      version = version.next();
+      start(new Operation.Commit(key(), new Head(version, state)), holdsNotes ? 1 : holder.copies);
+    } else {
+      deferred = state;
+      bid();
+    }
   }
 
   public void close() {
@@ -76,15 +98,35 @@ public final class OpenLog {
     }
   }
 
-  void onAgreed(Operation operation, Head highest) {
+  void onAgreed(Operation operation, Head highest, boolean headsDiffer) {
     round = null;
-    if (operation instanceof Operation.Promise) {
-      start(new Operation.Commit(operation.name(), new Head(version, highest.state())), 1);
-    } else if (isOpen) {
+    switch (operation) {
+      case Operation.Read _ when headsDiffer || highest.state().length() > 0 -> bid();
+      case Operation.Read _ -> onStored(highest.state());
+      case Operation.Promise _ -> onPromised(highest.state());
+      case Operation.Commit commit -> onStored(commit.head().state());
+    }
+  }
+
+  private void onPromised(Bytes found) {
+    if (deferred == null) {
+      start(new Operation.Commit(key(), new Head(version, found)), 1);
+    } else if (found.length() == 0 && owner.holdsName()) {
+      isOpen = true;
+      start(new Operation.Commit(key(), new Head(version, deferred)), 1);
+      deferred = null;
+    } else {
+      fail("another node has opened it");
+    }
+  }
+
+  private void onStored(Bytes state) {
+    isOpen = !holdsNotes || state.length() > 0;
+    if (isLoaded) {
       owner.onCommitted();
     } else {
-      isOpen = true;
-      owner.onOpened(((Operation.Commit) operation).head().state());
+      isLoaded = true;
+      owner.onOpened(state);
     }
   }
 

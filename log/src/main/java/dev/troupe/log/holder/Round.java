@@ -39,6 +39,7 @@ final class Round {
   private int declined;
 
   private Head highest = Head.NONE;
+  private boolean headsDiffer;
   private boolean asksAll;
   private boolean isOver;
 
@@ -77,6 +78,7 @@ final class Round {
       roster = newest;
       asked = agreed = outbid = declined = 0;
       highest = Head.NONE;
+      headsDiffer = false;
     }
     int wanted = asksAll ? newest.seats().size() : Math.max(needed(newest), Group.HOMES);
     int missing = wanted - Integer.bitCount(asked & ~declined & ~outbid);
@@ -107,6 +109,7 @@ final class Round {
     switch (verdict) {
       case Verdict.Stored _ -> agreed |= seat;
       case Verdict.Promised(Head head) -> {
+        headsDiffer |= agreed != 0 && !head.version().equals(highest.version());
         agreed |= seat;
         highest = highest.max(head);
       }
@@ -117,11 +120,11 @@ final class Round {
       case Verdict.NotNow _ -> declined |= seat;
     }
     // A few seats may have promised an opening that failed. That need not depose a holder.
-    int spare = operation instanceof Operation.Promise ? 0 : roster.seats().size() - needed(roster);
+    int spare = operation instanceof Operation.Commit ? roster.seats().size() - needed(roster) : 0;
     if (Integer.bitCount(agreed) >= needed(roster)) {
       isOver = true;
       holder.onAgreed(this);
-      log.onAgreed(operation, highest);
+      log.onAgreed(operation, highest, headsDiffer);
     } else if (Integer.bitCount(outbid) > Math.max(0, spare)) {
       isOver = true;
       log.onOutbid();

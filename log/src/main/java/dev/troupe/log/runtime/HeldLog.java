@@ -37,6 +37,10 @@ final class HeldLog implements Resource, OpenLog.Owner {
     site.post(log::open);
   }
 
+  void read() {
+    site.post(log::read);
+  }
+
   String id() {
     return ownership.id();
   }

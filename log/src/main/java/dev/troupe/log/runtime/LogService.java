@@ -69,8 +69,25 @@ public final class LogService implements Persistence, AutoCloseable {
       S initial,
       Function<Saved<S>, ? extends Behavior<M>> factory,
       KeepAliveOptions options) {
+    return keep(kind, new SavedKind<>(site, kind, codec, type, initial, false), factory, options);
+  }
+
+  @Override
+  public <M, S> KeepAlive<M> keepWithNotes(
+      String kind,
+      Class<S> type,
+      S none,
+      Function<Saved<S>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options) {
+    return keep(kind, new SavedKind<>(site, kind, codec, type, none, true), factory, options);
+  }
+
+  private <M, S> KeepAlive<M> keep(
+      String kind,
+      SavedKind<S> saved,
+      Function<Saved<S>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options) {
     Objects.requireNonNull(factory, "factory");
-    var saved = new SavedKind<>(site, kind, codec, type, initial);
     KeepAlive<M> declared =
         names.<M, HeldLog>keepAlive(
             kind, saved, log -> factory.apply(new SavedRun<>(saved, log)), options);

@@ -19,13 +19,15 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
   private final String kind;
   private final Codec codec;
   private final Class<S> type;
+  private final boolean holdsNotes;
 
-  SavedKind(Site site, String kind, Codec codec, Class<S> type, S initial) {
+  SavedKind(Site site, String kind, Codec codec, Class<S> type, S initial, boolean holdsNotes) {
     if (type.isPrimitive()) {
       throw new IllegalArgumentException("A saved state cannot be a " + type + "; name its box");
     }
     this.site = site;
     this.kind = kind;
+    this.holdsNotes = holdsNotes;
     this.codec = codec.register(type);
     this.type = type;
     this.initial = type.cast(Objects.requireNonNull(initial, "initial"));
@@ -35,7 +37,11 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
   @Override
   public HeldLog onHeld(Ownership ownership, @Nullable NodeId previous) {
     var log = new HeldLog(site, kind, ownership);
-    log.open();
+    if (holdsNotes) {
+      log.read();
+    } else {
+      log.open();
+    }
     return log;
   }
 
@@ -74,7 +80,7 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
 
   void checkSavable(String id, Bytes state) {
     int members = site.protocol.members();
-    if (members < site.copies) {
+    if (members < site.copies && !holdsNotes) {
       throw problem(
           id,
           "needs %d nodes, and the cluster has %d. Add nodes or, for development, set unsafe-single-copy"

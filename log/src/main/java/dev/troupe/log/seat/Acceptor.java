@@ -63,6 +63,7 @@ public final class Acceptor {
         switch (operation) {
           case Operation.Promise promise -> promise.ballot();
           case Operation.Commit commit -> commit.head().version().ballot();
+          case Operation.Read _ -> entry.head().version().ballot();
         };
     if (entry.promise().isAbove(ballot)) {
       return new Verdict.Outbid(entry.promise());
@@ -71,7 +72,9 @@ public final class Acceptor {
       entries.put(shard, new Entry(name, ballot, entry.head().max(head)));
       return STORED;
     }
-    entries.put(shard, new Entry(entry.name(), ballot, entry.head()));
+    if (operation instanceof Operation.Promise) {
+      entries.put(shard, new Entry(entry.name(), ballot, entry.head()));
+    }
     return new Verdict.Promised(entry.head());
   }
 

@@ -18,6 +18,14 @@ public sealed interface Operation {
     }
   }
 
+  /** Return the head, unless a ballot above the head's was promised. It changes nothing. */
+  record Read(Bytes name) implements Operation {
+    @Override
+    public int weight() {
+      return Entry.OVERHEAD_BYTES + name.length();
+    }
+  }
+
   /** Store this head, unless a higher ballot was promised. */
   record Commit(Bytes name, Head head) implements Operation {
     @Override

@@ -5,9 +5,11 @@ import static dev.troupe.cluster.simulation.Violation.check;
 import dev.troupe.cluster.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,8 @@ final class Lineage {
   private final Simulation simulation;
   private final String name;
   private final Map<Long, Value> values = new HashMap<>();
+  private final Set<Long> empty = new HashSet<>();
+  private final Map<Long, Long> emptiedBy = new HashMap<>();
   private final List<Tenure> tenures = new ArrayList<>();
 
   /** The newest confirmed value, by the time from which it was that. */
@@ -106,6 +110,19 @@ final class Lineage {
     check(
         value(id).descendsFrom(owed), "%s: %s was read, and so %s is lost", name, value(id), owed);
     confirm(value(id));
+  }
+
+  /** The value is stored as an empty state. */
+  void onProposedAsEmpty(Tenure writer, long replaced, long id) {
+    onProposed(writer, replaced, id);
+    empty.add(id);
+    emptiedBy.put(replaced, id);
+  }
+
+  /** The value that an empty state stands for now. If none fits, then that is a loss. */
+  long ofEmptyState() {
+    long last = newest.lastEntry().getValue().id;
+    return empty.contains(last) ? last : emptiedBy.getOrDefault(last, NOTHING);
   }
 
   /** Whether {@code id} is a value of this name that came of {@code ancestor}, or is that. */

@@ -6,6 +6,7 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.log.Persistence;
 import dev.troupe.log.Saved;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.simulation.Lineage.Tenure;
@@ -65,6 +66,7 @@ public final class SavedScenario implements Scenario {
   private final BitSet beingProved = new BitSet();
   private long lastValue = Lineage.NOTHING;
   private boolean healed;
+  private boolean holdsNotes;
 
   /** For one simulation, in half of which silent nodes are soon removed. */
   public SavedScenario(Simulation simulation) {
@@ -77,10 +79,22 @@ public final class SavedScenario implements Scenario {
         .forEach(id -> lineages.add(new Lineage(simulation, "saver " + id)));
   }
 
+  /** The same for processes with notes, which clear them at every other save or so. */
+  public static SavedScenario withNotes(Simulation simulation) {
+    var scenario = new SavedScenario(simulation);
+    scenario.holdsNotes = true;
+    return scenario;
+  }
+
   private void declare(WholeNode node) {
     node.cluster().register(Order.class);
-    SavingNode.install(simulation, node)
-        .keepSaved(KIND, Long.class, Lineage.NOTHING, saved -> new Entity(node, saved), OPTIONS);
+    Persistence logs = SavingNode.install(simulation, node);
+    if (holdsNotes) {
+      logs.keepWithNotes(
+          KIND, Long.class, Lineage.NOTHING, saved -> new Entity(node, saved), OPTIONS);
+    } else {
+      logs.keepSaved(KIND, Long.class, Lineage.NOTHING, saved -> new Entity(node, saved), OPTIONS);
+    }
   }
 
   private final class Entity implements Behavior<Order> {
@@ -89,24 +103,28 @@ public final class SavedScenario implements Scenario {
     private final Lineage lineage;
     private final Tenure tenure;
 
+    /** The value that its state stands for while that is empty. */
+    private long ifEmpty;
+
     Entity(WholeNode node, Saved<Long> saved) {
       this.node = node;
       this.saved = saved;
       lineage = lineages.get(Integer.parseInt(saved.id()));
       Engine.act(saved::get); // Ends a run whose lease has run out while it loaded.
       long now = simulation.now();
-      tenure = new Tenure(node.toString(), now, now, saved.get());
-      disks.check(() -> lineage.onOpened(node.toString(), now, saved.get()));
+      ifEmpty = lineage.ofEmptyState();
+      tenure = new Tenure(node.toString(), now, now, value());
+      disks.check(() -> lineage.onOpened(node.toString(), now, value()));
       simulation.count("states loaded");
     }
 
     @Override
     public void onMessage(Context<Order> self, Order order) {
       switch (order.deed()) {
-        case READ -> order.reply().send(saved.get());
+        case READ -> order.reply().send(value());
         case SAVE -> self.onComplete(save(), order.reply()::send);
         case SAVE_TWICE -> {
-          long before = saved.get();
+          long before = value();
           saved.save(-1L);
           self.onComplete(saveOver(before), order.reply()::send);
         }
@@ -123,7 +141,7 @@ public final class SavedScenario implements Scenario {
         }
         case SAVE_AND_STOP -> {
           save();
-          self.stopAndReply(Reason.NORMAL, order.reply(), saved.get());
+          self.stopAndReply(Reason.NORMAL, order.reply(), value());
         }
       }
     }
@@ -135,15 +153,26 @@ public final class SavedScenario implements Scenario {
       }
     }
 
+    private long value() {
+      return saved.get() == Lineage.NOTHING ? ifEmpty : saved.get();
+    }
+
     private CompletableFuture<Long> save() {
-      return saveOver(saved.get());
+      return saveOver(value());
     }
 
     private CompletableFuture<Long> saveOver(long replaced) {
       long value = ++lastValue;
       long now = simulation.now();
-      disks.check(() -> lineage.onProposed(tenure, replaced, value));
-      CompletableFuture<Long> done = saved.save(value);
+      CompletableFuture<Long> done;
+      if (holdsNotes && replaced != ifEmpty && simulation.random().nextInt(4) > 0) {
+        disks.check(() -> lineage.onProposedAsEmpty(tenure, replaced, value));
+        done = saved.clear().thenApply(_ -> value);
+        ifEmpty = value;
+      } else {
+        disks.check(() -> lineage.onProposed(tenure, replaced, value));
+        done = saved.save(value);
+      }
       done.thenRun(
           () -> {
             simulation.count("saves");

@@ -324,7 +324,6 @@ final class Audience {
     int rooms =
         switch (message) {
           case FromUser.Rooms(var joinedAt) -> joinedAt.size();
-          case FromUser.Vouched(var joinedAt) -> joinedAt.size();
           case FromUser.Changed change -> change.joinedAt().size() + change.left().size();
           default -> 0;
         };

@@ -16,7 +16,6 @@ import dev.troupe.topics.Reader;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +47,6 @@ final class Change {
   private final long tag;
   private final String room;
   private final Reader<Post> reader;
-  private final Predicate<String> isWithheld;
   private final Context.Callback<Answer> onAnswer;
   private final Timer deadline;
   private Stage stage = Stage.PREPARING;
@@ -67,13 +65,11 @@ final class Change {
       long tag,
       String room,
       Reader<Post> reader,
-      Predicate<String> isWithheld,
       Context.Callback<Answer> onAnswer) {
     this.self = self;
     this.tag = tag;
     this.room = room;
     this.reader = reader;
-    this.isWithheld = isWithheld;
     this.onAnswer = onAnswer;
     deadline = self.sendAfter(ANSWER_WITHIN, new Expired(room));
   }
@@ -127,20 +123,11 @@ final class Change {
     return stage == Stage.SAVING && Objects.equals(head, joinAt);
   }
 
-  boolean isJoinAt(Position position) {
-    return position.equals(head);
-  }
-
   /** Answers, if it is on disk and has taken effect in this session. */
   void review() throws Exception {
-    if (stage == Stage.SAVED && (head != null ? reader.isLive(room) : hasLeft())) {
+    if (stage == Stage.SAVED && (head != null ? reader.isLive(room) : !reader.contains(room))) {
       answer(new Done(tag));
     }
-  }
-
-  /** The reader lacks a withheld room too, although the user is in it. */
-  private boolean hasLeft() {
-    return !reader.contains(room) && !isWithheld.test(room);
   }
 
   void expire() throws Exception {

@@ -136,9 +136,11 @@ public final class Chat {
             Numbering.FROM_TIME_OF_DAY);
     // A user belongs with its sessions, so a new node gets users as it gets clients.
     users =
-        node.keepAlive(
+        node.keepWithNotes(
             USER,
-            name -> new User(this, name),
+            Notebook.Notes.class,
+            Notebook.Notes.NONE,
+            notes -> new User(this, notes),
             options
                 .withoutRebalancing()
                 .withRevival()
@@ -211,39 +213,7 @@ public final class Chat {
    * follows whatever is written here.
    */
   public SharedMap<String, SharedSet<Position>, Set<Position>> roomsOf(String user) {
-    return roomsOf(state(), user);
-  }
-
-  private static SharedMap<String, SharedSet<Position>, Set<Position>> roomsOf(
-      State state, String user) {
-    return state.map(ROOMS_OF + user, String.class, Joins.KIND);
-  }
-
-  /**
-   * Whether a leave that has been acknowledged holds wherever the user may run next. In a large
-   * cluster its three disks may all be on the smaller side of a cut that nobody has noticed yet, so
-   * there each home must show it. One that has long been away is spared, since the user still has
-   * its name.
-   */
-  CompletableFuture<Boolean> outlastsACut(String user, String leftRoom) {
-    var holds = CompletableFuture.completedFuture(true);
-    if (nodes() <= Losses.THREE_ARE_MOST_OF) {
-      return holds;
-    }
-    for (String home : state().homes(ROOMS_OF + user)) {
-      if (!losses.isLongAway(home)) {
-        holds =
-            holds.thenCombine(
-                roomsOf(state().replica(home), user).at(leftRoom).read(),
-                (soFar, joins) -> soFar && joins.isEmpty());
-      }
-    }
-    return holds;
-  }
-
-  /** Whether the homes in reach may all have missed a leave of which clients were told. */
-  boolean mayLackALeave(String user) {
-    return !reachesAllNodes() && losses.mayAllBeBehind(state().homes(ROOMS_OF + user));
+    return state().map(ROOMS_OF + user, String.class, Joins.KIND);
   }
 
   /**
@@ -320,6 +290,11 @@ public final class Chat {
 
   boolean reachesAllNodes() {
     return nodesInReach() >= nodes();
+  }
+
+  /** Whether all the disks of an acknowledged write may be out of reach. */
+  boolean missesThreeNodes() {
+    return nodes() - nodesInReach() >= 3;
   }
 
   /** Whether a node has fallen silent, and the news of that may still be on its way to clients. */

@@ -19,9 +19,6 @@ sealed interface FromUser extends SessionMessage {
   record Changed(Map<String, Position> joinedAt, Set<String> left, long digest)
       implements FromUser {}
 
-  /** The whole list, which all the user's homes have just confirmed. */
-  record Vouched(Map<String, Position> joinedAt) implements FromUser {}
-
   /** An update of a room, which the user passes on as it is. */
   record Forwarded(Update<Post> update) implements FromUser, UserMessage {}
 

@@ -8,13 +8,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What is stored of a user in a room: the room's position at each join since the last leave. The
- * first counts. A room's offsets begin at the time of day, so they compare across epochs too, and
- * {@link #repeating} sees to it where a clock is wrong.
+ * What is stored of a user in a room: the room's position at its join. Of several, from different
+ * writers, the first counts. A room's offsets begin at the time of day, so they compare across
+ * epochs too.
  */
 final class Joins {
   static final Kind<SharedSet<Position>, Set<Position>> KIND = Kind.set(Position.class);
@@ -35,21 +33,5 @@ final class Joins {
 
   static Position first(Set<Position> all) {
     return all.contains(LONG_AGO) ? LONG_AGO : Collections.min(all, IN_TIME);
-  }
-
-  /**
-   * What a member's repeated join stores. If the clock of the room's new node is behind that of the
-   * last, the head would pass for the first join, and withhold all posts before it.
-   */
-  static Position repeating(@Nullable Position first, Position head) {
-    return first != null && IN_TIME.compare(head, first) <= 0 ? first : head;
-  }
-
-  /**
-   * A repeated join stores its own position, since a leave that is in doubt may yet remove the
-   * first. Those in between are of no more use.
-   */
-  static Stream<Position> superfluous(Set<Position> all, Position latest) {
-    return all.stream().filter(join -> join.offset() < latest.offset()).sorted(IN_TIME).skip(1);
   }
 }

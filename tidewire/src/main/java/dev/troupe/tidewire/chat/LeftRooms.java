@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * How far a client had read in the rooms that it was told it had left, by its own word and by its
  * session's. It runs inside that session.
  *
- * <p>Invariant: no post up to there comes again. So homes that have missed a leave can bring the
- * room back, but none of its old posts. Offsets are compared across epochs, as in {@link Joins}.
+ * <p>Invariant: no post up to there comes again. So another writer can bring the room back with an
+ * earlier start, as an import does, but none of its old posts. Offsets are compared across epochs,
+ * as in {@link Joins}.
  */
 final class LeftRooms {
   /** For a client that forgets a room that it has left. */
@@ -53,11 +54,6 @@ final class LeftRooms {
         }
       }
     }
-  }
-
-  /** Whether the client may have read beyond this join, and then been told that it had left. */
-  boolean mayHaveEnded(String room, Position join) {
-    return this == UNKNOWN || !laterOf(room, join).equals(join);
   }
 
   /** Where the client stood in the room if that is later, or else {@code start}. */

@@ -2,11 +2,13 @@ package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
+import dev.troupe.process.Timer;
+import dev.troupe.process.supervision.Backoff;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedSet;
-import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
+import dev.troupe.tidewire.chat.Notebook.Note;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
@@ -14,84 +16,91 @@ import dev.troupe.tidewire.chat.UserMessage.Save;
 import dev.troupe.tidewire.chat.UserMessage.Stored;
 import dev.troupe.topics.Position;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a user's joins and leaves, and decides which rooms it believes to be in. It runs inside
  * the user.
  *
- * <p>Invariant: a session can act on every belief. The user hears from one replica, which may be
- * behind, or may show a write that is on no other disk. So it believes the replica at once only
- * about a join that it has written, or a leave of its own that {@linkplain Chat#outlastsACut
- * outlasts a cut}. Any other change of a room is <i>in doubt</i> until that room's homes agree with
- * it. Each room is settled by itself, so nothing that clients do in other rooms can put that off.
+ * <p><b>Invariant: a change is in the user's {@linkplain Notebook notes} before it is written or
+ * believed, and stays there until all three homes have it.</b> So a new run may believe any one
+ * home, overruled by its notes, and it misses nothing that an earlier run has written or told.
+ * Another writer's change is read from the homes first, and noted unless all three have it. Each
+ * room is settled by itself, so nothing that clients do in other rooms can put that off.
  */
 final class Memberships {
-  private static final Duration BEFORE_ASKING_AGAIN = Duration.ofMillis(100);
+  /** Beyond so many notes, changes of further rooms are refused. */
+  static final int MOST_NOTES = 2000;
 
-  /**
-   * A leave that some home may lack is believed only after this time. By then a user that is cut
-   * off has lost its name, so no successor will serve the room to clients that were told to forget
-   * it.
-   */
-  private static final long OUTLASTS_A_LEASE = Duration.ofSeconds(5).toNanos();
+  /** So clients cannot keep another writer's leaves out. That many still fit into a save. */
+  private static final int MOST_NOTES_WITH_OTHERS = MOST_NOTES + Chat.MAX_ROOMS_OF_USER;
 
-  /** The user's timer for reading the homes: those of one room, or of all if that is null. */
-  record Confirm(@Nullable String room) implements User.Local {}
+  private static final Backoff REVIEWS =
+      Backoff.between(Duration.ofMillis(100), Duration.ofSeconds(30));
+  private static final Duration WHILE_IN_DOUBT = Duration.ofMillis(100);
 
-  /** A room of which the replica says something else than the user believes. */
-  private static final class Doubt {
-    long since;
+  /** In this time a cut is noticed, and replicas agree after a heal. */
+  private static final long OUTLASTS_A_CUT = Duration.ofSeconds(5).toNanos();
 
-    /** A read may lack any join that had not ended when the read began. */
-    boolean mayLackAJoin;
+  /** What the user does for its memberships. */
+  interface Listener {
+    /** Acts on what is believed now. */
+    void follow(Context<UserMessage> self);
+
+    void onSaved(Context<UserMessage> self, Save save, Answer answer);
   }
 
-  /**
-   * A member's repeated join, which will prune the room's stored joins. It spares what it and later
-   * ones have stored, since a leave that is in doubt may remove all the rest.
-   */
-  private record Pruning(Save join, Set<Position> spared) {}
+  /** The user's timer for comparing a room with its homes. */
+  record Review(String room) implements User.Local {}
+
+  private record Waiting(Save save, long since) {}
+
+  /** A room that has a note, or of which the replica or a session says something else. */
+  private static final class Unsettled {
+    final Queue<Waiting> waiting = new ArrayDeque<>(0);
+
+    /** Whether its note is being changed. One change at a time is made, and the others wait. */
+    boolean isBusy;
+
+    /** Counts those changes. A review counts only if there has been none since it began. */
+    int changes;
+
+    /** Whether a session reads it, although this run has never believed it. */
+    boolean isMissed;
+
+    @Nullable Timer nextReview;
+    boolean isUnderReview;
+    int reviews;
+    @Nullable Long contradictedAt;
+  }
 
   private final Chat chat;
-  private final String user;
+  private final Notebook notes;
+  private final Listener listener;
   private final SharedMap<String, SharedSet<Position>, Set<Position>> joins;
 
-  /** The rooms as the replica has them. Null before its first word. */
-  private @Nullable Map<String, Position> heard;
+  /** The rooms as the replica has them. */
+  private Map<String, Position> heard = Map.of();
 
-  /** Null until the replica's first word could be believed. */
+  /** Null before the replica's first word. */
   private @Nullable Map<String, Position> believed;
 
-  /** For each room whose next change the replica may be believed about: whether that is a join. */
-  private final Map<String, Boolean> expected = HashMap.newHashMap(0);
+  /** It is nearly always empty, and then takes no memory. */
+  private Map<String, Unsettled> unsettled = Map.of();
 
-  /** The joins that have no outcome yet, and such leaves as no join has followed. */
-  private final List<Save> open = new ArrayList<>();
-
-  private final List<Pruning> prunings = new ArrayList<>();
-  private final UnconfirmedJoins unconfirmed = new UnconfirmedJoins();
-
-  /** Null unless the user has joined a room while it had many. */
-  private @Nullable Reservations reservations;
-
-  /** Each has one {@link Confirm} or read under way, which alone removes it. */
-  private final Map<String, Doubt> doubts = HashMap.newHashMap(0);
-
-  /** While the whole list is in doubt: the rooms whose joins the present read may lack. */
-  private @Nullable Set<String> joinedDuringRead;
-
-  Memberships(Chat chat, String user) {
+  Memberships(Chat chat, String user, Notebook notes, Listener listener) {
     this.chat = chat;
-    this.user = user;
+    this.notes = notes;
+    this.listener = listener;
     joins = chat.roomsOf(user);
   }
 
@@ -100,324 +109,284 @@ final class Memberships {
         self.pid(), news -> new Stored(Joins.firstByRoom(news.updated()), news.removed()));
   }
 
-  boolean hasHeard() {
-    return heard != null;
-  }
-
   boolean hasBeliefs() {
     return believed != null;
   }
 
   /** Each room with its position at the join. It is the same object for as long as it holds. */
   Map<String, Position> believed() {
-    return Objects.requireNonNullElse(believed, Map.of());
+    return Objects.requireNonNull(believed);
   }
 
-  boolean isInDoubt() {
-    return joinedDuringRead != null || doubts.keySet().stream().anyMatch(this::differs);
-  }
-
-  /** The replica may lack changes, so it is compared with the homes. */
-  void doubtAll(Context<UserMessage> self) {
-    if (joinedDuringRead == null) {
-      joinedDuringRead = new HashSet<>();
-      self.pid().send(new Confirm(null));
+  /**
+   * A session reads these rooms. If another writer has ended one while no user ran, that leave must
+   * be noted like any other before the session is told.
+   */
+  void expect(Context<UserMessage> self, Set<String> rooms) {
+    for (String room : rooms) {
+      if (!believed().containsKey(room) && !notes.all().containsKey(room)) {
+        unsettled(room).isMissed = true;
+        reviewIn(self, room, Duration.ZERO);
+      }
     }
   }
 
-  /** {@code then} runs only if a read that lacks no acknowledged leave shows what is believed. */
-  void ifAllHomesAgree(Context<UserMessage> self, Runnable then) {
-    self.onComplete(
-        joins.readAgreed(),
-        agreed -> {
-          if (agreed.byAllHomes() && Joins.firstByRoom(agreed.value()).equals(believed)) {
-            then.run();
-          }
-        },
-        _ -> {});
+  /** Whether a session may be given the list, after {@link #expect} with the same rooms. */
+  boolean accountsFor(Set<String> rooms) {
+    return rooms.stream()
+        .noneMatch(room -> unsettled.get(room) instanceof Unsettled it && it.isMissed);
   }
 
   void onStored(Context<UserMessage> self, Stored news) {
-    var rooms = new HashMap<>(Objects.requireNonNullElse(heard, Map.of()));
-    var changed = new HashSet<>(news.left());
+    var rooms = new HashMap<>(heard);
     rooms.keySet().removeAll(news.left());
-    news.joinedAt()
+    rooms.putAll(news.joinedAt());
+    heard = Map.copyOf(rooms);
+    if (believed == null) {
+      believed = heard;
+      notes.all().forEach((room, note) -> believe(room, note.start()));
+      notes.all().keySet().forEach(room -> reviewIn(self, room, Duration.ZERO));
+    } else {
+      news.left().forEach(room -> onHeard(self, room));
+      news.joinedAt().keySet().forEach(room -> onHeard(self, room));
+    }
+    listener.follow(self);
+  }
+
+  private void onHeard(Context<UserMessage> self, String room) {
+    if (notes.saved(room) instanceof Note note && note.says(heard.get(room))) {
+      believe(room, note.start()); // Its write need not have ended.
+    } else if (differs(room)) {
+      reviewIn(self, room, Duration.ZERO);
+    }
+  }
+
+  /** Notes, writes and answers a change, after the room's earlier ones. */
+  void save(Context<UserMessage> self, Save save) {
+    Unsettled room = unsettled(save.room());
+    room.waiting.add(new Waiting(save, chat.nanoTime()));
+    if (!room.isBusy) {
+      takeNext(self, save.room());
+    }
+  }
+
+  private void takeNext(Context<UserMessage> self, String name) {
+    Unsettled room = unsettled(name);
+    room.isBusy = false;
+    while (room.waiting.poll() instanceof Waiting next) {
+      if (refusalOf(next) instanceof Refusal why) {
+        next.save().reply().send(new Refused(next.save().tag(), why));
+      } else {
+        begin(self, next.save());
+        return;
+      }
+    }
+    reviewIn(self, name, WHILE_IN_DOUBT);
+  }
+
+  private @Nullable Refusal refusalOf(Waiting change) {
+    Save save = change.save();
+    Note last = notes.all().get(save.room());
+    if (chat.nanoTime() - change.since() > Change.ANSWER_WITHIN.toNanos()) {
+      return Refusal.UNAVAILABLE; // Its session has given it up.
+    } else if (last == null && notes.all().size() >= MOST_NOTES) {
+      return Refusal.OVERLOADED;
+    } else if (save.head() == null || believed().containsKey(save.room())) {
+      return null;
+    } else if (last != null && last.isUnwritten()) {
+      return Refusal.UNAVAILABLE; // The old join is still stored, and would pass for the first.
+    }
+    return placesBeside(save.room()) >= Chat.MAX_ROOMS_OF_USER ? Refusal.TOO_MANY_ROOMS : null;
+  }
+
+  private int placesBeside(String room) {
+    var taken = new HashSet<>(heard.keySet());
+    notes
+        .all()
         .forEach(
-            (room, position) -> {
-              if (!position.equals(rooms.put(room, position))) {
-                changed.add(room);
+            (other, note) -> {
+              if (note.start() == null) {
+                taken.remove(other);
+              } else {
+                taken.add(other);
               }
             });
-    heard = Map.copyOf(rooms);
-    if (believed == null && joinedDuringRead == null) {
-      believed = heard;
-    }
-    for (String room : changed) {
-      if (Objects.equals(expected.remove(room), rooms.containsKey(room))) {
-        believe(room);
-      } else if (differs(room)) {
-        doubt(self, room);
-      }
-    }
-  }
-
-  /** {@code then} runs whenever the read has ended a doubt. */
-  void confirm(Context<UserMessage> self, Confirm confirm, Runnable then) {
-    if (confirm.room() instanceof String room) {
-      confirmRoom(self, room, then);
-    } else {
-      confirmAll(self, then);
-    }
+    taken.addAll(believed().keySet()); // A leave may yet be refused.
+    taken.remove(room);
+    return taken.size();
   }
 
   /**
-   * Writes even what seems to hold already, since that cancels earlier writes that are in doubt.
-   * {@code then} is given the answer to send when the write has ended.
+   * A member's join stores its start again, and so wins over a leave that the user has not seen.
    */
-  void save(Context<UserMessage> self, Save save, Consumer<Answer> then) {
+  private void begin(Context<UserMessage> self, Save save) {
     String room = save.room();
-    Position head = save.head();
-    boolean isMember = heard().containsKey(room);
-    if (head != null && !isMember && unconfirmed.awaitsFirstJoin(room)) {
-      // Where this join begins depends on that one's outcome.
-      self.sendAfter(BEFORE_ASKING_AGAIN, new UserMessage.Propose(save));
-      return;
-    }
-    if (head != null && !isMember && !findsAPlace(self, save)) {
-      return;
-    }
-    expected.remove(room); // What the replica shows next may be a write that this cancels.
-    Write write = head == null ? beginLeave(save) : beginJoin(save, head, isMember);
-    open.add(save);
-    self.onComplete(
-        write.outcome(),
+    Position before = believed().get(room);
+    Note last = notes.all().get(room);
+    var note = new Note(save.head() == null || before == null ? save.head() : before, true);
+    Context.Callback<WriteOutcome> onWritten =
         outcome -> {
-          unconfirmed.onEnded(save, outcome);
-          if (!(outcome instanceof WriteOutcome.Acknowledged)) {
-            expected.remove(room);
-            endPruning(save);
-          } else if (head == null) {
-            awaitHomes(self, save, then);
-            return;
-          } else if (isMember) {
-            self.onComplete(
-                joins.at(room).read(), all -> prune(save, all, head), _ -> endPruning(save));
+          boolean isTold = !Objects.equals(before, believed().get(room));
+          if (outcome instanceof WriteOutcome.Refused(var why, var _) && !isTold) {
+            var refusal =
+                why == WriteOutcome.Why.OVERLOADED ? Refusal.OVERLOADED : Refusal.UNAVAILABLE;
+            edit(self, room, last, () -> end(self, save, new Refused(save.tag(), refusal)));
+          } else if (outcome instanceof WriteOutcome.Acknowledged) {
+            // No successor may write it again once it is done, over another writer's later change.
+            edit(
+                self,
+                room,
+                new Note(note.start(), false),
+                () -> end(self, save, new Notice.Done(save.tag())));
+          } else {
+            end(self, save, new Notice.Unconfirmed(save.tag(), Reason.TIMEOUT));
           }
-          end(save, answer(save.tag(), outcome), then);
-        });
+        };
+    edit(self, room, note, () -> self.onComplete(write(room, note), onWritten));
   }
 
-  /** An acknowledged leave that may not outlast a cut is doubted like somebody else's. */
-  private void awaitHomes(Context<UserMessage> self, Save leave, Consumer<Answer> then) {
-    var done = new Notice.Done(leave.tag());
-    self.onComplete(
-        chat.outlastsACut(user, leave.room()),
-        outlasts -> {
-          if (outlasts && open.contains(leave)) {
-            onLeaveAcknowledged(leave.room());
-          }
-          end(leave, done, then);
-        },
-        _ -> end(leave, done, then));
-  }
-
-  private void end(Save save, Answer answer, Consumer<Answer> then) {
-    open.remove(save);
-    then.accept(answer);
-  }
-
-  /** The replica that was read may still have a join that the user knows to be gone. */
-  private void prune(Save repeated, Set<Position> all, Position latest) {
-    String room = repeated.room();
-    Set<Position> spared = endPruning(repeated);
-    Joins.superfluous(all, latest)
-        .filter(join -> !spared.contains(join))
-        .filter(join -> !join.equals(heard().get(room)) && !join.equals(believed().get(room)))
-        .forEach(joins.at(room)::remove);
-  }
-
-  /** Returns what is to be spared. */
-  private Set<Position> endPruning(Save join) {
-    for (int i = 0; i < prunings.size(); i++) {
-      if (prunings.get(i).join().equals(join)) {
-        return prunings.remove(i).spared();
-      }
+  private void end(Context<UserMessage> self, Save save, Answer answer) {
+    if (notes.saved(save.room()) instanceof Note note) {
+      unsettled(save.room()).isMissed = false;
+      believe(save.room(), note.start());
     }
-    return Set.of();
+    listener.follow(self);
+    listener.onSaved(self, save, answer);
+    takeNext(self, save.room());
   }
 
-  private Write beginLeave(Save leave) {
-    unconfirmed.onLeave(leave);
-    return joins.remove(leave.room());
+  /** The room is busy until {@link #takeNext}. */
+  private void edit(Context<UserMessage> self, String name, @Nullable Note note, Runnable then) {
+    Unsettled room = unsettled(name);
+    room.isBusy = true;
+    room.changes++;
+    room.reviews = 0;
+    room.contradictedAt = null;
+    notes.put(self, name, note, then);
   }
 
-  private Write beginJoin(Save join, Position head, boolean isMember) {
-    open.removeIf(join::undoes);
-    if (!isMember) {
-      expected.put(join.room(), true);
-    }
-    if (doubts.get(join.room()) instanceof Doubt doubt) {
-      doubt.mayLackAJoin = true;
-    }
-    if (joinedDuringRead != null) {
-      joinedDuringRead.add(join.room());
-    }
-    Position start = isMember ? Joins.repeating(heard().get(join.room()), head) : head;
-    Position stored = unconfirmed.onJoin(join, start);
-    if (isMember) {
-      prunings.add(new Pruning(join, new HashSet<>()));
-    }
-    prunings.stream()
-        .filter(pruning -> pruning.join().room().equals(join.room()))
-        .forEach(pruning -> pruning.spared().add(stored));
-    return joins.at(join.room()).add(stored);
+  private CompletableFuture<WriteOutcome> write(String room, Note note) {
+    Position start = note.start();
+    return (start == null ? joins.remove(room) : joins.at(room).add(start)).outcome();
   }
 
-  /** The replica may yet show a join that came just before, and then the leave. */
-  private void onLeaveAcknowledged(String room) {
-    if (heard().containsKey(room)) {
-      expected.put(room, false);
-    } else {
-      believe(room);
-    }
-  }
-
-  /** If not, the join has been refused, or will be proposed again. */
-  private boolean findsAPlace(Context<UserMessage> self, Save join) {
-    int taken = placesBeside(join.room(), Set.of());
-    if (taken >= Chat.MAX_ROOMS_OF_USER) {
-      join.reply().send(new Refused(join.tag(), Refusal.TOO_MANY_ROOMS));
-      return false;
-    }
-    if (taken < Reservations.FROM) {
-      return true;
-    }
-    reservations = reservations == null ? new Reservations(chat, user) : reservations;
-    if (placesBeside(join.room(), reservations.inherited()) >= Chat.MAX_ROOMS_OF_USER) {
-      join.reply().send(new Refused(join.tag(), Refusal.UNAVAILABLE)); // Those end by themselves.
-      return false;
-    }
-    return reservations.admits(self, join);
-  }
-
-  void reviewReservations(Context<UserMessage> self) {
-    Objects.requireNonNull(reservations).review(self, unconfirmed.rooms(), () -> heard().keySet());
-  }
-
-  /** The joins that the replica has yet to show count too, also those that it may never show. */
-  private int placesBeside(String room, Set<String> reserved) {
-    var coming = new HashSet<>(unconfirmed.rooms());
-    coming.addAll(reserved);
-    expected.forEach(
-        (other, isJoin) -> {
-          if (isJoin) {
-            coming.add(other);
-          }
-        });
-    coming.removeIf(other -> other.equals(room) || heard().containsKey(other));
-    return heard().size() + coming.size();
-  }
-
-  private Set<String> roomsBeingJoined() {
-    var rooms = new HashSet<String>();
-    open.stream().filter(save -> save.head() != null).forEach(join -> rooms.add(join.room()));
-    return rooms;
-  }
-
-  /** The acknowledgement of a leave that is under way nearly always spares the read. */
-  private void doubt(Context<UserMessage> self, String room) {
-    Doubt doubt = doubts.get(room);
-    if (doubt == null) {
-      doubt = new Doubt();
-      doubts.put(room, doubt);
-      if (open.stream().anyMatch(save -> save.head() == null && save.room().equals(room))) {
-        self.sendAfter(BEFORE_ASKING_AGAIN, new Confirm(room));
-      } else {
-        self.pid().send(new Confirm(room));
-      }
-    }
-    doubt.since = self.processes().nanoTime();
-  }
-
-  private void confirmRoom(Context<UserMessage> self, String room, Runnable then) {
-    if (!differs(room)) {
-      doubts.remove(room);
+  /** Writes a note that is unwritten, or else reads the homes. */
+  void review(Context<UserMessage> self, String name) {
+    Unsettled room = unsettled(name);
+    room.nextReview = null;
+    if (room.isBusy) {
       return;
     }
-    Doubt doubt = Objects.requireNonNull(doubts.get(room));
-    doubt.mayLackAJoin = roomsBeingJoined().contains(room);
+    Note note = notes.saved(name);
+    if (note == null && !differs(name) && (!room.isMissed || believed().containsKey(name))) {
+      unsettled.remove(name);
+      unsettled = unsettled.isEmpty() ? Map.of() : unsettled;
+      listener.follow(self);
+      return;
+    }
+    room.isUnderReview = true;
+    int changes = room.changes;
+    CompletableFuture<Runnable> result =
+        note != null && note.isUnwritten()
+            ? write(name, note)
+                .thenApply(outcome -> () -> onWrittenAgain(self, name, note, outcome))
+            : joins.at(name).readAgreed().thenApply(agreed -> () -> onRead(self, name, agreed));
     self.onComplete(
-        joins.at(room).readAgreed(),
-        agreed -> {
-          if (settles(agreed, heard().get(room), doubt, self.processes().nanoTime())) {
-            doubts.remove(room);
-            believe(room);
-            then.run();
-          } else {
-            self.sendAfter(BEFORE_ASKING_AGAIN, new Confirm(room));
+        result.exceptionally(_ -> () -> {}),
+        step -> {
+          room.isUnderReview = false;
+          if (room.changes == changes) {
+            step.run();
           }
-        },
-        _ -> self.sendAfter(BEFORE_ASKING_AGAIN, new Confirm(room)));
+          reviewIn(
+              self,
+              name,
+              room.isMissed
+                      || (differs(name) && notes.saved(name) == null)
+                      || room.contradictedAt != null
+                  ? WHILE_IN_DOUBT
+                  : REVIEWS.delay(++room.reviews, ThreadLocalRandom.current()));
+        });
+  }
+
+  private void onWrittenAgain(
+      Context<UserMessage> self, String room, Note note, WriteOutcome outcome) {
+    if (outcome instanceof WriteOutcome.Acknowledged) {
+      settle(self, room, new Note(note.start(), false), note.start());
+    }
+  }
+
+  private void onRead(Context<UserMessage> self, String name, Agreed<Set<Position>> agreed) {
+    Position stored = agreed.value().isEmpty() ? null : Joins.first(agreed.value());
+    Note note = notes.saved(name);
+    if (note != null && note.says(stored)) {
+      unsettled(name).contradictedAt = null;
+    }
+    if (!Objects.equals(stored, heard.get(name))) {
+      return;
+    }
+    if (agreed.byAllHomes()) {
+      settle(self, name, null, stored);
+    } else if (note == null
+        ? notes.all().size() < MOST_NOTES_WITH_OTHERS
+        : !note.says(stored) && isOverruled(unsettled(name))) {
+      settle(self, name, new Note(stored, false), stored);
+    }
   }
 
   /**
-   * A leave makes clients forget how far they have read. So it is not believed if a join may follow
-   * it unseen, nor while it may be known only on the smaller side of a cut.
+   * Whether homes that contradict a note know of a later change, and do not just lack the noted
+   * one. That is on three disks, so the read has met it unless three nodes are away. To wait for
+   * all homes would let a dead one keep a removed member in.
    */
-  private static boolean settles(
-      Agreed<Set<Position>> agreed, @Nullable Position shown, Doubt doubt, long now) {
-    if (!agreed.value().isEmpty()) {
-      return Joins.first(agreed.value()).equals(shown);
-    }
-    return shown == null
-        && !doubt.mayLackAJoin
-        && (agreed.byAllHomes() || now - doubt.since > OUTLASTS_A_LEASE);
+  private boolean isOverruled(Unsettled room) {
+    long now = chat.nanoTime();
+    room.contradictedAt =
+        chat.missesThreeNodes() ? null : Objects.requireNonNullElse(room.contradictedAt, now);
+    return room.contradictedAt != null && now - room.contradictedAt > OUTLASTS_A_CUT;
   }
 
-  private void confirmAll(Context<UserMessage> self, Runnable then) {
-    Set<String> joined = roomsBeingJoined();
-    joinedDuringRead = joined;
-    self.onComplete(
-        joins.readAgreed().thenApply(agreed -> Joins.firstByRoom(agreed.value())),
-        agreed -> {
-          if (agreed.equals(heard) && agreed.keySet().containsAll(joined)) {
-            joinedDuringRead = null;
-            believed = Objects.requireNonNullElse(believed, heard());
-            then.run();
-          } else {
-            self.sendAfter(BEFORE_ASKING_AGAIN, new Confirm(null));
-          }
-        },
-        _ -> self.sendAfter(BEFORE_ASKING_AGAIN, new Confirm(null)));
+  /** Believes {@code start}, once the room's note is that one. */
+  private void settle(
+      Context<UserMessage> self, String room, @Nullable Note note, @Nullable Position start) {
+    Runnable then =
+        () -> {
+          unsettled(room).isMissed = false;
+          believe(room, start);
+          listener.follow(self);
+          takeNext(self, room);
+        };
+    if (Objects.equals(note, notes.saved(room))) {
+      then.run();
+    } else {
+      edit(self, room, note, then);
+    }
+  }
+
+  /** A room has at most one review, due or under way. Whatever keeps it busy ends with this. */
+  private void reviewIn(Context<UserMessage> self, String name, Duration delay) {
+    Unsettled room = unsettled(name);
+    if (!room.isBusy
+        && !room.isUnderReview
+        && (room.nextReview == null || room.nextReview.cancel())) {
+      room.nextReview = self.sendAfter(delay, new Review(name));
+    }
+  }
+
+  private Unsettled unsettled(String room) {
+    unsettled = unsettled.isEmpty() ? new HashMap<>() : unsettled;
+    return unsettled.computeIfAbsent(room, _ -> new Unsettled());
   }
 
   private boolean differs(String room) {
-    return believed != null && !Objects.equals(believed.get(room), heard().get(room));
+    return !Objects.equals(believed().get(room), heard.get(room));
   }
 
-  /** Believes what the replica says of one room. */
-  private void believe(String room) {
-    if (differs(room)) {
+  private void believe(String room, @Nullable Position start) {
+    if (!Objects.equals(believed().get(room), start)) {
       var rooms = new HashMap<>(believed());
-      rooms.compute(room, (_, _) -> heard().get(room));
+      rooms.compute(room.intern(), (_, _) -> start);
       believed = rooms.equals(heard) ? heard : Map.copyOf(rooms); // One copy serves as both.
-      if (!rooms.containsKey(room)) {
-        unconfirmed.onLeft(room);
-      }
     }
-  }
-
-  private Map<String, Position> heard() {
-    return Objects.requireNonNull(heard);
-  }
-
-  private static Answer answer(long tag, WriteOutcome outcome) {
-    return switch (outcome) {
-      case WriteOutcome.Acknowledged _ -> new Notice.Done(tag);
-      case WriteOutcome.Refused(var why, var _) ->
-          new Refused(
-              tag, why == WriteOutcome.Why.OVERLOADED ? Refusal.OVERLOADED : Refusal.UNAVAILABLE);
-      case WriteOutcome.Unknown _ -> new Notice.Unconfirmed(tag, Reason.TIMEOUT);
-    };
   }
 }

@@ -20,7 +20,6 @@ import dev.troupe.topics.Reader;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Update;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -49,7 +48,6 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(4), Duration.ofMillis(300));
-  private static final Duration BETWEEN_LOOKS_AT_HOMES = Duration.ofMillis(500);
 
   /** Messages that never leave the node. */
   sealed interface Local extends SessionMessage {
@@ -58,8 +56,6 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     record GraceOver(Reason reason, boolean isExtended) implements Local {}
 
     record Receipted(long tag, Receipt receipt) implements Local {}
-
-    record LookAtHomes() implements Local {}
 
     record Dismiss() implements Local {}
 
@@ -87,11 +83,6 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private @Nullable Watches watches;
   private @Nullable SignIn signIn;
   private @Nullable Omitted omitted;
-
-  /** Whether rooms that are new to the client are left out, until a {@link Local.LookAtHomes}. */
-  private boolean isWithholding;
-
-  private Withheld withheld = Withheld.NONE;
 
   /** The user's last list. Null while the session waits for a whole one that it has asked for. */
   private @Nullable Map<String, Position> listed;
@@ -129,9 +120,6 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case FromUser.Rooms _, FromUser.Changed _ when user == null -> {}
       case FromUser.Rooms(var joinedAt) -> onRooms(self, joinedAt);
       case FromUser.Changed change -> onRoomsChanged(self, change);
-      case FromUser.Vouched _ when stage != Stage.SIGNED_IN -> {}
-      case FromUser.Vouched(var joinedAt) -> take(self, joinedAt.keySet(), joinedAt);
-      case Local.LookAtHomes _ -> lookAtHomes(self);
       case FromUser.IsOpen question -> Change.tell(question, changes.get(question.room()), client);
       case FromUser.Saved(var answer, var reply) -> reply.send(answer);
       case FromUser.Mark(var reply) -> reply.send(!client.wasSlowLately(chat.nanoTime()));
@@ -266,10 +254,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   }
 
   private void open(Context<SessionMessage> self, Pid<UserMessage> present) {
-    Optional<Collection<String>> expected =
-        stage == Stage.NEW ? client.positions().map(Map::keySet) : Optional.of(reader.topics());
-    Set<String> rooms = expected.map(Set::copyOf).orElse(null);
-    var open = new UserMessage.Open(self.pid(), rooms, stage != Stage.NEW);
+    var open = new UserMessage.Open(self.pid(), Set.copyOf(reader.topics()), stage != Stage.NEW);
     urgency().run(() -> present.send(open));
   }
 
@@ -285,7 +270,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private void onRooms(Context<SessionMessage> self, Map<String, Position> all) throws Exception {
     listed = all;
-    take(self, all.keySet(), credible(self, all));
+    take(self, all);
   }
 
   private void onRoomsChanged(Context<SessionMessage> self, FromUser.Changed change)
@@ -300,52 +285,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     }
   }
 
-  /**
-   * A room that the client has no position in may be one that it was told it had left. Unless its
-   * {@link LeftRooms} rule that out, it is not taken on the word of homes that may have missed it.
-   */
-  private Map<String, Position> credible(
-      Context<SessionMessage> self, Map<String, Position> joinedAt) {
-    if (!isWithholding && !chat.mayLackALeave(client.user())) {
-      return joinedAt;
-    }
-    Optional<Map<String, Position>> brought = client.positions();
-    if (stage == Stage.NEW && brought.isEmpty()) {
-      return joinedAt; // It reads from now.
-    }
-    var rooms = new HashMap<>(joinedAt);
-    joinedAt.forEach(
-        (room, start) -> {
-          boolean isOwnJoin = changes.get(room) instanceof Change it && it.isJoinAt(start);
-          boolean isKnown = reader.contains(room) || brought.orElse(Map.of()).containsKey(room);
-          if (!isOwnJoin && !isKnown && left.mayHaveEnded(room, start)) {
-            rooms.remove(room);
-          }
-        });
-    if (!isWithholding && rooms.size() < joinedAt.size()) {
-      isWithholding = true;
-      self.sendAfter(BETWEEN_LOOKS_AT_HOMES, new Local.LookAtHomes());
-    }
-    return rooms;
-  }
-
-  /** The user compares its rooms with the homes before it answers. */
-  private void lookAtHomes(Context<SessionMessage> self) {
-    isWithholding = chat.mayLackALeave(client.user());
-    if (isWithholding) {
-      self.sendAfter(BETWEEN_LOOKS_AT_HOMES, new Local.LookAtHomes());
-      if (user != null && withheld.isTimeToAsk()) {
-        user.send(new UserMessage.Vouch(self.pid())); // Its node may reach them all.
-      }
-    } else if (user != null) {
-      open(self, user);
-    }
-  }
-
-  /** Reads the rooms in {@code joinedAt}, and withholds the rest of {@code all}. */
-  private void take(Context<SessionMessage> self, Set<String> all, Map<String, Position> joinedAt)
-      throws Exception {
-    boolean wasSignedIn = isSignedIn();
+  private void take(Context<SessionMessage> self, Map<String, Position> joinedAt) throws Exception {
     Optional<Map<String, Position>> brought = client.positions();
     boolean fromNow = stage == Stage.NEW && brought.isEmpty();
     Map<String, Position> known = brought.orElse(Map.of());
@@ -366,9 +306,6 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     stage = Stage.SIGNED_IN;
     failuresToFindUser = 0;
     self.become(this); // Takes up the pages that have come meanwhile.
-    if (isWithholding || withheld != Withheld.NONE) {
-      withheld = withheld.tellChanges(client, all, reader, wasSignedIn);
-    }
     for (Change change : List.copyOf(changes.values())) {
       change.review();
     }
@@ -436,8 +373,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     if (changes.containsKey(room)) {
       self.postpone();
     } else if (admits(tag, room)) {
-      var change =
-          new Change(self, tag, room, reader, this::isWithheld, it -> onChanged(self, room, it));
+      var change = new Change(self, tag, room, reader, it -> onChanged(self, room, it));
       changes = changes.isEmpty() ? new HashMap<>() : changes;
       changes.put(room, change);
       change.onUser(user);
@@ -447,10 +383,6 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
         change.leave();
       }
     }
-  }
-
-  private boolean isWithheld(String room) {
-    return withheld.contains(room);
   }
 
   private void onChanged(Context<SessionMessage> self, String room, Answer answer)

@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.chat;
 
+import dev.troupe.log.Saved;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
@@ -7,7 +8,6 @@ import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.tidewire.chat.FromUser.Forwarded;
 import dev.troupe.tidewire.chat.FromUser.Rooms;
-import dev.troupe.tidewire.chat.Memberships.Confirm;
 import dev.troupe.tidewire.chat.UserMessage.BelongsHere;
 import dev.troupe.tidewire.chat.UserMessage.Open;
 import dev.troupe.tidewire.chat.UserMessage.Propose;
@@ -18,25 +18,23 @@ import dev.troupe.topics.Position;
 import dev.troupe.topics.Subscription;
 import dev.troupe.topics.Update;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Has a feed of each of a user's rooms, and passes their updates to its sessions. It holds no
- * position, so it may crash or move at any time. Shared state alone says which rooms those are.
+ * position, so it may crash or move at any time. Shared state and its notes say which rooms those
+ * are.
  *
  * <p>Invariant: a session can believe every list of rooms that it gets; see {@link Memberships}.
- * The user also doubts a list that a session does not expect, and one that it loads just after a
- * heal. While anything is in doubt it admits nobody.
  */
-final class User implements Behavior<UserMessage> {
+final class User implements Behavior<UserMessage>, Memberships.Listener {
   /** One object, so that all of a room's users on a node share each message. */
   static final Function<Update<Post>, Forwarded> FORWARD = Forwarded::new;
 
   /** Messages that never leave the node. */
   sealed interface Local extends UserMessage
-      permits Local.Admit, Local.Marked, Local.TellHeads, Confirm, Reservations.Review {
+      permits Local.Admit, Local.Marked, Local.TellHeads, Memberships.Review, Notebook.Flush {
     record Admit(Open open) implements Local {}
 
     /** What has become of a mark on the line with that number; see {@link Audience}. */
@@ -48,6 +46,7 @@ final class User implements Behavior<UserMessage> {
   }
 
   private final Chat chat;
+  private final Notebook notes;
   private final Memberships memberships;
   private final Feeds<Post, UserMessage> feeds;
   private final Proposals proposals;
@@ -56,9 +55,10 @@ final class User implements Behavior<UserMessage> {
   /** Until it knows its rooms, any list of members may lack it. */
   private @Nullable Subscription expectation;
 
-  User(Chat chat, String name) {
+  User(Chat chat, Saved<Notebook.Notes> saved) {
     this.chat = chat;
-    memberships = new Memberships(chat, name);
+    notes = new Notebook(saved);
+    memberships = new Memberships(chat, saved.id(), notes, this);
     sessions = new Audience(chat.blockages(), chat.congestion(), chat.exemptions());
     proposals = new Proposals(sessions);
     feeds = new Feeds<>(chat.rooms(), FORWARD);
@@ -67,7 +67,6 @@ final class User implements Behavior<UserMessage> {
   @Override
   public void onStart(Context<UserMessage> self) {
     expectation = chat.rooms().expect(self.pid());
-    doubtIfConverging(self);
     memberships.subscribe(self);
   }
 
@@ -75,20 +74,18 @@ final class User implements Behavior<UserMessage> {
   public void onMessage(Context<UserMessage> self, UserMessage message) {
     switch (message) {
       case Forwarded update -> sessions.sendAll(self, update);
-      case Open _, Propose _, Save _, Confirm _ when !memberships.hasHeard() -> self.postpone();
+      case Open _, Propose _, Save _ when !memberships.hasBeliefs() -> self.postpone();
       case Open open -> open(self, open);
-      case Local.Admit _ when memberships.isInDoubt() -> self.postpone();
+      case Local.Admit(var open) when !memberships.accountsFor(open.reading()) -> self.postpone();
       case Local.Admit(var open) -> admit(self, open);
-      case UserMessage.Vouch(var session) ->
-          memberships.ifAllHomesAgree(self, () -> vouch(self, session));
       case Propose proposal -> proposals.consider(self, proposal);
-      case Save save -> memberships.save(self, save, answer -> onSaved(self, save, answer));
+      case Save save -> memberships.save(self, save);
       case UserMessage.Blocked(var session) -> sessions.stopPacing(self, session);
       case Local.Marked answer -> sessions.onAnswer(self, answer);
       case Local.TellHeads _ -> sessions.tellHeads();
-      case Reservations.Review _ -> memberships.reviewReservations(self);
-      case Stored news -> onStored(self, news);
-      case Confirm confirm -> memberships.confirm(self, confirm, () -> follow(self));
+      case Stored news -> memberships.onStored(self, news);
+      case Memberships.Review(var room) -> memberships.review(self, room);
+      case Notebook.Flush _ -> notes.flush(self);
       case UserMessage.Follows(var room, var reply) -> tellWhetherItFollows(self, room, reply);
       case BelongsHere(var reply) ->
           reply.send(
@@ -104,12 +101,7 @@ final class User implements Behavior<UserMessage> {
   }
 
   private void open(Context<UserMessage> self, Open open) {
-    Set<String> expected = open.expected();
-    if (expected == null) {
-      doubtIfConverging(self);
-    } else if (!expected.equals(feeds.limits().keySet())) {
-      memberships.doubtAll(self);
-    }
+    memberships.expect(self, open.reading());
     self.continueWith(new Local.Admit(open));
   }
 
@@ -125,13 +117,6 @@ final class User implements Behavior<UserMessage> {
     feeds.repeatHeads();
   }
 
-  private void vouch(Context<UserMessage> self, Pid<SessionMessage> session) {
-    if (sessions.all().contains(session) && feeds.limits().equals(memberships.believed())) {
-      sessions.send(self, session, new FromUser.Vouched(feeds.limits()));
-      feeds.repeatHeads();
-    }
-  }
-
   /** The head comes by way of this node's attachment to the room. */
   private void tellWhetherItFollows(Context<UserMessage> self, String room, Pid<Boolean> reply) {
     if (feeds.limits().containsKey(room)) {
@@ -141,27 +126,13 @@ final class User implements Behavior<UserMessage> {
     }
   }
 
-  private void onSaved(Context<UserMessage> self, Save save, Notice.Answer answer) {
-    follow(self);
+  @Override
+  public void onSaved(Context<UserMessage> self, Save save, Notice.Answer answer) {
     sessions.answer(self, save, answer);
   }
 
-  private void onStored(Context<UserMessage> self, Stored news) {
-    if (!memberships.hasHeard()) {
-      doubtIfConverging(self);
-    }
-    memberships.onStored(self, news);
-    follow(self);
-  }
-
-  private void doubtIfConverging(Context<UserMessage> self) {
-    if (chat.state().isConverging()) {
-      memberships.doubtAll(self);
-    }
-  }
-
-  /** Acts on what it believes now. */
-  private void follow(Context<UserMessage> self) {
+  @Override
+  public void follow(Context<UserMessage> self) {
     Map<String, Position> rooms = memberships.believed();
     if (!rooms.equals(feeds.limits())) {
       Map<String, Position> before = feeds.limits();
@@ -170,7 +141,7 @@ final class User implements Behavior<UserMessage> {
         sessions.sendAll(self, RoomList.difference(before, rooms));
       }
     }
-    if (expectation != null && memberships.hasBeliefs()) {
+    if (expectation != null) {
       expectation.cancel();
       expectation = null;
     }

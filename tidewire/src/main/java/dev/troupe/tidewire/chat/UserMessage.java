@@ -17,15 +17,14 @@ sealed interface UserMessage
         UserMessage.Follows,
         UserMessage.Blocked,
         UserMessage.Stored,
-        UserMessage.Vouch,
         User.Local {
   /**
    * Asks for {@link FromUser.Rooms} now, and for all its changes and all updates.
    *
-   * @param expected the rooms that the session or its client last knew of; null if it is new
+   * @param reading the rooms that the session reads
    * @param returns whether the session has been signed in before
    */
-  record Open(Pid<SessionMessage> session, @Nullable Set<String> expected, boolean returns)
+  record Open(Pid<SessionMessage> session, Set<String> reading, boolean returns)
       implements UserMessage {}
 
   /** Asks for a save, which is made if the session's change proves to be still open. */
@@ -55,7 +54,4 @@ sealed interface UserMessage
 
   /** News from shared state. */
   record Stored(Map<String, Position> joinedAt, Set<String> left) implements UserMessage {}
-
-  /** Asks for {@link FromUser.Vouched}. Nothing comes unless all the user's homes agree. */
-  record Vouch(Pid<SessionMessage> session) implements UserMessage {}
 }

@@ -60,7 +60,7 @@ class AudienceTest {
               }
             });
 
-    user.send(new Memberships.Confirm(null));
+    user.send(new Notebook.Flush());
 
     await().atMost(PATIENCE).until(() -> ofQuick.size() + ofMute.size() >= 2 * messages.size());
     assertThat(List.copyOf(ofQuick)).isEqualTo(messages);

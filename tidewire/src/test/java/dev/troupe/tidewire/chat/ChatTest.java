@@ -8,7 +8,6 @@ import dev.troupe.node.Node;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.RestartLimit;
-import dev.troupe.state.State;
 import dev.troupe.tidewire.chat.Notice.Accepted;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Done;
@@ -30,7 +29,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -125,33 +123,6 @@ class ChatTest {
 
     assertThat(rae.hearUpTo("third")).containsExactly("second", "third");
     assertThat(rae.notices).isEmpty();
-  }
-
-  @Test
-  void aUserThatStartsJustAfterAHealDoesNotBelieveItsFirstReplica() {
-    try (Node healed = startNode()) {
-      State converging = answering(State.class, healed.state(), "isConverging", true);
-      var service = new Chat(answering(Node.class, healed, "state", converging), LIMIT);
-      var user = new User(service, "wes");
-      var told = new LinkedBlockingQueue<SessionMessage>();
-      Pid<SessionMessage> session = healed.spawn((_, message) -> told.add(message));
-      Pid<UserMessage> started =
-          healed.spawn(
-              (self, behind) -> {
-                user.onStart(self);
-                self.continueWith(behind);
-                self.become(user);
-              });
-
-      // Neither the replica nor the session, which was cut off, knows that the user has left.
-      started.send(new UserMessage.Stored(Map.of("gone", Joins.LONG_AGO), Set.of()));
-      started.send(new UserMessage.Open(session, Set.of("gone"), false));
-      await().during(Duration.ofMillis(300)).until(told::isEmpty);
-      started.send(new UserMessage.Stored(Map.of(), Set.of("gone")));
-
-      await().until(() -> !told.isEmpty());
-      assertThat(told).containsExactly(new FromUser.Rooms(Map.of()));
-    }
   }
 
   @Test
@@ -318,12 +289,7 @@ class ChatTest {
       uma.send(new Request.Join(i, "wing"));
       assertThat(uma.next(Notice.class)).isEqualTo(new Done(i));
     }
-    await()
-        .untilAsserted(
-            () ->
-                assertThat(chat.roomsOf("uma").at("wing").read().join())
-                    .hasSize(2)
-                    .contains(first));
+    assertThat(chat.roomsOf("uma").at("wing").read().join()).containsExactly(first);
   }
 
   @Test

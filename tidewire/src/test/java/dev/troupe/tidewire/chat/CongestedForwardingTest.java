@@ -99,7 +99,7 @@ class CongestedForwardingTest {
     Pid<UserMessage> user =
         node.spawn(
             (self, message) -> {
-              if (message instanceof Memberships.Confirm) {
+              if (message instanceof Notebook.Flush) {
                 IntStream.range(0, 1600).forEach(offset -> audience.sendAll(self, post(offset)));
                 audience.sendAll(self, end);
               } else if (message instanceof User.Local.Marked answer) {
@@ -107,7 +107,7 @@ class CongestedForwardingTest {
               }
             });
 
-    user.send(new Memberships.Confirm(null));
+    user.send(new Notebook.Flush());
 
     await().atMost(PATIENCE).until(() -> ended.get() == crowd);
     assertThat(gotPosts).hasSize(Exemptions.PLACES);
@@ -131,7 +131,7 @@ class CongestedForwardingTest {
               }
             });
 
-    user.send(new Memberships.Confirm(null));
+    user.send(new Notebook.Flush());
 
     await().atMost(PATIENCE).until(() -> got.contains(end) || got.containsAll(updates));
     return got.stream().filter(message -> message != end).toList();

@@ -4,7 +4,6 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.Pid;
 import dev.troupe.process.supervision.RestartLimit;
@@ -15,7 +14,6 @@ import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -82,7 +80,6 @@ class LateJoinTest {
   }
 
   @Test
-  @KnownBug("W10")
   void norDoesOneThatItHasMadeWhileItHadFewRooms() {
     Chat chat = delayingTheFirstJoin();
     var ada = new Person(chat, "ada");
@@ -90,24 +87,21 @@ class LateJoinTest {
     restartHerUser(chat);
     fillAllPlacesButOne();
 
-    await().atMost(PATIENCE).until(() -> ada.positions.size() == Chat.MAX_ROOMS_OF_USER - 1);
+    await().atMost(PATIENCE).until(() -> ada.positions.size() >= Chat.MAX_ROOMS_OF_USER - 1);
     assertThatAnotherJoinDoesNotPassTheLimit(ada);
   }
 
   @Test
-  void thePlaceOfAnEarlierRunsJoinThatIsLostComesFreeByItselfAndNothingIsLeftBehind() {
+  void anEarlierRunsJoinThatIsLostIsWrittenAgainAndKeepsItsPlace() {
     Chat chat = delayingTheFirstJoin();
     withHerLastJoinUnconfirmed(chat);
     restartHerUser(chat);
     // The old session might ask the dead run first, and then could only answer "unconfirmed".
     var ada = new Person(chat, "ada");
 
-    var join = new Request.Join(2, "cellar");
-    assertThat(ask(ada, join)).isEqualTo(new Notice.Refused(2, Notice.Refusal.UNAVAILABLE));
-    await().atMost(PATIENCE).until(() -> ask(ada, join) instanceof Notice.Done);
-
-    SharedSet<String> reserved = node.state().set("joining/ada", String.class);
-    await().atMost(PATIENCE).until(() -> reserved.read().join().isEmpty());
+    assertThat(ask(ada, new Request.Join(2, "cellar")))
+        .isEqualTo(new Notice.Refused(2, Notice.Refusal.TOO_MANY_ROOMS));
+    await().atMost(PATIENCE).until(() -> rooms.read().join().containsKey("attic"));
   }
 
   @Test
@@ -166,25 +160,6 @@ class LateJoinTest {
     await().atMost(PATIENCE).until(() -> ada.events.poll() instanceof Event.Live);
 
     assertThatASecondJoinCostsHerNoPost(chat, ada);
-  }
-
-  /** W42. A leave that is in doubt would remove only the first of her joins. */
-  @Test
-  void aRepeatedJoinThatFollowsAnUnconfirmedOneDoesNotTidyItselfAway() {
-    var outcome = CompletableFuture.completedFuture(UNKNOWN);
-    Chat chat =
-        changingJoins(
-            "add", real -> firstJoin.complete(real) ? new StagedWrite(outcome) : real.call());
-    rooms.at("attic").add(Joins.LONG_AGO).retrying(PATIENCE).join();
-    var ada = new Person(chat, "ada");
-    assertThat(ask(ada, new Request.Join(1, "attic"))).isInstanceOf(Notice.Unconfirmed.class);
-    await().atMost(PATIENCE).until(() -> ada.say("attic", "hello") instanceof Notice.Accepted);
-
-    assertThat(ask(ada, new Request.Join(2, "attic"))).isEqualTo(new Notice.Done(2));
-
-    await()
-        .during(Duration.ofSeconds(1))
-        .untilAsserted(() -> assertThat(rooms.at("attic").read().join()).hasSize(2));
   }
 
   private void assertThatASecondJoinCostsHerNoPost(Chat chat, Person ada) {

@@ -69,7 +69,7 @@ class LateLeaveTest {
     joinsMayStart = new CompletableFuture<>();
     CompletableFuture<Answer> joined = joinAgain();
     chat.roomsOf("ada").remove(ROOM).join();
-    await().until(() -> readsAnswered.availablePermits() > 1 || !ada.notices.isEmpty());
+    await().during(Duration.ofMillis(500)).until(ada.notices::isEmpty);
     joinsMayStart.complete(true);
     joined.join();
 
@@ -82,8 +82,7 @@ class LateLeaveTest {
     user.send(LEFT); // Its replica has the leave before the others.
     CompletableFuture<Answer> joined = joinAgain();
     chat.roomsOf("ada").remove(ROOM).join();
-    readsAnswered.drainPermits();
-    await().until(() -> readsAnswered.availablePermits() > 2 || !ada.notices.isEmpty());
+    await().during(Duration.ofMillis(500)).until(ada.notices::isEmpty);
     joinsMayStart.complete(true);
     joined.join();
 
@@ -93,6 +92,7 @@ class LateLeaveTest {
   @Test
   void noPostComesAgainIfTheJoinOvertakesTheReadThatConfirmsTheLeave() {
     readsMayEnd = new CompletableFuture<>();
+    readsAnswered.drainPermits();
     chat.roomsOf("ada").remove(ROOM).join();
     await().until(readsAnswered::tryAcquire);
     joinAgain().join();
@@ -100,7 +100,8 @@ class LateLeaveTest {
     user.send(LEFT); // Its replica has yet to show the join.
     readsMayEnd.complete(true);
     await().until(() -> readsAnswered.tryAcquire() || !ada.notices.isEmpty());
-    user.send(new UserMessage.Stored(Map.of(ROOM, joinedAgainAt), Set.of()));
+    user.send(
+        new UserMessage.Stored(Joins.firstByRoom(chat.roomsOf("ada").read().join()), Set.of()));
 
     assertThatNothingComesAgain();
   }

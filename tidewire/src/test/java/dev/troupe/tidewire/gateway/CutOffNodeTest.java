@@ -34,6 +34,35 @@ class CutOffNodeTest {
   }
 
   @Test
+  void twoNodesOfThreeSignInAndDeliverAndAChangeThatTheyRefuseInterruptsNobody(@TempDir Path folder)
+      throws Exception {
+    try (var servers = new StallingServers(folder, 3, Hooks.none())) {
+      Talker host = servers.signIn(0, "host", "hall");
+      servers.signIn(2, "ada", "hall").close();
+      servers.server(0).chat().room("hall").moveTo("n0").join();
+      servers.stall(PATIENCE.multipliedBy(2), 2, 0, 1);
+
+      assertThat(Talker.type(host.ask("join", "attic"))).isIn("unconfirmed", "refused");
+      await()
+          .atMost(PATIENCE)
+          .until(() -> servers.server(0).node().cluster().reachable().size() == 1);
+      assertThat(Talker.type(host.ask("join", "cellar"))).isEqualTo("refused");
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptions()
+          .until(
+              () -> servers.server(1).chat().user("ada").reach().join().node().name(),
+              node -> !node.equals("n2"));
+      Talker ada = servers.signIn(1, "ada");
+      ada.first("live");
+      host.say("hall", "still here");
+
+      ada.hear("still here");
+      assertThat(host.heard("interrupted")).isEmpty();
+    }
+  }
+
+  @Test
   void soDoesOneThatReachesAllButTheNodeOfItsUser(@TempDir Path folder) throws Exception {
     try (var servers = new StallingServers(folder, 5, Hooks.none())) {
       servers.signIn(1, "ada", "hall");

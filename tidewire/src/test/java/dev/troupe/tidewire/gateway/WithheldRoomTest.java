@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.View;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.tidewire.chat.Hooks;
 import java.nio.file.Path;
@@ -16,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,18 +28,18 @@ class WithheldRoomTest {
 
   @Test
   void thePhoneGetsItsPostsWhileOneHomeIsOutOfReach() throws Exception {
-    joinOnTheLaptop("post", Set.of("n1", "n2", "n4"), 4);
+    joinOnTheLaptop(Set.of("n1", "n2", "n4"), 4);
   }
 
   @Test
-  void whileTwoAreItIsToldThatTheRoomIsOutOfReach() throws Exception {
-    joinOnTheLaptop("gap", Set.of("n1", "n3", "n4"), 3, 4);
+  void andWhileTwoAre() throws Exception {
+    joinOnTheLaptop(Set.of("n1", "n3", "n4"), 3, 4);
   }
 
   /** W31. To n0 all homes were long away together, and one is not back. */
   @Test
   void thePhoneGetsThemAmongSixNodesAfterALongCutThatHealsButForOneLink() throws Exception {
-    joinOnTheLaptop(6, Duration.ofSeconds(3), "post", Set.of("n1", "n2", "n4"), 4);
+    joinOnTheLaptop(6, Duration.ofSeconds(3), Set.of("n1", "n2", "n4"), 4);
   }
 
   /** W31. To n0 two homes were away while it had the third in reach. Her user reaches all three. */
@@ -51,7 +49,6 @@ class WithheldRoomTest {
   }
 
   @Test
-  @KnownBug(value = "W31", failsWith = ConditionTimeoutException.class)
   void alsoIfHerUserRunsOnThePhonesNode() throws Exception {
     joinAfterAStaggeredCut(0);
   }
@@ -86,17 +83,15 @@ class WithheldRoomTest {
               : servers.signIn(nodeOfUser, user);
       Talker second = servers.signIn(1 - nodeOfUser, user);
       Talker phone = nodeOfUser == 0 ? first : second;
-      joinAndPost(nodeOfUser == 0 ? second : first, room, phone, "post");
+      joinAndPost(nodeOfUser == 0 ? second : first, room, phone);
     }
   }
 
-  private void joinOnTheLaptop(String expected, Set<String> homes, Integer... away)
-      throws Exception {
-    joinOnTheLaptop(5, Duration.ZERO, expected, homes, away);
+  private void joinOnTheLaptop(Set<String> homes, Integer... away) throws Exception {
+    joinOnTheLaptop(5, Duration.ZERO, homes, away);
   }
 
-  private void joinOnTheLaptop(
-      int nodes, Duration cutOff, String expected, Set<String> homes, Integer... away)
+  private void joinOnTheLaptop(int nodes, Duration cutOff, Set<String> homes, Integer... away)
       throws Exception {
     int inReach = nodes - 1 - away.length;
     try (var servers = new StallingServers(folder, nodes, Hooks.none())) {
@@ -119,17 +114,17 @@ class WithheldRoomTest {
 
       Talker laptop = servers.signIn(1, user);
       Talker phone = servers.signIn(0, user);
-      joinAndPost(laptop, room, phone, expected);
+      joinAndPost(laptop, room, phone);
     }
   }
 
-  private static void joinAndPost(Talker laptop, String room, Talker phone, String expected) {
+  private static void joinAndPost(Talker laptop, String room, Talker phone) {
     await().atMost(PATIENCE).until(() -> type(laptop.ask("join", room)).equals("done"));
     laptop.say(room, "hello");
 
     await()
         .atMost(Duration.ofSeconds(5))
-        .untilAsserted(() -> assertThat(phone.heard(expected)).isNotEmpty());
+        .untilAsserted(() -> assertThat(phone.heard("post")).isNotEmpty());
   }
 
   private static String userWith(Node node, Set<String> homes) {

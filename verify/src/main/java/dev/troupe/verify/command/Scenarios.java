@@ -65,6 +65,7 @@ final class Scenarios {
     all.put("two-writers", TwoWritersScenario::new);
     all.put("logs", LogsScenario::new);
     all.put("saved", SavedScenario::new);
+    all.put("notes", SavedScenario::withNotes);
     all.put("topics", TopicsScenario::new);
     return all;
   }

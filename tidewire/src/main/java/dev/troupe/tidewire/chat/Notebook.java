@@ -1,0 +1,77 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.log.Saved;
+import dev.troupe.process.Context;
+import dev.troupe.process.TypeName;
+import dev.troupe.topics.Position;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user's notes, which every later run of it gets. All the edits that are made while its mailbox
+ * turns over once share a save. It runs inside the user.
+ */
+final class Notebook {
+  /** The saved state. */
+  @TypeName("tidewire.Notes")
+  record Notes(Map<String, Note> byRoom) {
+    static final Notes NONE = new Notes(Map.of());
+  }
+
+  /**
+   * A join or a leave that some home may lack.
+   *
+   * @param start where the membership begins, or null for a leave
+   * @param isUnwritten whether it is the user's own, and no write of it has been acknowledged
+   */
+  @TypeName("tidewire.Note")
+  record Note(@Nullable Position start, boolean isUnwritten) {
+    boolean says(@Nullable Position other) {
+      return Objects.equals(start, other);
+    }
+  }
+
+  /** Has the edits saved. */
+  record Flush() implements User.Local {}
+
+  private record Draft(Map<String, Note> byRoom, List<Runnable> whenSaved) {}
+
+  private final Saved<Notes> saved;
+  private @Nullable Draft draft;
+
+  Notebook(Saved<Notes> saved) {
+    this.saved = saved;
+  }
+
+  /** With the edits that are not saved yet. */
+  Map<String, Note> all() {
+    return draft == null ? saved.get().byRoom() : draft.byRoom();
+  }
+
+  /** The note that a successor would get. */
+  @Nullable Note saved(String room) {
+    return saved.get().byRoom().get(room);
+  }
+
+  /** Null withdraws the room's note. {@code then} runs once that is saved. */
+  void put(Context<UserMessage> self, String room, @Nullable Note note, Runnable then) {
+    if (draft == null) {
+      draft = new Draft(new HashMap<>(all()), new ArrayList<>());
+      self.pid().send(new Flush());
+    }
+    draft.byRoom().compute(room, (_, _) -> note);
+    draft.whenSaved().add(then);
+  }
+
+  void flush(Context<UserMessage> self) {
+    Draft edits = Objects.requireNonNull(draft);
+    draft = null;
+    self.onComplete(
+        edits.byRoom().isEmpty() ? saved.clear() : saved.save(new Notes(edits.byRoom())),
+        _ -> edits.whenSaved().forEach(Runnable::run));
+  }
+}

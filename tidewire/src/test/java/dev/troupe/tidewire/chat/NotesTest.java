@@ -1,0 +1,224 @@
+package dev.troupe.tidewire.chat;
+
+import static dev.troupe.tidewire.chat.Person.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.cluster.Cluster;
+import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.node.Node;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
+import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.state.Agreed;
+import dev.troupe.state.SharedMap;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.topics.Position;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** W5. Some nodes are away, among them a home of Ada's rooms, so her user keeps its notes. */
+class NotesTest {
+  private volatile int nodesAway = 3;
+  private volatile boolean homesMissLeaves;
+  private final Node node =
+      Node.builder()
+          .unsafeSingleCopy()
+          .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
+          .start()
+          .awaitReady(PATIENCE);
+  private final SharedMap<String, SharedSet<Position>, Set<Position>> stored =
+      node.state().map("rooms/ada", String.class, Joins.KIND);
+  private final Chat chat = new Chat(withNodesAway(), new RestartLimit(9, Duration.ofSeconds(1)));
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void aLeaveThatWasToldStandsAgainstHomesThatHaveMissedItForAsLongAsTheCutLasts() {
+    Person ada = inTheHallSinceLongAgo();
+    homesMissLeaves = true;
+    ada.send(new Request.Leave(1, "hall"));
+    assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Left("hall"));
+    assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Done(1));
+
+    restartHerUser();
+
+    await().during(Duration.ofSeconds(6)).until(() -> herRooms().isEmpty());
+  }
+
+  @Test
+  void soDoesAnotherWritersLeave() {
+    Person ada = inTheHallSinceLongAgo();
+    stored.remove("hall").join();
+    ada.next(Notice.Left.class);
+
+    assertThatHomesWhichLackTheLeaveDoNotBringHerBack();
+  }
+
+  @Test
+  void andOneThatASessionLearnsOfFromTheNextRun() {
+    inTheHallSinceLongAgo();
+    stored.remove("hall").join();
+    await().atMost(PATIENCE).until(() -> herRooms().isEmpty());
+    nodesAway = 0;
+    awaitSavesToEnd();
+    nodesAway = 3;
+    Pid<SessionMessage> session = node.spawn((_, _) -> {});
+    long saves = saves();
+
+    chat.users().get("ada").send(new UserMessage.Open(session, Set.of("hall"), true));
+
+    await().atMost(PATIENCE).until(() -> saves() > saves);
+    assertThatHomesWhichLackTheLeaveDoNotBringHerBack();
+  }
+
+  @Test
+  void aDeadHomeDoesNotKeepInAMemberWhoseJoinIsStillNoted() {
+    nodesAway = 1;
+    var ada = new Person(chat, "ada", "hall");
+
+    stored.remove("hall").join();
+
+    assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Left("hall"));
+  }
+
+  @Test
+  void aLaterRunDoesNotWriteAJoinThatWasDoneOverAnotherWritersLeave() {
+    var _ = new Person(chat, "ada", "hall");
+    stored.remove("hall").join();
+
+    restartHerUser();
+    nodesAway = 0;
+
+    await().atMost(PATIENCE).until(() -> herRooms().isEmpty());
+    assertThat(stored.read().join()).isEmpty();
+  }
+
+  @Test
+  void aUserWithTooManyNotesIsRefusedUntilTheyGoButIsStillPutOut() {
+    Person ada = inTheHallSinceLongAgo();
+    for (int from = 0; from < Memberships.MOST_NOTES; from += 100) {
+      IntStream.range(from, from + 100).forEach(room -> ada.send(new Request.Leave(1, "r" + room)));
+      IntStream.range(0, 100)
+          .forEach(_ -> assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Done(1)));
+    }
+    ada.send(new Request.Join(2, "attic"));
+    assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Refused(2, Notice.Refusal.OVERLOADED));
+
+    stored.remove("hall").join();
+    assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Left("hall"));
+
+    nodesAway = 0;
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              ada.send(new Request.Join(3, "attic"));
+              return ada.next(Notice.Answer.class) instanceof Notice.Done;
+            });
+  }
+
+  @Test
+  void aUserThatChangesNothingSavesNothing() {
+    inTheHallSinceLongAgo();
+    restartHerUser();
+
+    assertThat(herRooms()).containsExactly("hall");
+    assertThat(saves()).isZero();
+  }
+
+  private void assertThatHomesWhichLackTheLeaveDoNotBringHerBack() {
+    stored.at("hall").add(Joins.LONG_AGO).join();
+    restartHerUser();
+
+    await().during(Duration.ofSeconds(1)).until(() -> herRooms().isEmpty());
+  }
+
+  private Person inTheHallSinceLongAgo() {
+    chat.preload("ada", "hall").join();
+    return new Person(chat, "ada");
+  }
+
+  private List<String> herRooms() {
+    var rooms = new CompletableFuture<List<String>>();
+    Pid<SessionMessage> session =
+        node.spawn(
+            (self, message) -> {
+              if (message instanceof FromUser.Rooms(var joinedAt)) {
+                rooms.complete(List.copyOf(joinedAt.keySet()));
+                self.stop();
+              }
+            });
+    chat.users().get("ada").reach().join().send(new UserMessage.Open(session, Set.of(), false));
+    assertThat(rooms).succeedsWithin(PATIENCE);
+    return rooms.join();
+  }
+
+  private void awaitSavesToEnd() {
+    await().atMost(PATIENCE).until(() -> saves() == 2); // The note, and its withdrawal.
+  }
+
+  private long saves() {
+    var meters = new SimpleMeterRegistry();
+    node.metrics().bindTo(meters);
+    return (long) meters.get("troupe.saved.saves").functionCounter().count();
+  }
+
+  private void restartHerUser() {
+    Pid<?> user = chat.user("ada").reach().join();
+    node.kill(user);
+    node.whenDown(user).join();
+  }
+
+  private Node withNodesAway() {
+    State state = Detour.of(State.class, node.state(), "map", map -> lagging(map.call()));
+    Cluster cluster = Detour.of(Cluster.class, node.cluster(), "view", _ -> withAbsentees());
+    return Detour.of(
+        Node.class, Detour.of(Node.class, node, "state", _ -> state), "cluster", _ -> cluster);
+  }
+
+  private Optional<View> withAbsentees() {
+    View view = node.cluster().view().orElseThrow();
+    var members = new HashMap<>(view.members());
+    for (int i = 1; i <= nodesAway; i++) {
+      members.put(
+          "gone" + i, new Member(new NodeId("gone" + i, 1), new Address("127.0.0.1", i), "z"));
+    }
+    return Optional.of(new View(view.number(), members, view.leaving(), view.groups()));
+  }
+
+  private Object lagging(Object rooms) {
+    Detour.Change unvouched =
+        read ->
+            ((CompletableFuture<?>) read.call())
+                .thenApply(agreed -> new Agreed<>(((Agreed<?>) agreed).value(), nodesAway == 0));
+    Object reads =
+        Detour.of(
+            SharedMap.class,
+            rooms,
+            "at",
+            at -> Detour.of(SharedSet.class, at.call(), "readAgreed", unvouched));
+    var acknowledged =
+        CompletableFuture.<WriteOutcome>completedFuture(new WriteOutcome.Acknowledged());
+    return Detour.of(
+        SharedMap.class,
+        reads,
+        "remove",
+        remove -> homesMissLeaves ? new StagedWrite(acknowledged) : remove.call());
+  }
+}
