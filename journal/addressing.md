@@ -68,3 +68,8 @@ One seed in some 1,400 broke the 15 s, which is [N114](bugs/N114-a-late-message-
 A first version excused a message for 15 s after *any* slow code of its name. Short hooks are so frequent that some messages were never judged, so the holdups are now added up instead. Guessing the last try from old calls missed cases, so the checks ask each node whether it has cached a pid that has not started.
 
 Of the model's 15 mistakes, 14 are planted in `verify/planted` and caught, each within 60 seeds: twelve under their own names (a repeated send as `sent-twice`), and two as `overtaken-name` and `unfound-holder`. `drop-spares-monitor` changed no step of 60 seeds: a monitor that is still open then is on the holder, and the loss signal between the two fires it anyway. `monitor-ignores-successor` survived 200 seeds until the check followed the successor's pid.
+
+## Review
+A separate model review read the tries, the changed tests and the simulator's checks. It found [N116](bugs/N116-a-bystander-misses-the-end-of-a-try.md), a bystander that missed the end of each try, and confirmed it in the simulator.
+It also found that the check of gaps was switched off by a slow *sender*, and that the scenario had been given 30 s more to settle. Both were taken back. The sorting of the tests was accepted.
+The fixes of N114 to N116 were read. N114's 3.5 s can also pass on a congested stream, with no fault; its signal is then merely early.
