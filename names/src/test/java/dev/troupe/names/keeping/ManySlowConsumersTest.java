@@ -36,6 +36,7 @@ class ManySlowConsumersTest {
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, this::declare);
   private final List<Reason> deaths = new ArrayList<>();
   private final List<Reason> signals = new ArrayList<>();
+  private final List<Integer> rowsBeforeSignals = new ArrayList<>();
   private int busySeconds = 15;
   private int handled;
 
@@ -73,7 +74,7 @@ class ManySlowConsumersTest {
 
     assertThat(deaths).isNotEmpty().containsOnly(Reason.MAILBOX_OVERFLOW);
     assertThat(signals).hasSize(10 - deaths.size()).doesNotContain(Reason.NO_CONNECTION);
-    assertThat(handled).isEqualTo(30 * signals.size());
+    assertThat(rowsBeforeSignals).hasSameSizeAs(signals).containsOnly(30);
   }
 
   @Test
@@ -152,18 +153,24 @@ class ManySlowConsumersTest {
   }
 
   private final class Consumer implements Behavior<Object> {
+    private int rows;
+
     @Override
     public void onMessage(Context<Object> self, Object message) {
       switch (message) {
         case Busy(int seconds) -> self.processes().sleep(ofSeconds(seconds));
         case Watch(Pid<Object> producer) -> self.monitor(producer);
-        default -> handled++;
+        default -> {
+          handled++;
+          rows++;
+        }
       }
     }
 
     @Override
     public void onDown(Context<Object> self, Down down) {
       signals.add(down.reason());
+      rowsBeforeSignals.add(rows);
     }
   }
 }
