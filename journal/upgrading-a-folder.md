@@ -41,3 +41,7 @@ Its views have no locations and its stops left no note, so at first the converte
 
 One application ran on eight commits, and the folders of its three nodes are kept. At first it wrote 40 MB of ballast, to push rows out of memory and into the table.
 A count of the rows showed none there: a row of over 2 KB never enters memory. So one long element now does that, and the ballast is gone.
+
+## Review
+
+A separate model review read the upgrade and ran nothing. It found [S65](bugs/S65-a-build-would-take-up-a-later-ones-copy.md). The names of types and the counters were not reviewed.

@@ -27,7 +27,7 @@ Five real nodes on three cores, with about 100 posts a second and one sick disk,
 | 450 ms | 0.19 s | 1.1 s | 0 | 0 of 165 |
 | 3 s | 0.17 s | 5.8 s | 0 | 82 of 323 |
 
-A query waits behind its store's sync, so **one sick disk now stops the leaves whose home it is**, for as long as it is sick. Posts and sign-ins did not change.
+A query waits behind its store's sync, so **one sick disk now stops the leaves whose home it is**, for as long as it is sick. While another home is away a removal asks every member, and then a sick disk anywhere stops it. Posts and sign-ins did not change.
 Leaving out one node would avoid that. On a link with a round trip of 0.5 s, 0 of 13 removes were without effect, where 8 of 18 had been.
 
 ## What that changed
@@ -37,3 +37,8 @@ Leaving out one node would avoid that. On a link with a round trip of 0.5 s, 0 o
 - A store that is still opening counts so too. At first its queries waited, so each restart of a large node would have had removes refused.
 - `WritesTest#theSilentDeathOfAHomeDelaysNoWriteByMoreThanAQuarterOfASecond` held removes to 250 ms, which this rule cannot meet. Their 250 ms now count from the end of the streams. Adds are held as before.
 - In `HalfDoneRemovalsTest` a write is now sent 3 s later, so it was still being sent at the heal, and was no longer half done. The tests wait for its delivery to end.
+
+## Review
+
+A separate model review read the change and ran nothing. It found no wrong answer, and pointed out the sick disk anywhere. It judged the bound on removes in `WritesTest` to be looser by a stream's 3 s,
+as the rule forces. With traces withheld, the same 9 of the 13 tests of `HalfDoneRemovalsTest` fail before and after the change; the review did not repeat that.

@@ -92,6 +92,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S62](S62-a-moved-class-gives-wrong-answers.md). A class that has moved gives wrong answers
 - [S63](S63-an-upgrade-changes-stored-values.md). An upgrade from `fd9fed19` changes stored values
 - [S64](S64-a-failed-upgrade-locks-the-old-build-out.md). A failed upgrade locks the old build out
+- [S65](S65-a-build-would-take-up-a-later-ones-copy.md). A build would take up the unfinished copy of a later one
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`

@@ -35,10 +35,11 @@ final class Upgrade implements AutoCloseable {
   private static final int OLDEST_FORMAT = 2;
   private static final String UNMARKED = "1";
 
-  // These lie within the store's folder, which may be a disk of its own.
-  private static final String CONVERTED = "converted";
-  private static final String ARRIVING = "arriving";
-  private static final String FORMER = "before-upgrade";
+  // These lie within the store's folder, which may be a disk of its own. They are named by their
+  // format, so that no build takes up the unfinished copy of a later one.
+  private static final String CONVERTED = "converted-" + FORMAT;
+  private static final String ARRIVING = "arriving-" + FORMAT;
+  private static final String FORMER = "before-format-" + FORMAT;
 
   private final Disk disk;
   private final Path store;

@@ -84,7 +84,7 @@ class FolderUpgradeTest {
     }
 
     assertThat(filesOfFirst()).containsAllEntriesOf(before);
-    assertThat(data(0).resolve("state/converted")).doesNotExist();
+    assertThat(data(0).resolve("state/converted-7")).doesNotExist();
   }
 
   /** Each folder is as a crash leaves it at another step. */
@@ -99,7 +99,7 @@ class FolderUpgradeTest {
     }
     for (int index = 1; index < 3; index++) {
       Path store = data(index).resolve("state");
-      Path former = Files.createDirectory(store.resolve("before-upgrade"));
+      Path former = Files.createDirectory(store.resolve("before-format-7"));
       try (var files = Files.list(store)) {
         for (Path file : files.filter(Files::isRegularFile).limit(index == 1 ? 2 : 99).toList()) {
           Files.move(file, former.resolve(file.getFileName()));
@@ -107,12 +107,28 @@ class FolderUpgradeTest {
       }
     }
     Path last = data(2).resolve("state");
-    Files.move(last.resolve("converted"), last.resolve("arriving"));
-    Files.move(last.resolve("arriving/CURRENT"), last.resolve("CURRENT"));
+    Files.move(last.resolve("converted-7"), last.resolve("arriving-7"));
+    Files.move(last.resolve("arriving-7/CURRENT"), last.resolve("CURRENT"));
 
     assertOpensWithItsNulls();
     try (var files = Files.walk(folder)) {
       assertThat(files).noneMatch(file -> file.toString().contains("damaged"));
+    }
+  }
+
+  /** S65. */
+  @Test
+  void theUnfinishedCopyOfALaterBuildIsLeftAlone() throws IOException {
+    NodeBuilder lone = Node.builder().dataFolder(folder).unsafeSingleCopy();
+    try (Node node = lone.start().awaitReady(PATIENCE)) {
+      node.state().flag("kept").enable().join();
+    }
+    for (String copy : List.of("converted", "converted-" + (Upgrade.FORMAT + 1))) {
+      Files.createFile(Files.createDirectory(folder.resolve("state/" + copy)).resolve("CURRENT"));
+    }
+
+    try (Node node = lone.start().awaitReady(PATIENCE)) {
+      assertThat(node.state().flag("kept").read().join()).isTrue();
     }
   }
 
