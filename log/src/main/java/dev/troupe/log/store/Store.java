@@ -43,10 +43,14 @@ public final class Store {
 
   private volatile long batchBegan;
   private volatile boolean isBusy;
+  private boolean hasServed;
   private boolean isResting;
   private volatile boolean isFailing;
 
-  /** {@code onLost} runs when the contents turn out to be damaged, and so are given up. */
+  /**
+   * {@code onLost} runs when contents that this start has used turn out to be damaged, and so are
+   * given up. Damage that is found sooner is no worse than an empty disk.
+   */
   public Store(Host<?> host, Storage storage, Runnable onLost) {
     this.host = host;
     this.storage = storage;
@@ -113,6 +117,7 @@ public final class Store {
       isFailing = false;
       LOG.info("The disk of the logs works again");
     }
+    hasServed = true;
     results.forEach(_ -> waiting.remove());
     runNext();
     results.forEach(Runnable::run);
@@ -124,7 +129,9 @@ public final class Store {
     }
     if (ofDisk.isDamaged()) {
       LOG.error("The logs are damaged, so they are set aside and fetched again", failure);
-      onLost.run();
+      if (hasServed) {
+        onLost.run();
+      }
     } else if (!isFailing) {
       LOG.error("The disk of the logs fails, so other nodes must store what is saved", failure);
     }

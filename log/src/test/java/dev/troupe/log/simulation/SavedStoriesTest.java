@@ -102,6 +102,25 @@ class SavedStoriesTest {
     assertThat(add(absent.index(), id, 1)).isEqualTo(new Outcome.Replied<>(4L));
   }
 
+  /** If its seats were renewed, shared state would not take the four for one restart. */
+  @Test
+  void afterAPowerCutFourOfFiveServeAlthoughTheLogsOfOneAreDamaged() {
+    start(5);
+    var flag = cluster.node(0).state().flag("on");
+    cluster.await(flag.enable());
+    add(0, "ada", 1);
+
+    simulation.machines().forEach(Machine::crash);
+    LogDisk.of(cluster.machine(0)).become(Condition.DAMAGED);
+    simulation.machines().subList(0, 4).forEach(Machine::start);
+    simulation.runFor(ofSeconds(30));
+
+    assertThat(add(0, "ada", 1)).isEqualTo(new Outcome.Replied<>(2L));
+    assertThat(cluster.await(cluster.node(0).state().flag("on").read())).isTrue();
+    assertThat(cluster.node(0).simulated().view().orElseThrow().admitted().values().stream().distinct())
+        .hasSize(2);
+  }
+
   @Test
   void twoSeatsWithEmptyStoresWaitForTheThirdHomeIfItIsOnlyCutOff() {
     start(7);
