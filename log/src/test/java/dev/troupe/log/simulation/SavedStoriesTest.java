@@ -117,7 +117,9 @@ class SavedStoriesTest {
 
     assertThat(add(0, "ada", 1)).isEqualTo(new Outcome.Replied<>(2L));
     assertThat(cluster.await(cluster.node(0).state().flag("on").read())).isTrue();
-    assertThat(cluster.node(0).simulated().view().orElseThrow().admitted().values().stream().distinct())
+    assertThat(
+            cluster.node(0).simulated().view().orElseThrow().admitted().values().stream()
+                .distinct())
         .hasSize(2);
   }
 
