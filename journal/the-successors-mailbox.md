@@ -13,7 +13,7 @@ Mail in a successor must not be handled after another activation has run, or aft
 | Option | |
 | --- | --- |
 | The heir takes the old node's grants over | A late claim could take a later hold's grants, and make two holders. It needs a number for each hold at every replica. Not built. |
-| The replicas reserve the name, and the heir wins only with reserved seats | This was the first plan, with two new verbs. On paper it is wrong across two changes of seats: a node with the old view wins the two seats whose reservations have just run out, and the heir then finds a majority of the newest group still reserved. It also loses the mail of an heir that is slower than one lease, although nobody came. |
+| The replicas reserve the name, and the heir wins only with reserved seats | This was the first plan, with two new verbs. On paper it is wrong across two changes of seats: a node with the old view wins the two seats whose reservations have just run out, and the heir then finds a majority of the newest group still reserved. |
 | **The replicas reserve the name, and the old holder's signature names the heir** | Signatures already told a topic who held its name last, and their proof across changes of seats was in the model. One more field does it. The reservation is then only there so that the heir wins, and no safety rests on it. |
 
 `names.pml` has it as `-DHAND_OVER`. With changes of seats and a restart, no state has two holders (9.6 million states, 49 s, run once), and with changes of seats no heir is misled (4.3 million states, 20 s, in every build).
@@ -32,12 +32,13 @@ The two nodes each keep one question open with the other. That gives both the en
 
 ## Heirs that drain or close
 
-An heir that drains takes no new successor, and its drain waits for those that it has, runs them and moves them on. One that closes runs them within its time, and closes them in turn.
+An heir that drains takes no new successor, and its drain waits for those that it has, runs them and moves them on. One that closes runs them too, and closes them in turn.
 A node that closes picks an heir for each entity that has waiting senders. A move or a stop during a backoff starts the successor at once, since its mail is work to finish.
 
 ## What it costs
 
 - An entity has two mailboxes for a while, so offers can put twice the high mark in front of it.
+- An heir that is over a lease late with its claim loses its successor's mail, with a signal, even if nobody else has come.
 - A stop hook after a crash had no deadline, and its senders' messages expired. They no longer do, so that hook is killed after the stop timeout.
 
 ## Heavy senders
@@ -69,3 +70,8 @@ Six nodes with one core each, on a shared machine, with the workloads scaled dow
 | `shapes/faults-during-moves` | 1,500; 2,000 | Passed, once. |
 
 The guess was that a third of the load would fit. It did not, and with no run of the old code at this size, these failures cannot be put down to either.
+
+## Review
+
+A separate model review read the lock, the hand-over and the changes to the tests. It found [N125](bugs/N125-a-closing-heir-gives-a-successor-no-time.md), and nothing in the lock.
+The simulator found that the cure for the call by its own name let an ask overtake a send ([N115](bugs/N115-an-ask-to-oneself-overtakes-a-send.md)).

@@ -184,6 +184,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N115](N115-an-ask-to-oneself-overtakes-a-send.md). An entity's ask by its own name overtakes its earlier send
 - [N116](N116-a-bystander-misses-the-end-of-a-try.md). A sender misses the end of each try, beside one that is in a hurry
 - [N124](N124-offers-from-every-node-overflow-a-mailbox.md). Offers from every node at once overflow a mailbox
+- [N125](N125-a-closing-heir-gives-a-successor-no-time.md). A closing heir gives a successor no time for its work
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream
 - [N134](N134-one-callback-holds-up-all-others.md). One callback's send by a registered name holds up all other callbacks
 - [N89](N89-calls-by-name-starve-beside-a-bulk-sender.md). Calls by names that are not cached time out beside a bulk sender

@@ -61,7 +61,7 @@ public final class Keeper {
   private long nextOffer;
   private boolean draining;
   private boolean closing;
-  private long closesBy;
+  private Duration closingTimeout = Duration.ZERO;
   private boolean isLeaving;
 
   /** Whether it drains only because the view has it as leaving, which can be taken back. */
@@ -126,7 +126,7 @@ public final class Keeper {
    */
   public void stopAll(Duration timeout) {
     closing = true;
-    closesBy = site.now() + timeout.toNanos();
+    closingTimeout = timeout;
     stopHosting();
     wards().forEach(ward -> site.soon(() -> closeIfRunning(ward, timeout)));
   }
@@ -281,9 +281,9 @@ public final class Keeper {
     return draining;
   }
 
-  /** A successor has started while this node closes. It has what is left of the node's time. */
+  /** A successor has started while this node closes. It has as long as the others had. */
   void closeSoon(Ward ward) {
-    site.soon(() -> closeIfRunning(ward, Duration.ofNanos(Math.max(0, closesBy - site.now()))));
+    site.soon(() -> closeIfRunning(ward, closingTimeout));
   }
 
   Collection<Kind> kinds() {

@@ -261,6 +261,20 @@ class SuccessorTest {
     assertThat(starts).hasSize(3).startsWith("n1", "n2");
   }
 
+  /** N125. The old stop hook outlasts the time that a closing node gives its entities. */
+  @Test
+  void andGivesItTimeToFinishItsWork() {
+    firstHook = ofSeconds(8);
+    start();
+    var _ = room().moveTo("n2");
+    var down = whenDown(sendThree());
+    cluster().run(SENDER, _ -> room().send("save"));
+    cluster().await(cluster().node(HEIR).stopKeptProcesses());
+
+    assertThat(cluster().await(down)).isEqualTo(Reason.SHUTDOWN);
+    assertThat(handled).containsExactly("1", "2", "3", "saved");
+  }
+
   @Test
   void aNodeThatClosesFindsAnHeir() {
     firstHook = ofSeconds(4);
@@ -426,6 +440,7 @@ class SuccessorTest {
       switch (text) {
         case "crash" -> throw new IllegalStateException("as ordered");
         case "stop" -> self.stop();
+        case "save" -> self.onComplete(Delay.of(self, 300), _ -> handled.add("saved"));
         default -> handled.add(text);
       }
     }
