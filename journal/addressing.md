@@ -37,7 +37,7 @@ Where the code differs from the first design:
 
 | Design | Built | Why |
 | --- | --- | --- |
-| The next try waits until the process has no work | One that was called off for a slow *node* is repeated as soon as that has answered | The work was not the cause, and a process whose callbacks overlap would wait for the last try |
+| The next try waits until the process has no work | One that was called off for a slow *node*, and has let nobody in ([N116](bugs/N116-a-bystander-misses-the-end-of-a-try.md)), is repeated as soon as that has answered | The work was not the cause, and a process whose callbacks overlap would wait for the last try |
 | The last try is like the others | A sender waits up to 2 s for its recall | Never calling it off lets a stalled node expire messages again (N93). With 1 s, two nodes that answer in over a second put a move off for good |
 | Progress is a new low of the work | After the commit, also a new low of what is ahead of the request to stop | Under a faster stream by pid the mailbox never shrinks, and a backlog by name would be cut off |
 | Registered names end at the commit | They take no messages from then on, but the lock is kept until the death | After a last try the process still works, and may rely on being the only holder |
