@@ -95,6 +95,8 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Choosing a collector](choosing-a-collector.md): why not the one without pauses.
 - [Running on many machines](running-on-many-machines.md): shared packets, a slow heal, and millions of processes on a node.
 - [Surviving overload](surviving-overload.md): from collapse to refusal.
+- [Refusing at the door](refusing-at-the-door.md): what a probe must see, how low to aim, and when to come back.
+- [One deadline for a reader](one-deadline-for-a-reader.md): waits that added up.
 
 **Checking**
 - [Simulating the cluster](simulating-the-cluster.md): where to cut between real and simulated.

@@ -4,6 +4,8 @@
 
 **Partly fixed.** It is a collection of symptoms, and only some of them have been traced.
 
+**Overload by posts is no longer part of it**: see [L15](L15-overload-collapses-the-chat.md) and [T41](T41-a-live-reader-is-told-late.md). What is left needs no posts at all, only too few cores for a start or a recovery.
+
 **How it showed.** At `fd9fed19`, with the cores about 80% busy or more, streams ended with no fault, `register` took over 5 s, lost processes came back late, writes were refused or late, and subscribers fell behind.
 
 **What is left.** [Six runs](../checking-the-fixes-from-outside.md) with the cores 29% to 57% busy showed none of that. Both runs on saturated cores failed. Neither lost data or gave a wrong answer.

@@ -14,7 +14,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [R8](R8-a-fan-out-stalls-beside-blocking-calls.md). A large fan-out never reaches most receivers while handlers make blocking calls
 - [R9](R9-a-deploy-ends-a-remote-transient-child.md). A deploy ends a transient child on another node for good
 - [R10](R10-hanging-starts-are-retried-for-ever.md). A child whose starts hang is restarted for ever
-- [R11](R11-a-busy-crowd-holds-up-idle-processes.md). A crowd of busy handlers still holds up idle processes (*open*)
+- [R11](R11-a-busy-crowd-holds-up-idle-processes.md). A crowd of busy handlers still holds up idle processes (a stated limit)
 - [R12](R12-signals-and-recovery-miss-their-share.md). Signals and recovery do not get their share beside long turns
 - [R13](R13-one-crash-in-a-recovery-ends-a-supervisor.md). During a recovery, one crash can end a supervisor
 - [R14](R14-a-restart-that-fails-of-a-loss-counts-in-full.md). A restart that fails in a call to a lost node counts in full
@@ -230,6 +230,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T38](T38-overlapping-drains-lose-an-idle-log.md). Two overlapping drains lose the log of an idle topic
 - [T39](T39-a-subscription-races-the-release-of-an-unused-topic.md). A subscription that races the release of an unused topic gets a gap
 - [T40](T40-a-failed-copy-forgets-keys.md). A move whose copy fails forgets the keys, so a retry is published twice
+- [T41](T41-a-live-reader-is-told-late.md). A live reader lacks a message for up to 12 s before it is told, and then with a wrong reason
 
 **The node and its operation**
 - [D1](D1-a-stranger-fills-the-heap-through-the-admin-port.md). One connection without a token fills a node's heap through the admin port
@@ -355,6 +356,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [L12](L12-voters-that-restart-beside-a-failing-disk-wait.md). Voters that restart beside one whose disk fails wait for that disk (*open*)
 - [L13](L13-a-failing-disk-puts-most-voters-in-one-zone.md). A failing disk puts most voters in one zone
 - [L14](L14-a-slow-client-that-recovers-misses-posts-and-crowds-its-room.md). A slow client that recovers misses posts, and has those of others refused
+- [L15](L15-overload-collapses-the-chat.md). Above its capacity the chat collapses
+- [L16](L16-the-audit-misjudges-three-cases.md). The audit misjudges order across connections and late signals, and fails on a large ledger
 
 **Seen from outside**
 - [O1](O1-a-senders-end-is-reported-as-no-connection.md). With no fault, a sender's end is reported as `NO_CONNECTION`

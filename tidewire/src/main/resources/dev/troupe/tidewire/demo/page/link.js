@@ -89,7 +89,9 @@ export class Link {
       if (answer.type === "unconfirmed") doubt = answer;
       const hopeless = answer !== doubt && !WORTH_RETRYING.includes(answer.reason);
       if (hopeless || performance.now() > deadline) return doubt ?? answer;
-      await pause(RETRY_MILLIS);
+      const wait = answer.retry_after_ms ?? 0;
+      if (performance.now() + wait > deadline) return doubt ?? answer;
+      await pause(Math.max(RETRY_MILLIS, wait));
     }
   }
 

@@ -1,0 +1,58 @@
+# Refusing at the door
+
+**Problem.** [L15](bugs/L15-overload-collapses-the-chat.md): a storm of retries. A prototype's door alone needed over 18 s to get over a surge of 5 s.
+
+Unless said otherwise, three nodes of 4 cores were offered 2.1 million messages a second each, three times their capacity. Each figure is from one run, beside other runs. [The final ones](../docs/benchmark.md#overload) are from three.
+
+## Each step
+
+| Step | carried | p99 of accepted posts |
+| --- | --- | --- |
+| A door on the workers' queues, at 20 ms, and `retry_after_ms` | 339,000 | 352 ms |
+| The benchmark's waiting posts as numbers in arrays | 932,000 | 311 ms |
+| No second shedder in the session; a target of 8 ms; a flood closes the door sooner | 988,000 | 184 ms |
+| A target of 3 ms; of 1 ms | 955,000; 927,000 | 233; 135 ms |
+| The probe also goes to another node and back. 5 ms; 10 ms, both on a host that took a quarter of the time | 258,000; 556,000 | 30; 58 ms |
+| **The same at 15 ms** | 977,000 | 74 ms |
+
+**The largest step is the benchmark's, and not the product's.** Its clients share the nodes' cores and heaps. A million waiting posts, each with a timer and a text, made pauses of 150 to 250 ms; now those take 15 to 20.
+Real clients keep their posts themselves. How the old product does under the new clients was not measured.
+
+**Wrong guess: the queue is before the workers.** Lowering the target from 20 ms to 1 did little. Times at each hop showed that posts for local rooms took under 30 ms, and a tenth or more of the others over that.
+On full cores the network's thread falls behind while the workers' queues are short. With six nodes on five cores the door read under 4 ms while posts took 10 s.
+
+**Wrong guess: a lower target is safer.** At 5 ms a noisy host alone kept the probe late, and the door left half of the cores idle.
+
+## The rule
+
+- **A window for each probe, and not a threshold.** A door that is open while its probe is young admits whatever burst comes in that time. A window bounds that, and never lets the queue run dry.
+- **A hiccup is 250 ms or 8,192 requests.** By time alone, forty times the capacity piled up 11 s of work in a model. Time counts only between requests, 5 ms at most, so a pause proves nothing.
+- **The quickest peer.** Any other measure lets one sick or dead node close every door.
+- **Retry after as long as the overload has lasted.** A queue of reserved times was not built: a cold node admits so little that it would send its clients away for a minute. With this rule a cold start loses no post,
+  and after half a minute of overload no client comes back within its 10 s, so calm returns at once. After a surge of 12 s the retries take about 10 s.
+- **The gateway answers each request, and then pauses.** Holding a post until the door opens would move the queue into the socket, where it has no bound.
+
+The compiler's low priority matters too. At the usual one a cold start ended after 3 s instead of 9, but one such run had a stream 2 s behind in its warm-up. We left it.
+
+## A busy room
+
+600 members get 10,000 posts a second, which is about twice what the nodes can deliver.
+
+| A topic's probe is through when | deliveries a second | p99 of accepted posts | |
+| --- | --- | --- | --- |
+| nodes with most subscribers have answered; 4 ms | 7.5 million | about 120 ms | The third node's readers fell 5 s behind |
+| and so has each with a fair part, unless it stands still; 2 ms | 4.5 million | 8 ms | The door refused nothing |
+
+The target was then raised to 5 ms, for the same reason as the door's. That room was not run again.
+
+## What is left
+
+- Clients that ignore `retry_after_ms` keep a node refusing for 14 s or more after a surge, which fails the audit.
+- Through sockets one run in three had a p99 of 3.3 s. The door does not see what waits in the clients' sockets or on the gateway's loops. It was not traced.
+- `shapes/every-fault-in-a-surge` passed on eight cores and failed twice on five. Once leases were lost at its very end, and rooms were not live again in time. Once nine clients of a killed node got two or so posts again. One stretch has times that the kill cannot explain, so we suspect the benchmark's hand-over of clients on starved cores. That is a guess.
+- One run of `bot-feed` in five had three posts twice, around its kill. We suspect retries whose keys had been evicted with their posts, which the protocol allows and the audit does not. It did not come again.
+- "A gap to a new epoch has no lost epoch behind it" came only with less than a core a node, and each time beside nodes that lost each other with no fault. So those epochs had probably ended with a lease. The audit counts only planned events.
+- `dense-death` was not run again.
+
+**Review.** A separate model review, by reading, found that one quickest round trip for all peers made an idle node shed for good once its only near peer had gone. Each peer now has its own.
+A peer that first answers under overload has that queue taken for its distance, until it answers sooner.

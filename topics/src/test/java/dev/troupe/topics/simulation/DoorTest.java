@@ -1,0 +1,48 @@
+package dev.troupe.topics.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.topics.AdmissionControl;
+import org.junit.jupiter.api.Test;
+
+/** A node's door is asked a thousand times a second. */
+class DoorTest {
+  private final BareTopics cluster = new BareTopics(5, TopicCluster.AMPLE);
+  private final AdmissionControl door = cluster.admission(0);
+
+  @Test
+  void itShutsWhileTheNodesOwnNetworkIsSlowAndOpensAfterwards() {
+    assertThat(refusedOf(500)).isZero();
+    var slow = cluster.simulation().network().delay(cluster.nodes.machine(0), ofMillis(300));
+
+    assertThat(refusedOf(1500)).isGreaterThan(500);
+    assertThat(door.isShedding()).isTrue();
+    assertThat(door.retryAfter()).isBetween(ofMillis(300), ofMillis(1500));
+
+    slow.heal();
+    refusedOf(1000);
+    assertThat(refusedOf(1000)).isZero();
+    assertThat(door.isShedding()).isFalse();
+  }
+
+  @Test
+  void noOtherNodesTroubleShutsItWhileOneAnswers() {
+    assertThat(refusedOf(500)).isZero();
+    for (int machine = 1; machine <= 3; machine++) {
+      cluster.nodes.machine(machine).node().pause(ofSeconds(1));
+    }
+
+    assertThat(refusedOf(2000)).isZero();
+  }
+
+  private int refusedOf(int requests) {
+    int refused = 0;
+    for (int i = 0; i < requests; i++) {
+      refused += door.admits() ? 0 : 1;
+      cluster.runFor(ofMillis(1));
+    }
+    return refused;
+  }
+}
