@@ -11,3 +11,5 @@
 **Test.** `SettingsTest#theSyntaxOfAnotherFormatIsRefused` and `#aFileWithNoSettingsIsRefused`.
 
 **Cost, and options that lost.** Cutting the comment off lost: a node that already runs on such a folder would start on an empty one.
+
+**Review.** A separate model review still got an empty folder with `data#fast`, a trailing comma and invisible characters, and a temporary one with `data =`. A list of bad forms cannot be complete, so a path that does not exist now has a list of good characters, and an empty `data` in a file is refused. A key that is given twice stays as documented: the last wins.

@@ -29,6 +29,9 @@ public final class SettingsSheet {
       Pattern.compile(
           "(^|\\s)(#|;|//|!)|[#;]$|^[\"'`“‘~]|\\$[\\w{(]|%\\w+%|\\{\\{|^[A-Za-z]:[^\\d/\\\\]");
 
+  /** A stray character in the path of a data folder would start the node on an empty one. */
+  private static final Pattern PLAIN_PATH = Pattern.compile("[\\p{L}\\p{M}\\p{N} ._+@:()/\\\\-]+");
+
   private record Entry(String text, String origin, Path relativeTo) {}
 
   private final Map<Setting, Entry> entries = new EnumMap<>(Setting.class);
@@ -50,6 +53,11 @@ public final class SettingsSheet {
     if (properties.isEmpty()) {
       // Running alone by mistake would look like a cluster that has lost all its data.
       throw new IllegalArgumentException(file + " holds no settings. 'bin/troupe init' makes them");
+    }
+    if (properties.get(Setting.DATA.key()) instanceof String data && data.isBlank()) {
+      throw new IllegalArgumentException(
+          "Bad setting data (from %s): it is empty. For a temporary folder, leave the line out"
+              .formatted(file));
     }
     Path folder = file.toAbsolutePath().resolveSibling("");
     for (String key : properties.stringPropertyNames()) {
@@ -97,7 +105,14 @@ public final class SettingsSheet {
         setting,
         (entry, text) -> {
           Path path = entry.relativeTo.resolve(text);
-          return Files.exists(path) ? path : entry.relativeTo.resolve(literal(entry, text));
+          if (!entry.origin.equals(BUILDER)
+              && !Files.exists(path)
+              && !PLAIN_PATH.matcher(literal(entry, text)).matches()) {
+            throw new IllegalArgumentException(
+                "it does not exist, and has an unusual or invisible character. If that is meant,"
+                    + " create it first");
+          }
+          return path;
         });
   }
 

@@ -48,6 +48,11 @@ class SettingsTest {
         "data = data # the fast disk",
         "data = data ; the fast disk",
         "data = data;",
+        "data = data#fast disk",
+        "data = data,",
+        "data = data\u00A0",
+        "data = \u200Bdata",
+        "data = data zone = a",
         "data = \"data\"",
         "data = ~/data",
         "data = $HOME/data",
@@ -87,6 +92,16 @@ class SettingsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> sheet.readFile(file))
         .withMessageContainingAll(file.toString(), "no settings");
+  }
+
+  /** D55. It is what a template leaves of a variable that is not set. */
+  @Test
+  void anEmptyDataFolderInAFileIsRefused() throws IOException {
+    Path file = Files.writeString(folder.resolve("template.properties"), "data =\n");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> sheet.readFile(file))
+        .withMessageContainingAll("Bad setting data", file.toString());
   }
 
   @Test
