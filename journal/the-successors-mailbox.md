@@ -75,3 +75,4 @@ The guess was that a third of the load would fit. It did not, and with no run of
 
 A separate model review read the lock, the hand-over and the changes to the tests. It found [N125](bugs/N125-a-closing-heir-gives-a-successor-no-time.md), and nothing in the lock.
 The simulator found that the cure for the call by its own name let an ask overtake a send ([N115](bugs/N115-an-ask-to-oneself-overtakes-a-send.md)).
+Five more stories lost nothing: an heir that was busy for 2 s, two drains at once, a closing origin, joins, and replicas that restarted in turn.
