@@ -38,7 +38,8 @@ final class Quest<T> implements Backlog.Job {
   private long deadline;
   private long queuedAt;
   private BooleanSupplier abandoned = () -> false;
-  private @Nullable Runnable ifBlocked;
+  private @Nullable Runnable ifOutOfReach;
+  private boolean endsIfBlocked;
   private boolean strict;
   private int attempts;
   private int failures;
@@ -75,9 +76,15 @@ final class Quest<T> implements Backlog.Job {
     return this;
   }
 
-  /** Runs this whenever it meets one of the {@link Obstacles}. */
-  Quest<T> ifBlocked(Runnable listener) {
-    ifBlocked = listener;
+  /** Runs this whenever no node could answer: it has no view or host, or meets an obstacle. */
+  Quest<T> ifOutOfReach(Runnable listener) {
+    ifOutOfReach = listener;
+    return this;
+  }
+
+  /** Has it end at one of the {@link Obstacles}, and not wait for that to go. */
+  Quest<T> impatient() {
+    endsIfBlocked = true;
     return this;
   }
 
@@ -122,6 +129,7 @@ final class Quest<T> implements Backlog.Job {
   /** Asks {@code node}, and then whichever node that one points to. Retries if there is none. */
   void ask(@Nullable NodeId node, Question question, Reader reader) {
     if (node == null || done) {
+      onOutOfReach();
       retry();
       return;
     }
@@ -149,6 +157,9 @@ final class Quest<T> implements Backlog.Job {
 
   void retry() {
     endAttempt();
+    if (!site.hasView()) {
+      onOutOfReach();
+    }
     if (!done) {
       site.retry(failures++, this::enqueue);
     }
@@ -157,8 +168,15 @@ final class Quest<T> implements Backlog.Job {
   void onBlocked() {
     endAttempt();
     backlog = onceBlocked;
-    if (ifBlocked != null && !done) {
-      ifBlocked.run();
+    if (endsIfBlocked) {
+      finish(otherwise);
+    }
+    onOutOfReach();
+  }
+
+  private void onOutOfReach() {
+    if (ifOutOfReach != null && !done) {
+      ifOutOfReach.run();
     }
   }
 

@@ -70,9 +70,9 @@ public final class Seeker {
   }
 
   /** Finds a holder to cache, but gives up as soon as it or its replicas are out of reach. */
-  public void findInReach(String name, Duration patience, Consumer<Sighting> then) {
-    Quest<Sighting> quest = finding(name, true, patience, then);
-    quest.ifBlocked(() -> quest.finish(UNSURE)).enqueue();
+  public void findInReach(
+      String name, Duration patience, Runnable ifOutOfReach, Consumer<Sighting> then) {
+    finding(name, true, patience, then).impatient().ifOutOfReach(ifOutOfReach).enqueue();
   }
 
   private Quest<Sighting> finding(
@@ -101,7 +101,7 @@ public final class Seeker {
     new Quest<>(site, live, patience, UNSURE, attempt, then)
         .strict()
         .unless(abandoned)
-        .ifBlocked(ifOutOfReach)
+        .ifOutOfReach(ifOutOfReach)
         .enqueue();
   }
 

@@ -87,7 +87,7 @@ final class Lobby extends Gated implements Slot {
     }
   }
 
-  /** Whether the search has found that the holder or the replicas are beyond a fault. */
+  /** Whether the search has found that no node could answer it just now. */
   boolean isOutOfReach() {
     return isOutOfReach;
   }

@@ -17,7 +17,7 @@ public interface Resolver {
     /** There is no holder, or none was found in time. */
     void onFailed(Reason reason);
 
-    /** Not a result: the search for an entity waits for a fault to end. */
+    /** Not a result: no node could answer just now, and the search waits for that to change. */
     void onOutOfReach();
 
     /** While this holds, the search starts no entity. */

@@ -64,7 +64,7 @@ record Finder(
               seeker.use(
                   name, placement, patience, search::isAbandoned, search::onOutOfReach, then));
     } else {
-      desk.post(() -> seeker.findInReach(name, patience, then));
+      desk.post(() -> seeker.findInReach(name, patience, search::onOutOfReach, then));
     }
   }
 

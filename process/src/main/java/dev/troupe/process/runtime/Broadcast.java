@@ -27,16 +27,22 @@ public final class Broadcast<M> extends OutboxEntry {
    * Sends to receivers that are not known yet. All that the caller sends later waits until they
    * are. The result is their number, and completes on a worker once the message has left.
    *
+   * @param isOutOfReach whether nobody could tell the receivers now, so that it holds no sender
+   *     back
    * @param unsent makes the failure for a message that its sender's end has dropped
    */
   public static <M> CompletableFuture<Integer> sendLater(
       Engine engine,
       CompletableFuture<List<Pid<M>>> receivers,
       M message,
+      boolean isOutOfReach,
       Supplier<? extends RuntimeException> unsent) {
     Turn turn = Turn.ofCaller();
     var entry = new Broadcast<>(Outbox.ofCaller(engine), message, turn.weigh(message), unsent);
     turn.act(entry::add);
+    if (isOutOfReach) {
+      entry.excuse();
+    }
     var _ = receivers.whenComplete(entry::onReceivers);
     entry.outbox.pace();
     return entry.sent;

@@ -51,7 +51,8 @@ class OutboxTest {
                 int way = random.nextInt(12);
                 switch (way) {
                   case 0 -> self.sendAll(all, number);
-                  case 1 -> Broadcast.sendLater(engine, members, number, RuntimeException::new);
+                  case 1 ->
+                      Broadcast.sendLater(engine, members, number, false, RuntimeException::new);
                   case 2 -> new ByName(receivers.get(to), false, number).send();
                   case 3, 4, 5, 6 -> new ByName(receivers.get(to), true, number).send();
                   default -> all.get(to).send(number);

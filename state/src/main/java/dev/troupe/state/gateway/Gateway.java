@@ -332,6 +332,11 @@ public final class Gateway {
     intake.add(() -> protocol.onDecoder(decoder));
   }
 
+  /** Whether this node has been admitted to a cluster. */
+  public boolean hasJoined() {
+    return protocol.view().number() > 0;
+  }
+
   /** Has a follower told about its subject, until {@link #unfollow}. */
   public void follow(Follower follower) {
     followersLock.runInTurn(

@@ -34,11 +34,14 @@ public interface ProcessPort {
    * Sends one message to many that are not known yet, in order with all else that the caller sends.
    * The result is their number.
    *
+   * @param isOutOfReach whether nobody could tell the receivers now, so that it holds no sender
+   *     back
    * @param unsent makes the failure for a message that its sender's end has dropped
    */
   default <M> CompletableFuture<Integer> sendAllLater(
       CompletableFuture<List<Pid<M>>> receivers,
       M message,
+      boolean isOutOfReach,
       Supplier<? extends RuntimeException> unsent) {
     return receivers.thenApply(
         all -> {

@@ -78,7 +78,9 @@ final class Audience<M> implements Follower {
         return null;
       }
       if (found != Phase.CURRENT) {
-        return gateway.processes().sendAllLater(held.receivers, message, this::unavailable);
+        return gateway
+            .processes()
+            .sendAllLater(held.receivers, message, !gateway.hasJoined(), this::unavailable);
       }
     }
   }

@@ -85,8 +85,9 @@ record EnginePort(Engine engine, PidMapping pids, Executor afterClose) implement
   public <M> CompletableFuture<Integer> sendAllLater(
       CompletableFuture<List<Pid<M>>> receivers,
       M message,
+      boolean isOutOfReach,
       Supplier<? extends RuntimeException> unsent) {
-    return Broadcast.sendLater(engine, receivers, message, unsent);
+    return Broadcast.sendLater(engine, receivers, message, isOutOfReach, unsent);
   }
 
   @Override
