@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The main job: while a room is live a client gets its every post, once and in order. */
 final class ChatCheck {
-  /** A loss is two signals away from a client: the room's to the user, and the user's to it. */
-  private static final long OVERDUE = 10 * RunClock.SECOND;
+  /** P2, whatever waits add up on the way from a room through a user to its client. */
+  private static final long OVERDUE = 5 * RunClock.SECOND;
 
   private final Verdict verdict = new Verdict("Main job");
   private final History history;
@@ -152,7 +152,7 @@ final class ChatCheck {
         deadline += post.life().stalled(new Span(answer.time(), deadline));
         verdict.demand(
             Math.min(end, node.ended()) <= deadline,
-            "a post never came, and for 10 s the client was not told",
+            "a post never came, and for 5 s the client was not told",
             stretch.live,
             post,
             answer,
