@@ -77,6 +77,9 @@ final class Audience<M> implements Follower {
       if (found == Phase.CLOSED) {
         return null;
       }
+      if (held.receivers.isCompletedExceptionally()) {
+        return CompletableFuture.failedFuture(held.receivers.exceptionNow());
+      }
       if (found != Phase.CURRENT) {
         return gateway
             .processes()
