@@ -65,6 +65,8 @@ Three checks had to learn the new behaviour. Time in which the application holds
 
 One seed in some 1,400 broke the 15 s, which is [N114](bugs/N114-a-late-message-waits-on-with-a-successor.md). The first answer was to let the check count from when a message gets its pid. That weakened the promise, so the system was mended instead.
 
+Another seed showed a holder that the history did not know: a process that won a name while its outbox emptied, and so never heard of it. A monitor that had found it was judged from its own making, 2.8 s after that holder's death. The 5 s now run from that death, as for any holder.
+
 A first version excused a message for 15 s after *any* slow code of its name. Short hooks are so frequent that some messages were never judged, so the holdups are now added up instead. Guessing the last try from old calls missed cases, so the checks ask each node whether it has cached a pid that has not started.
 
 Of the model's 15 mistakes, 14 are planted in `verify/planted` and caught, each within 60 seeds: twelve under their own names (a repeated send as `sent-twice`), and two as `overtaken-name` and `unfound-holder`. `drop-spares-monitor` changed no step of 60 seeds: a monitor that is still open then is on the holder, and the loss signal between the two fires it anyway. `monitor-ignores-successor` survived 200 seeds until the check followed the successor's pid.

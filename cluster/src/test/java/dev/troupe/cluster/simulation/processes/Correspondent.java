@@ -75,7 +75,7 @@ public class Correspondent implements Behavior<Message> {
 
   /** It is about to try to register a name. */
   protected final void claims(String name) {
-    participant().claim = name;
+    history.onClaim(participant(), name);
   }
 
   /** It has learned whether it has won the name that it claims. */

@@ -39,6 +39,7 @@ public final class History {
   private final List<Participant> all = new ArrayList<>();
   private final List<Participant> living = new ArrayList<>();
   private final Map<String, List<Participant>> holders = new HashMap<>();
+  private final Map<String, List<Participant>> claimants = new HashMap<>();
 
   /** A history for one simulation, which it looks at from now on. */
   public History(Simulation simulation, World world) {
@@ -137,6 +138,21 @@ public final class History {
     return cached == null || recentHolders(name).stream().anyMatch(it -> it.is(cached))
         ? null
         : cached;
+  }
+
+  /** The process with that pid, if it has asked for the name and has never heard the outcome. */
+  @Nullable Participant claimant(String name, Pid<?> pid) {
+    return claimants.getOrDefault(name, List.of()).stream()
+        .filter(it -> name.equals(it.claim) && it.is(pid))
+        .findFirst()
+        .orElse(null);
+  }
+
+  void onClaim(Participant claimant, String name) {
+    claimant.claim = name;
+    List<Participant> open = claimants.computeIfAbsent(name, _ -> new ArrayList<>());
+    open.removeIf(old -> old.claim == null || simulation.now() - old.aliveAt > REMEMBERED);
+    open.add(claimant);
   }
 
   /** Whether a process is alive, and in touch with that node. */

@@ -101,6 +101,11 @@ final class SignalCheck {
     if (watch.successor == null) {
       return;
     }
+    // One that wins a name while its outbox empties is a holder, although it never learns of that.
+    if (watch.mayBeOnSuccessor
+        && history.claimant(name, watch.successor) instanceof Participant holder) {
+      excuseWhileInReach(watch, holder);
+    }
     if (history.isInReach(watch.successor, node)) {
       watch.successorSeenAt = now;
       watch.excusedAt = watch.mayBeOnSuccessor ? now : watch.excusedAt;
