@@ -26,13 +26,15 @@ A note needs only a majority of seats. With three disks, a join in a cluster of 
 | Question | Choice | What lost, and why |
 | --- | --- | --- |
 | Does a successor write all notes again? | Only those that were never acknowledged. That takes a second save before `done` | Writing all would undo an operator's removal that came while the user was down |
-| Homes contradict a note: do they lag, or has another writer undone it? | They are believed if all three agree, or after 5 s in which fewer than three nodes were away | Waiting for all homes lets a dead one keep a removed member in. Remembering which homes have shown the note fails for a leave: a home may lack the join too, and get that first. This is the one timeout that is left |
+| Homes contradict a note: do they lag, or has another writer undone it? | They are believed if all three agree, or after 5 s in which fewer than three nodes were away, [former members included](bugs/W60-removed-nodes-let-homes-overrule-a-note.md) | Waiting for all homes lets a dead one keep a removed member in. Remembering which homes have shown the note fails for a leave: a home may lack the join too, and get that first. This is the one timeout that is left |
 | Changes of one room at once | One at a time, in order | Overlapping ones needed `UnconfirmedJoins` |
 | A member's repeated join | Stores the first position again | Its own position needed pruning, which caused W13 and W42 |
 | A burst of changes | All in one turn of the mailbox share a save | A save stops the user's forwarding, and 30 devices may send 1,200 changes a second |
 | A sign-in after a heal | Believes the first replica | Waiting for agreement guarded against leaves that had been told, which are now noted. Another writer's leave that nobody was told can show up to 3 s late, as it does just before the heal |
 
 A change costs three saves, of which two come before its `done`. These are arguments; none of the losers was built.
+
+**Review.** A separate model review read the change and the changed tests. It found no hole in the read, and found W60.
 
 **What is left.** Another writer's change is noted once the homes in reach agree, which need not mean that it was acknowledged. If it then is lost, the user follows the homes back.
 A run believes the joins that its first replica shows without noting them, so another writer's join on that home alone can be followed by a `left` after a further move and cut.

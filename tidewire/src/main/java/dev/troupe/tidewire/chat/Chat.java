@@ -1,5 +1,7 @@
 package dev.troupe.tidewire.chat;
 
+import dev.troupe.cluster.view.Horizon;
+import dev.troupe.cluster.view.View;
 import dev.troupe.names.Colocator;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
@@ -292,9 +294,17 @@ public final class Chat {
     return nodesInReach() >= nodes();
   }
 
-  /** Whether all the disks of an acknowledged write may be out of reach. */
-  boolean missesThreeNodes() {
-    return nodes() - nodesInReach() >= 3;
+  /**
+   * Whether all the disks of a write that began in that view may be out of reach. Members that have
+   * gone since may hold it until the horizon has passed them.
+   */
+  boolean mayMissWritesSince(long view) {
+    Horizon horizon = node.cluster().view().map(View::horizon).orElse(Horizon.NONE);
+    return nodes() - nodesInReach() >= 3 || (!horizon.isCurrent() && horizon.due() > view);
+  }
+
+  long viewNumber() {
+    return node.cluster().view().map(View::number).orElse(0L);
   }
 
   /** Whether a node has fallen silent, and the news of that may still be on its way to clients. */

@@ -223,7 +223,9 @@ final class Memberships {
     String room = save.room();
     Position before = believed().get(room);
     Note last = notes.all().get(room);
-    var note = new Note(save.head() == null || before == null ? save.head() : before, true);
+    var note =
+        new Note(
+            save.head() == null || before == null ? save.head() : before, true, chat.viewNumber());
     Context.Callback<WriteOutcome> onWritten =
         outcome -> {
           boolean isTold = !Objects.equals(before, believed().get(room));
@@ -233,11 +235,7 @@ final class Memberships {
             edit(self, room, last, () -> end(self, save, new Refused(save.tag(), refusal)));
           } else if (outcome instanceof WriteOutcome.Acknowledged) {
             // No successor may write it again once it is done, over another writer's later change.
-            edit(
-                self,
-                room,
-                new Note(note.start(), false),
-                () -> end(self, save, new Notice.Done(save.tag())));
+            edit(self, room, note.written(), () -> end(self, save, new Notice.Done(save.tag())));
           } else {
             end(self, save, new Notice.Unconfirmed(save.tag(), Reason.TIMEOUT));
           }
@@ -312,7 +310,7 @@ final class Memberships {
   private void onWrittenAgain(
       Context<UserMessage> self, String room, Note note, WriteOutcome outcome) {
     if (outcome instanceof WriteOutcome.Acknowledged) {
-      settle(self, room, new Note(note.start(), false), note.start());
+      settle(self, room, note.written(), note.start());
     }
   }
 
@@ -329,20 +327,22 @@ final class Memberships {
       settle(self, name, null, stored);
     } else if (note == null
         ? notes.all().size() < MOST_NOTES_WITH_OTHERS
-        : !note.says(stored) && isOverruled(unsettled(name))) {
-      settle(self, name, new Note(stored, false), stored);
+        : !note.says(stored) && isOverruled(unsettled(name), note)) {
+      settle(self, name, new Note(stored, false, chat.viewNumber()), stored);
     }
   }
 
   /**
    * Whether homes that contradict a note know of a later change, and do not just lack the noted
-   * one. That is on three disks, so the read has met it unless three nodes are away. To wait for
+   * one. That is on three disks, so the read has met it unless those may all be away. To wait for
    * all homes would let a dead one keep a removed member in.
    */
-  private boolean isOverruled(Unsettled room) {
+  private boolean isOverruled(Unsettled room, Note note) {
     long now = chat.nanoTime();
     room.contradictedAt =
-        chat.missesThreeNodes() ? null : Objects.requireNonNullElse(room.contradictedAt, now);
+        chat.mayMissWritesSince(note.view())
+            ? null
+            : Objects.requireNonNullElse(room.contradictedAt, now);
     return room.contradictedAt != null && now - room.contradictedAt > OUTLASTS_A_CUT;
   }
 

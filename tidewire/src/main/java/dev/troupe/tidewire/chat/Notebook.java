@@ -27,9 +27,14 @@ final class Notebook {
    *
    * @param start where the membership begins, or null for a leave
    * @param isUnwritten whether it is the user's own, and no write of it has been acknowledged
+   * @param view the number of the cluster's view when it was noted
    */
   @TypeName("tidewire.Note")
-  record Note(@Nullable Position start, boolean isUnwritten) {
+  record Note(@Nullable Position start, boolean isUnwritten, long view) {
+    Note written() {
+      return new Note(start, false, view);
+    }
+
     boolean says(@Nullable Position other) {
       return Objects.equals(start, other);
     }

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.Cluster;
 import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Horizon;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.node.Node;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 class NotesTest {
   private volatile int nodesAway = 3;
   private volatile boolean homesMissLeaves;
+  private volatile boolean areRemoved;
   private final Node node =
       Node.builder()
           .unsafeSingleCopy()
@@ -56,6 +58,20 @@ class NotesTest {
     assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Left("hall"));
     assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Done(1));
 
+    restartHerUser();
+
+    await().during(Duration.ofSeconds(6)).until(() -> herRooms().isEmpty());
+  }
+
+  /** W60. Its disks are no members any more, and the horizon waits for them. */
+  @Test
+  void andAfterThoseNodesHaveBeenRemoved() {
+    Person ada = inTheHallSinceLongAgo();
+    homesMissLeaves = true;
+    ada.send(new Request.Leave(1, "hall"));
+    ada.next(Notice.Done.class);
+
+    areRemoved = true;
     restartHerUser();
 
     await().during(Duration.ofSeconds(6)).until(() -> herRooms().isEmpty());
@@ -194,6 +210,9 @@ class NotesTest {
 
   private Optional<View> withAbsentees() {
     View view = node.cluster().view().orElseThrow();
+    if (areRemoved) {
+      return Optional.of(view.with(new Horizon(0, 0, view.number() + 1, false, List.of())));
+    }
     var members = new HashMap<>(view.members());
     for (int i = 1; i <= nodesAway; i++) {
       members.put(
