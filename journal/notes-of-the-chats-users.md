@@ -34,6 +34,21 @@ A note needs only a majority of seats. With three disks, a join in a cluster of 
 
 A change costs three saves, of which two come before its `done`. These are arguments; none of the losers was built.
 
+## What it costs
+
+Each cell has one figure for each run, taken in turn. No run had a violation.
+
+| | Before | After |
+| --- | --- | --- |
+| `small/node-death`, six nodes on three shared cores, this change and the few beside it: recovery, s | 5.8, 5.7 | 8.3, 7.6 |
+| `node-death` on 24 quiet cores, `54a85b3e` against `6dafd6bf`: recovery, s | 5.7, 5.9, 5.5 | 6.1, 5.9, 6.2 |
+| Its bystanders' worst second, ms | 358, 285, 252 | 1,016, 467, 950 |
+| `steady` at 500,000 on 12 cores, the same two: µs of CPU for a post | 39.0, 40.5, 43.0 | 46.4, 41.2, 47.1 |
+| Its heap for a process, bytes | 1,547, 1,551, 1,542 | 1,572, 1,574, 1,571 |
+
+The last four rows include all other changes since the release, and were not traced. `steady` makes no joins, so no note is saved in it.
+The worst second may come of the reads: they travel in the lane of live traffic, with up to 1 MiB ahead of a post. The next try is to send them as recovery.
+
 **Review.** A separate model review read the change and the changed tests. It found no hole in the read, and found W60.
 
 **What is left.** Another writer's change is noted once the homes in reach agree, which need not mean that it was acknowledged. If it then is lost, the user follows the homes back.
