@@ -61,7 +61,7 @@ The first form of the power cut had the old disk come with a restart of its own.
 `logs` runs the protocol on real membership, with any node opening any log at any time. The network's faults seldom delay a message for seconds while its stream stays open, and the 5 s would hide what comes of it. So `Lag` holds back messages and views, and slows the clock.
 Most of its 96 names lie still for seconds, since the next commit would write over a loss. `saved` runs entities on whole nodes.
 
-| Planted mistake | First caught by seed |
+| Planted mistake | First caught by seed, when it was planted |
 | --- | --- |
 | `promise-ignored`, `one-answer-too-few`, `no-write-back`, `longest-wins`, `restarted-seat-votes`, `two-copies` | 1 |
 | `answers-of-two-rosters`, `step-before-settling` | 2 |
@@ -75,6 +75,9 @@ The model's `new-seat-votes` is the same line as `restarted-seat-votes`. `smalle
 - Seed 128 of `logs` lost a value. Two nodes of five were replaced beyond a cut, their side shrank the group to three, loaded an unacknowledged commit there on two disks, and both were then destroyed. That is two disks of three, which the invariant does not cover.
   The scenario now voids its checks when a group shrinks with two disks unrepaired, or when a fifth seat is excused beside two lost disks, and counts such runs.
 
+
+Fresh seeds were then clean: 1,850 of `logs`, of which 114 went beyond the promise, and 550 of `saved`, with 19. Three runs of `bin/verify faults` on five nodes, with two empty disks, an old disk and a kill of all among their faults, found nothing against 16,000 saves. One of them failed another check, which became N124.
+No planted bug was tried on real nodes; `SaveJudgementTest` shows that their check can fail.
 
 ## What it costs
 

@@ -50,3 +50,12 @@ A retirement is written only once a shard has two ended writers without a row fo
 ## Costs
 
 A node that was removed fetches its whole share again even if it has its disk, and its stale store takes room until it is deleted. Its unconfirmed writes never take effect. A member with a failing disk holds the horizon back, and with it the fences, as it held back their survey before.
+
+## Review
+
+A separate model review read the horizon and the restart with four of five, and then tried them in the simulator. Fresh seeds were clean: 80 of `horizon` and 400 of `membership`.
+
+- D60: three homes that were declared down were passed by the horizon, with no loss on record. Started on their disks, as `down` advises, they were set aside, and an acknowledged write was gone.
+- D61: after a power cut, a second start of one of the four left shared state unreadable until the fifth returned.
+- The scenario `membership` gave up its history beside two lost disks if any member was absent, where only an absent voter is beyond the assumption. The other changed tests are as strict, or went with their mechanism.
+- Two suspicions were not tried. A crash just after a stale store is set aside may leave no mark that it is to be salvaged. And taking stock may overtake a write that has been queued for longer than a view takes.
