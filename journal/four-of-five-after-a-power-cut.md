@@ -23,3 +23,6 @@ The scenario `membership` counts the restarts that go beyond the assumption in t
 
 **Checks.** `PowerCutTest` has each node absent in turn, beside an old disk, and then has it return. It also has two empty disks, and a cluster of three, which wait.
 `MembershipStoriesTest` has the outbidding. Its test that a restart waits for one missing voter now has two missing. The rule for the log has a model; these two have none.
+
+**Review.** A separate model review found no hole in the ballots. It found that the scenario excused a restart without *any* member, and now it excuses only one without a voter.
+It also found a wait that is left: if one of the four restarts again, or loses its store, before it has caught up, they no longer share one view of admission. Its shards may then wait for the fifth, as before.

@@ -47,6 +47,11 @@ A retirement is written only once a shard has two ended writers without a row fo
 - Tests that saw one or two nodes stay listed now see them go, or use three. `GivenUpTest` needed another delay to get two events into one view, which it asserts.
 - `noMemberStandsInForAFormerOne` became `noMemberStoresTheWriteOfAFormerOne`, which forbids more.
 
+## Review
+
+A separate model review, by reading, found that the horizon passed three disks that were given up, which is mended ([D60](bugs/D60-the-horizon-passes-three-given-up-disks.md)). It judged the changed tests to be as strict, or gone with their mechanism.
+It also found a gap that is left. A crash just after a stale store was renamed, and before the new one is stamped, forgets that there is one to salvage. That matters only if all three homes are stale, and the renamed store stays.
+
 ## Costs
 
 A node that was removed fetches its whole share again even if it has its disk, and its stale store takes room until it is deleted. Its unconfirmed writes never take effect. A member with a failing disk holds the horizon back, and with it the fences, as it held back their survey before.

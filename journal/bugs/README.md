@@ -290,6 +290,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D54](D54-an-editor-changes-what-a-file-means.md). An editor changes what a secret, a bundle or a settings file means
 - [D55](D55-a-comment-becomes-a-folder.md). A comment after a path starts the node on an empty folder
 - [D56](D56-a-framework-cuts-the-drain-short.md). A framework that closes the node on SIGTERM cuts its drain short
+- [D60](D60-the-horizon-passes-three-given-up-disks.md). The horizon passes three disks that were given up, though they can still come back
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire

@@ -25,16 +25,17 @@ public final class Horizons {
    * Completes the view that follows {@code view}.
    *
    * @param told what some nodes have last told
+   * @param accepted the newest view whose losses an operator has accepted
    */
-  public static View advance(View view, View next, Map<NodeId, Custody> told) {
+  public static View advance(View view, View next, Map<NodeId, Custody> told, long accepted) {
     for (var member : view.members().values()) {
       Custody custody = told.getOrDefault(member.id(), Custody.NONE);
       next = next.readmitting(member.id(), custody.lostStoreIn());
     }
-    return next.with(horizon(view, next, told)).with(loss(view, next, told));
+    return next.with(horizon(view, next, told, accepted)).with(loss(view, next, told));
   }
 
-  private static Horizon horizon(View view, View next, Map<NodeId, Custody> told) {
+  private static Horizon horizon(View view, View next, Map<NodeId, Custody> told, long accepted) {
     Horizon horizon = next.horizon();
     if (horizon.isCurrent()) {
       return all(view, told, it -> it.view() < view.number() || !it.wantsHorizon())
@@ -47,6 +48,7 @@ public final class Horizons {
           horizon.passed(), horizon.earlier(), horizon.due(), quiet, horizon.givenUp());
     }
     return all(view, told, it -> it.view() == view.number() && it.handedOver())
+        && (!horizon.awaitsAcceptance() || accepted >= horizon.due())
         ? new Horizon(horizon.due(), horizon.passed(), horizon.due(), false, List.of())
         : horizon;
   }

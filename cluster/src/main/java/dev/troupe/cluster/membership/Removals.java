@@ -34,7 +34,10 @@ final class Removals {
   record Lists(List<NodeId> removed, List<NodeId> givenUp) {
     View recordedIn(View next) {
       Horizon it = next.horizon();
-      return next.with(new Horizon(it.passed(), it.earlier(), it.due(), it.quiet(), givenUp));
+      // A new round, so that no earlier acceptance of a loss covers them.
+      return givenUp.equals(it.givenUp())
+          ? next
+          : next.with(new Horizon(it.passed(), it.earlier(), next.number(), false, givenUp));
     }
   }
 

@@ -53,14 +53,16 @@ final class Steward {
 
   private View withWhatWasTold(View view, View next) {
     var told = new HashMap<NodeId, Custody>();
+    long accepted = 0;
     for (Report report : heartbeats.reports()) {
       NodeId node = report.member().id();
       if (view.holds(node)) {
         told.put(node, report.custody());
+        accepted = Math.max(accepted, report.requests().acceptLossThrough());
         next = report.requests().grant(node, next);
       }
     }
-    return Horizons.advance(view, next, told);
+    return Horizons.advance(view, next, told, accepted);
   }
 
   private View nextView(Agreement current) {

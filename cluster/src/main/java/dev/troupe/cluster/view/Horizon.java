@@ -29,4 +29,12 @@ public record Horizon(long passed, long earlier, long due, boolean quiet, List<N
   public boolean isCurrent() {
     return passed >= due;
   }
+
+  /**
+   * Whether so many disks were given up that they may have the only copies of a write. They can
+   * still be brought back until an operator accepts their loss, and the horizon waits for that.
+   */
+  public boolean awaitsAcceptance() {
+    return givenUp.stream().map(NodeId::name).distinct().count() >= Group.HOMES;
+  }
 }

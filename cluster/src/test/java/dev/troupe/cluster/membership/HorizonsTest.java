@@ -104,7 +104,7 @@ class HorizonsTest {
 
   private View step() {
     View next = view.followedBy(view.number() + 1, members, Set.of(), view.groups());
-    view = Horizons.advance(view, next, told);
+    view = Horizons.advance(view, next, told, 0);
     return view;
   }
 }

@@ -191,11 +191,10 @@ public final class Commands implements AutoCloseable {
     View view =
         subject.cluster().view().orElseThrow(() -> Refusal.unavailable("It has no view yet"));
     Loss loss = view.loss();
-    if (loss.equals(Loss.NONE)) {
+    if (loss.equals(Loss.NONE) && !view.horizon().awaitsAcceptance()) {
       throw Refusal.invalid("No loss is on record");
     }
-    LOG.warn(
-        "An operator has accepted the loss of writes to the shards {}", loss.shards().keySet());
+    LOG.warn("An operator has accepted the loss of writes to the shards {}, and of the disks of {}", loss.shards().keySet(), view.horizon().givenUp());
     subject.membership().acceptLoss(view.number());
     return Map.of("shards", loss.shards().keySet(), "homes", loss.homes());
   }

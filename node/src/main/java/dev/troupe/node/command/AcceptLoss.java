@@ -7,17 +7,11 @@ import picocli.CommandLine.Command;
 @Command(
     name = "accept-loss",
     description =
-        "Takes the loss of writes that 'status' warns of off the record. It changes no data.")
+        "Takes the loss of writes that 'status' warns of off the record. Disks that were given up are never merged after that.")
 final class AcceptLoss extends Operation {
   @Override
   public Integer call() {
-    var answer = target.order("accept-loss", Map.of());
-    show(
-        answer,
-        () ->
-            say(
-                "The loss in %d shards will be off the record in a moment.",
-                answer.get("shards").size()));
+    show(target.order("accept-loss", Map.of()), () -> say("The loss will be off the record in a moment."));
     return 0;
   }
 }

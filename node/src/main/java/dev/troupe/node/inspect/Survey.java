@@ -279,6 +279,13 @@ public final class Survey {
     if (!view.loss().equals(Loss.NONE)) {
       warnings.add(describe(view.loss()));
     }
+    if (view.horizon().awaitsAcceptance()) {
+      warnings.add(
+          ("%s were given up, and any three of them may have the only copies of a write. Start"
+                  + " them on their disks if you can. Then, or if you cannot, run 'accept-loss'."
+                  + " After that their disks are never merged; until then, removals leave rows behind")
+              .formatted(view.horizon().givenUp()));
+    }
     if (!membership.removed().isEmpty()) {
       warnings.add(
           ("These nodes were removed while silent, or replaced, and have not handed over: %s."

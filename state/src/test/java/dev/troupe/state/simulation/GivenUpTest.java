@@ -116,6 +116,24 @@ class GivenUpTest {
     assertNobodyIsInDoubt();
   }
 
+  /** D60. To be given up is to be no longer waited for. */
+  @Test
+  void theirDisksStillBringTheWriteBackUntilTheirLossIsAccepted() {
+    Damage cut = writeBeyondACut();
+    awaitListed(3);
+    zone.forEach(this::giveUp);
+    simulation.runFor(ofSeconds(60));
+    cut.heal();
+
+    zone.getFirst().start();
+    simulation.runFor(ofSeconds(30));
+
+    assertThat(read(member()).value()).containsOnly("paid");
+    assertThat(view().horizon().isCurrent()).isFalse();
+    membership().acceptLoss(view().number());
+    simulation.runUntil(ofSeconds(30), () -> view().horizon().isCurrent());
+  }
+
   @Test
   void aNodeThatIsGivenUpAloneLeavesNoDoubtBehind() {
     giveUp(zone.getFirst());

@@ -115,6 +115,9 @@ public final class HorizonScenario implements Scenario {
   }
 
   private void lookForRest() {
+    if (stepsToCome == 0 && seats.view().horizon().awaitsAcceptance()) {
+      simulation.pick(simulation.nodes()).part(Membership.class).acceptLoss(seats.view().number());
+    }
     if (stepsToCome > 0 || !seats.isSteady() || !seats.view().horizon().isCurrent()) {
       restlessAt = simulation.now();
       giveUpWhatHoldsTheHorizonBack();

@@ -165,7 +165,7 @@ final class Seating implements Seats {
     View next = view.followedBy(view.number() + 1, members, leaving, declared, Map.of(), groups);
     Horizon it = next.horizon();
     next = next.with(new Horizon(it.passed(), it.earlier(), it.due(), it.quiet(), givenUp));
-    return Horizons.advance(view, next, told());
+    return Horizons.advance(view, next, told(), Long.MAX_VALUE);
   }
 
   private boolean mayRemove(String name, List<Group> next, Conditions conditions) {

@@ -30,12 +30,15 @@ record Restarts(Path folder, int count) {
     try (var rig = new Rig(folder, NODES, "-XX:TieredStopAtLevel=1")) {
       rig.everywhere("turnover " + RATE);
       for (int restart = 0; restart < count; restart++) {
-        long goal = rig.total("metric writesAcknowledged") + 2 * NODES * RATE;
+        long goal = rig.total("metric writesAcknowledged") + NODES * RATE;
         Rig.await("writes", () -> rig.total("metric writesAcknowledged") >= goal);
         RealNode node = rig.node(restart % NODES);
         samples.add(killAndMeasure(node));
         node.restart(Disk.KEPT).awaitReady().ask("turnover " + RATE);
         rig.awaitRepair();
+        if ((restart + 1) % (count / STRETCHES) == 0) {
+          IO.println("after %d restarts: %s".formatted(restart + 1, samples.getLast()));
+        }
       }
     }
     List<Long> rows = means(samples, Sample::rows);
