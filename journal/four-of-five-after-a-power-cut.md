@@ -25,4 +25,4 @@ The scenario `membership` counts the restarts that go beyond the assumption in t
 `MembershipStoriesTest` has the outbidding. Its test that a restart waits for one missing voter now has two missing. The rule for the log has a model; these two have none.
 
 **Review.** A separate model review found no hole in the ballots. It found that the scenario excused a restart without *any* member, and now it excuses only one without a voter.
-It also found a wait that is left: if one of the four restarts again, or loses its store, before it has caught up, they no longer share one view of admission. Its shards may then wait for the fifth, as before.
+It also found that one more restart among the four made their shards wait, which is mended ([D61](bugs/D61-a-second-restart-after-a-power-cut-waits.md)).

@@ -1,6 +1,6 @@
 # D60. The horizon passes three disks that were given up, though they can still come back
 
-**Found by** a separate model review of [the horizon](../the-horizon.md), by reading, before any release had it.
+**Found by** a separate model review of [the horizon](../the-horizon.md), by reading and then in the simulator, before any release had it.
 
 **How it showed.** Three nodes acknowledged a write beyond a cut, and were given up with `down`, which advises to keep their disks and start them. When one was started, its store was stale and was set aside. Before the horizon, that had brought the write back.
 

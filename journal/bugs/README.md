@@ -291,6 +291,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D55](D55-a-comment-becomes-a-folder.md). A comment after a path starts the node on an empty folder
 - [D56](D56-a-framework-cuts-the-drain-short.md). A framework that closes the node on SIGTERM cuts its drain short
 - [D60](D60-the-horizon-passes-three-given-up-disks.md). The horizon passes three disks that were given up, though they can still come back
+- [D61](D61-a-second-restart-after-a-power-cut-waits.md). After a power cut, one more restart among four of five leaves shared state unreadable
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire

@@ -48,7 +48,7 @@ public final class Horizons {
           horizon.passed(), horizon.earlier(), horizon.due(), quiet, horizon.givenUp());
     }
     return all(view, told, it -> it.view() == view.number() && it.handedOver())
-        && (!horizon.awaitsAcceptance() || accepted >= horizon.due())
+            && (!horizon.awaitsAcceptance() || accepted >= horizon.due())
         ? new Horizon(horizon.due(), horizon.passed(), horizon.due(), false, List.of())
         : horizon;
   }

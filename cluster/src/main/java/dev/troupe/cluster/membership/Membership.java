@@ -223,7 +223,10 @@ public final class Membership implements Protocol<MembershipMessage> {
         () -> requests = new Requests(requests.readmitAfter(), requests.acceptLossThrough(), true));
   }
 
-  /** An operator accepts the {@linkplain View#loss loss} that the view of this number records, and that of the disks which it has given up. */
+  /**
+   * An operator accepts the {@linkplain View#loss loss} that the view of this number records, and
+   * that of the disks which it has given up.
+   */
   public void acceptLoss(long view) {
     host.execute(() -> requests = new Requests(requests.readmitAfter(), view, requests.logs()));
   }

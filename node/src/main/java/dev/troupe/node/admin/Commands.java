@@ -194,7 +194,10 @@ public final class Commands implements AutoCloseable {
     if (loss.equals(Loss.NONE) && !view.horizon().awaitsAcceptance()) {
       throw Refusal.invalid("No loss is on record");
     }
-    LOG.warn("An operator has accepted the loss of writes to the shards {}, and of the disks of {}", loss.shards().keySet(), view.horizon().givenUp());
+    LOG.warn(
+        "An operator has accepted the loss of writes to the shards {}, and of the disks of {}",
+        loss.shards().keySet(),
+        view.horizon().givenUp());
     subject.membership().acceptLoss(view.number());
     return Map.of("shards", loss.shards().keySet(), "homes", loss.homes());
   }

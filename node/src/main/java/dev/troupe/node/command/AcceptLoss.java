@@ -11,7 +11,9 @@ import picocli.CommandLine.Command;
 final class AcceptLoss extends Operation {
   @Override
   public Integer call() {
-    show(target.order("accept-loss", Map.of()), () -> say("The loss will be off the record in a moment."));
+    show(
+        target.order("accept-loss", Map.of()),
+        () -> say("The loss will be off the record in a moment."));
     return 0;
   }
 }

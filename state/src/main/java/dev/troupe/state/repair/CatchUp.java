@@ -6,6 +6,7 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.Roster;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.message.Holding;
@@ -19,7 +20,6 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -34,9 +34,9 @@ import org.slf4j.LoggerFactory;
  * an operator can excuse one. Only an answer given in the view that made this node a home, or a
  * later one, counts: after that view nobody lets go of a fact before this node has it.
  *
- * <p>After a restart of the cluster four of five seats will do, if one view has admitted them all
- * and the fifth has not shown up. It counts as one of the two disks that may be lost, so three of
- * the four must have whole stores.
+ * <p>After a restart of the cluster four of five seats will do, if one view has admitted them and
+ * the fifth has not shown up. It counts as one of the two disks that may be lost, so three of the
+ * four must have whole stores.
  *
  * <p>If no home has caught up or has a whole store, acknowledged writes may be gone. The shard then
  * waits until the view records that {@link Loss}, and takes what a stale store had of it.
@@ -287,7 +287,6 @@ public final class CatchUp {
     }
     View view = peers.view();
     List<String> seats = view.group(shard).seats();
-    Long restart = view.admitted().get(peers.self().name());
     List<NodeId> missing = missingSeats(shard, progress).toList();
     long wholeSeats =
         seats.stream().filter(progress.absorbedWhole::contains).count()
@@ -295,9 +294,20 @@ public final class CatchUp {
     return seats.size() >= Group.SEATS
         && missing.size() == 1
         && !met.contains(missing.getFirst().name())
-        && seats.stream().filter(seat -> Objects.equals(view.admitted().get(seat), restart)).count()
-            >= seats.size() - 1
+        && haveRestartedTogether(view.roster(shard), missing.getFirst())
         && wholeSeats >= seats.size() - 2;
+  }
+
+  /** Whether one view has admitted the other seats, of which one may have started again since. */
+  private static boolean haveRestartedTogether(Roster roster, NodeId absent) {
+    List<Long> since =
+        roster.seats().stream()
+            .filter(it -> !it.node().equals(absent))
+            .map(Roster.Seat::since)
+            .sorted()
+            .toList();
+    return since.getFirst() > roster.seatOf(absent).orElseThrow().since()
+        && since.getFirst().equals(since.get(since.size() - 2));
   }
 
   private boolean lacksCurrentCopy(int shard, Progress progress) {

@@ -267,7 +267,8 @@ public final class EntityWritesScenario implements Scenario {
     Membership membership = simulation.nodes().getFirst().part(Membership.class);
     List<NodeId> listed = membership.status().removed();
     listed.forEach(node -> membership.declareDown(node.toString()));
-    simulation.every(Duration.ofSeconds(5), () -> membership.acceptLoss(membership.status().view()));
+    simulation.every(
+        Duration.ofSeconds(5), () -> membership.acceptLoss(membership.status().view()));
     return listed.isEmpty() && !seemsToHaveReplacements() ? Duration.ZERO : Duration.ofSeconds(30);
   }
 

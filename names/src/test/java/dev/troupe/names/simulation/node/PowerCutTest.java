@@ -45,6 +45,23 @@ class PowerCutTest {
     assertThat(cluster.await(cluster.node(absent).state().flag("later").read())).isTrue();
   }
 
+  /** D61. */
+  @Test
+  void soTheyDoIfOneRestartsAgainBeforeItHasCaughtUp() {
+    SimulatedCluster cluster = start(5);
+    Simulation simulation = cluster.simulation();
+    flags(cluster, 0).forEach(flag -> cluster.await(flag.enable()));
+    simulation.machines().forEach(Machine::crash);
+    simulation.machines().subList(0, 4).forEach(Machine::start);
+    simulation.runUntil(ofSeconds(30), () -> cluster.machine(3).node().view().isPresent());
+
+    cluster.machine(3).kill();
+    cluster.machine(3).start();
+    simulation.runFor(ofSeconds(30));
+
+    assertThat(flags(cluster, 0)).allMatch(flag -> cluster.await(flag.read()));
+  }
+
   @Test
   void theyWaitIfTwoOfThemHaveEmptyDisks() {
     SimulatedCluster cluster = start(5);
