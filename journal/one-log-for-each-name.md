@@ -96,3 +96,8 @@ So a takeover of 80,000 entities costs the survivors' logs about 7 s of CPU in a
 ## Not built
 
 Blocks and durable topics, reminders, and dropping the heads of cleared entities. A `Commit` has room for a block, a row has a format byte, and keys of other rows begin with other bytes.
+
+## Review
+
+A separate model review read the seats, the merges, the holder, the store and the pause, and found no wrong answer. No earlier test had been loosened.
+It noted that a timed wait for a save could outlast its timeout, and that the loss of the folder `logs` alone on three seats gives no warning. It did not try to break the log on real nodes.
