@@ -41,6 +41,11 @@ A retirement is written only once a shard has two ended writers without a row fo
 - The scenario `horizon` first missed two of the model's five mistakes in 100 seeds. Repair is quicker than a horizon unless stand-ins cannot reach any home, and a write stays open only while too few disks work. It now draws both.
   No run lost a write for want of the wait in rule 2, since whatever holds a write up also holds up the handover. That mistake is caught by checking the rule itself.
 
+## What was run
+
+`horizon` caught each of the five planted mistakes within 40 seeds. Of 4,000 fresh seeds, one failed, which found [S51](bugs/S51-a-dead-stand-in-keeps-a-write-open.md). That was before the fixes of S51, D60 and D61. A seed takes about 1.5 s of a core.
+`bin/verify state restarts` kills and starts five real nodes 200 times under load, and compares rows, heap, disk and the writers in their ledgers. It takes over half an hour on three cores.
+
 ## Tests that changed
 
 - Fourteen cases of `LateWritesTest` and `EntityWritesTest` demanded that the rest of an unconfirmed add is merged when its disk returns late. They now demand that none of it is. The cases in which the disk returns before the horizon are unchanged.
