@@ -36,16 +36,17 @@ A change costs three saves, of which two come before its `done`. These are argum
 
 ## What it costs
 
-Each cell has one figure for each run, taken in turn. No run had a violation.
+Each cell has one figure for each run. Those of the first row were not all taken in turn, and one more was cut short while it built. No run had a violation.
 
 | | Before | After |
 | --- | --- | --- |
-| `small/node-death`, six nodes on three shared cores, this change and the few beside it: recovery, s | 5.8, 5.7 | 8.3, 7.6 |
+| `small/node-death`, six nodes on three shared cores, `43baff90` against builds with notes: recovery, s | 8.0, 7.8 | 8.3, 7.6, 8.1, 8.6 |
 | `node-death` on 24 quiet cores, `54a85b3e` against `6dafd6bf`: recovery, s | 5.7, 5.9, 5.5 | 6.1, 5.9, 6.2 |
 | Its bystanders' worst second, ms | 358, 285, 252 | 1,016, 467, 950 |
 | `steady` at 500,000 on 12 cores, the same two: µs of CPU for a post | 39.0, 40.5, 43.0 | 46.4, 41.2, 47.1 |
 | Its heap for a process, bytes | 1,547, 1,551, 1,542 | 1,572, 1,574, 1,571 |
 
+`725b4646` took 5.8 and 5.7 s in the first row. That was first blamed on the notes, but came before them.
 The last four rows include all other changes since the release, and were not traced. `steady` makes no joins, so no note is saved in it.
 The worst second may come of the reads: they travel in the lane of live traffic, with up to 1 MiB ahead of a post. The next try is to send them as recovery.
 
