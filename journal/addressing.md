@@ -71,6 +71,8 @@ A first version excused a message for 15 s after *any* slow code of its name. Sh
 
 Of the model's 15 mistakes, 14 are planted in `verify/planted` and caught, each within 60 seeds: twelve under their own names (a repeated send as `sent-twice`), and two as `overtaken-name` and `unfound-holder`. `drop-spares-monitor` changed no step of 60 seeds: a monitor that is still open then is on the holder, and the loss signal between the two fires it anyway. `monitor-ignores-successor` survived 200 seeds until the check followed the successor's pid.
 
+**The sweep.** At `6dafd6bf`, with assertions on, 4,600 fresh seeds passed and none failed: 1,000 of `node`, 800 of `stranded`, 600 each of `entity-writes` and `two-writers`, 500 each of `names` and `resources`, 400 of `keeping` and 200 of `topics`. The aim was 10,000, for which the machine was too busy. The planted bugs were last run before N114 to N116 were fixed.
+
 ## Review
 A separate model review read the tries, the changed tests and the simulator's checks. It found [N116](bugs/N116-a-bystander-misses-the-end-of-a-try.md), a bystander that missed the end of each try, and confirmed it in the simulator.
 It also found that the check of gaps was switched off by a slow *sender*, and that the scenario had been given 30 s more to settle. Both were taken back. The sorting of the tests was accepted.
