@@ -1,6 +1,6 @@
 # N65. A burst of messages that have waited ends a slow stream
 
-**Found by** a tester of the fix of [N52](N52-a-stop-drops-last-sends-for-a-half-full-node.md), on real nodes with slow TLS and no fault.
+**Found by** a check of the fix of [N52](N52-a-stop-drops-last-sends-for-a-half-full-node.md), on real nodes with slow TLS and no fault.
 
 **How it showed.** A kept producer sent rows of 128 KB by name to a slow consumer, and its node was drained. The stream to the consumer's node ended, and 54 and 65 rows were lost.
 On three real nodes in one JVM, on two cores with `-XX:TieredStopAtLevel=1`, 729 of 1,000 rows arrived, and the log said "messages waited 4 s behind others".
