@@ -53,6 +53,7 @@ The target was then raised to 5 ms, for the same reason as the door's. That room
 - One run of `bot-feed` in five had three posts twice, around its kill. We suspect retries whose keys had been evicted with their posts, which the protocol allows and the audit does not. It did not come again.
 - "A gap to a new epoch has no lost epoch behind it" came only with less than a core a node, and each time beside nodes that lost each other with no fault. So those epochs had probably ended with a lease. The audit counts only planned events.
 - `dense-death` was not run again.
+- A death has become slower since these changes came in among others: `small/node-death` on three cores recovers in about 8 s instead of 5.8. We suspect that the door sheds during a recovery, and that the new suspensions count in its time. Neither was tested alone.
 
 **Review.** A separate model review, by reading, found that one quickest round trip for all peers made an idle node shed for good once its only near peer had gone. Each peer now has its own.
 A peer that first answers under overload has that queue taken for its distance, until it answers sooner.
