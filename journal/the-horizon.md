@@ -45,6 +45,14 @@ A retirement is written only once a shard has two ended writers without a row fo
 
 `horizon` caught each of the five planted mistakes within 40 seeds. Of 4,000 fresh seeds, one failed, which found [S51](bugs/S51-a-dead-stand-in-keeps-a-write-open.md). That was before the fixes of S51, D60 and D61. A seed takes about 1.5 s of a core.
 `bin/verify state restarts` kills and starts five real nodes 200 times under load, and compares rows, heap, disk and the writers in their ledgers. It takes over half an hour on three cores.
+It was run once, before the fix of D61, on three shared cores with 200 writes a second offered to each node. These are a node's means. The check allows the last quarter 15% more than the second, and passed. The third was up to 19% above the second. No run without the horizon was made.
+
+| Restarts | 1 to 50 | to 100 | to 150 | to 200 |
+| --- | --- | --- | --- | --- |
+| Rows | 1,902 | 2,158 | 2,576 | 2,323 |
+| Heap, KB | 28,846 | 30,241 | 30,566 | 30,056 |
+| Disk, KB | 3,499 | 4,498 | 5,056 | 4,725 |
+| Writers in its ledgers | 4,997 | 6,090 | 7,209 | 6,801 |
 
 ## Tests that changed
 
