@@ -31,3 +31,14 @@ The causes are not proven. By reading, the suspects are these:
 - **The worst second.** A recovery trips the door, so bystanders are refused and wait out `retry_after_ms`, while their delay counts from when the post was due. Each starting user also reads its notes in the lane of live traffic.
 - **The time to recover.** A reader is now suspended after 2 s instead of 4 to 8, and the audit counts each return. On three cores `small/node-death` went from 5.8 to 7.9 s between `725b4646` and `43baff90`, which has the door and not the notes.
 - **CPU.** The door reads the clock and takes a lock for each post, the pace of a topic takes its lock again, and the benchmark records more. That was guessed at 1 to 2 µs of the 6. The ranges of the runs overlap.
+
+A rolling restart has become slower too, and that is not traced either. `rolling-restart` and `shapes/faults-during-moves` ran side by side on a quiet machine, scaled down to two cores a node.
+All audits passed and nothing was lost. The second workload is level, with a recovery of 10.0 to 10.1 s against 10.2. Together they took 20% more CPU.
+
+| `rolling-restart` | `54a85b3e`, one run | `e4a2ae6a`, three runs |
+| --- | --- | --- |
+| Posts refused | 35 | 601, 316, 232 |
+| p99, ms | 73 | 281, 226, 165 |
+| Recovery, s | 4.3 | 9.8, 8.8, 7.7 |
+
+On that machine `bin/verify deadlines` passed all 25 cases. A cached send by name took 102 to 110 ns in six runs of `bin/micro`, against 104 to 119 before.
