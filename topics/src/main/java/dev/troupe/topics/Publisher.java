@@ -17,7 +17,7 @@ public interface Publisher<E> {
 
   /**
    * Publishes for somebody who has {@linkplain EntityTopic#submit asked}, and sends them the
-   * receipt. Under overload it is refused. If the ticket's key is that of a retained message, the
+   * receipt. Under overload it is refused. If the ticket's key is that of a recent message, the
    * receipt has that one's position, and nothing is published.
    *
    * @return the same receipt

@@ -13,6 +13,9 @@ public interface Topic<E> extends Subscribable<E> {
    */
   CompletableFuture<Receipt> publish(E message);
 
-  /** The same, unless a message with this key is retained. So it is safe to try again. */
+  /**
+   * The same, unless a message with this key is retained or was in the last 15 s. So it is safe to
+   * try again.
+   */
   CompletableFuture<Receipt> publish(Key key, E message);
 }

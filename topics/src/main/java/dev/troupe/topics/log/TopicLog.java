@@ -4,6 +4,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -12,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One epoch of one topic: its offsets, and the messages that are retained. Not thread-safe.
  *
- * <p>Invariant: {@code 0 <= floor <= head}, and the index has a row for each offset above the
- * floor. The store evicts without telling the topics, so the floor rises only once that is noticed.
+ * <p>Invariant: {@code 0 <= keyFloor <= floor <= head}, and the index has a row for each offset
+ * above {@code keyFloor}. Up to the floor those are kept only for their keys. The store evicts
+ * without telling the topics, so the floor rises only once that is noticed.
  */
 public final class TopicLog {
   /**
@@ -31,7 +33,10 @@ public final class TopicLog {
   public record Extent(long after, int count, int bytes) {}
 
   /** This bounds the header, which a move sends in one piece. */
-  private static final int MOST_MESSAGES = 1 << 18;
+  private static final int MOST_MESSAGES = 1 << 19;
+
+  /** A key is known for so long even if its message is evicted, since a retry may still come. */
+  private static final long KEY_OUTLASTS_EVICTION = Duration.ofSeconds(15).toNanos();
 
   /** A slice ends once it has reached either figure. */
   private record Enough(int messages, int bytes) {}
@@ -49,9 +54,12 @@ public final class TopicLog {
   private final long epoch;
   private final long keySeed;
   private Index index = EMPTY;
-  private BareKeys bareKeys = BareKeys.NONE;
   private long head;
   private long floor;
+  private long keyFloor;
+
+  /** A move has lost messages up to this offset. Their keys last as long as they would have. */
+  private long lostUpTo;
 
   /** Messages above the floor and up to this offset are still on the previous owner. */
   private long uncopied;
@@ -69,6 +77,7 @@ public final class TopicLog {
     epoch = start.epoch();
     head = start.offset();
     floor = head;
+    keyFloor = head;
   }
 
   /**
@@ -78,11 +87,16 @@ public final class TopicLog {
   public TopicLog(LogStore store, LogHeader header) {
     this(store, header.head(), header.keySeed());
     long now = store.now();
-    List<Row> rows = thoseThatFit(Row.allOf(header, now), now);
-    bareKeys = BareKeys.read(header.bareKeys(), now);
+    List<Row> all = Row.allOf(header, now);
+    List<Row> rows = thoseThatFit(all.subList(all.size() - header.retained(), all.size()), now);
+    keyFloor = head - all.size();
     floor = head - rows.size();
+    lostUpTo = header.lostUpTo();
     uncopied = head;
-    index = rows.isEmpty() ? EMPTY : new Index(floor + 1, rows.size());
+    index = all.isEmpty() ? EMPTY : new Index(keyFloor + 1, all.size());
+    for (Row row : all.subList(0, all.size() - rows.size())) {
+      index.add(LogStore.NOWHERE, row.length(), row.key(), row.expiresAt());
+    }
     retainedBytes = Row.sizeOf(rows);
     tier = store.tierFor(retainedBytes);
     for (Row row : rows) {
@@ -109,7 +123,9 @@ public final class TopicLog {
     if (index.isFull()) {
       dropEvicted(now);
       raiseFloor(head - MOST_MESSAGES * 3 / 4);
-      reindex((int) Math.min(MOST_MESSAGES, (head - floor) * 3 / 2 + 2));
+      keyFloor = Math.max(keyFloor, head - MOST_MESSAGES * 3 / 4);
+      forgetKeys(now);
+      reindex((int) Math.min(MOST_MESSAGES, (head - keyFloor) * 3 / 2 + 2));
     }
     skipEvicted(floor, now);
     retainedBytes += LogStore.sizeOf(length);
@@ -121,15 +137,13 @@ public final class TopicLog {
     return head();
   }
 
-  /** The position of the message that has this key, if it is retained or a move has lost it. */
+  /** The position of the message that has this key, unless the key has been forgotten. */
   public @Nullable Position find(Key key, long now) {
-    long hash = KeyHash.of(key, keySeed);
-    long offset = index.find(hash);
-    if (offset > floor && isRetained(offset, now)) {
-      return new Position(epoch, offset);
-    }
-    long lost = bareKeys.find(hash, now);
-    return lost == 0 ? null : new Position(epoch, lost);
+    long offset = index.find(KeyHash.of(key, keySeed));
+    boolean isKnown =
+        offset > keyFloor
+            && (mayBeRetried(offset, now) || (offset > floor && isRetained(offset, now)));
+    return isKnown ? new Position(epoch, offset) : null;
   }
 
   /**
@@ -159,11 +173,9 @@ public final class TopicLog {
   /** Frees the rows of messages that have gone, if that is most of them. */
   public void trim() {
     dropEvicted(store.now());
-    if (bareKeys.haveAllExpired(store.now())) {
-      bareKeys = BareKeys.NONE;
-    }
-    if (head - floor < index.capacity() / 2 || head == floor) {
-      reindex((int) (head - floor));
+    forgetKeys(store.now());
+    if (head - keyFloor < index.capacity() / 2 || head == keyFloor) {
+      reindex((int) (head - keyFloor));
     }
   }
 
@@ -171,12 +183,14 @@ public final class TopicLog {
   public LogHeader header() {
     long now = store.now();
     dropEvicted(now);
-    var rows = ByteBuffer.allocate((int) (head - floor) * LogHeader.ROW_BYTES);
-    for (long offset = floor + 1; offset <= head; offset++) {
+    forgetKeys(now);
+    var rows = ByteBuffer.allocate(headerBytes());
+    for (long offset = keyFloor + 1; offset <= head; offset++) {
       long millis = Math.ceilDiv(index.expiresAt(offset) - now, 1_000_000);
       rows.putLong(index.key(offset)).putInt((int) millis).putInt(index.length(offset));
     }
-    return new LogHeader(head(), keySeed, Bytes.copyOf(rows.array()), bareKeys.encode(now));
+    return new LogHeader(
+        head(), keySeed, Bytes.copyOf(rows.array()), (int) (head - floor), lostUpTo);
   }
 
   /** For the next owner: the message at this offset and some before it, newest first. */
@@ -191,7 +205,7 @@ public final class TopicLog {
 
   /** How many bytes a {@link #header} takes at most. */
   public int headerBytes() {
-    return (int) (head - floor) * LogHeader.ROW_BYTES + bareKeys.bytes();
+    return (int) (head - keyFloor) * LogHeader.ROW_BYTES;
   }
 
   /** The offset of the newest message that has yet to be copied, or 0 if none has. */
@@ -218,15 +232,7 @@ public final class TopicLog {
   }
 
   private void giveUpCopying() {
-    var keys = new ArrayList<BareKeys.Entry>();
-    for (long offset = Math.max(floor, uncopied - BareKeys.MOST) + 1;
-        offset <= uncopied;
-        offset++) {
-      if (index.key(offset) != Index.NO_KEY) {
-        keys.add(new BareKeys.Entry(index.key(offset), offset, index.expiresAt(offset)));
-      }
-    }
-    bareKeys = bareKeys.and(keys, store.now());
+    lostUpTo = Math.max(lostUpTo, nextToCopy());
     raiseFloor(uncopied);
   }
 
@@ -315,6 +321,21 @@ public final class TopicLog {
     raiseFloor(newestGone);
   }
 
+  /** Whether the key of a message is needed even if the message has gone. */
+  private boolean mayBeRetried(long offset, long now) {
+    long publishedAt = index.expiresAt(offset) - store.age();
+    return index.key(offset) != Index.NO_KEY
+        && now - publishedAt < store.age()
+        && (now - publishedAt < KEY_OUTLASTS_EVICTION || offset <= lostUpTo)
+        && store.hasRoomForKeysSince(publishedAt);
+  }
+
+  private void forgetKeys(long now) {
+    while (keyFloor < floor && !mayBeRetried(keyFloor + 1, now)) {
+      keyFloor++;
+    }
+  }
+
   private void raiseFloor(long to) {
     while (floor < to) {
       retainedBytes -= LogStore.sizeOf(index.length(++floor));
@@ -323,8 +344,8 @@ public final class TopicLog {
 
   private void reindex(int capacity) {
     Index old = index;
-    index = capacity == 0 ? EMPTY : new Index(floor + 1, capacity);
-    for (long offset = floor + 1; offset <= head; offset++) {
+    index = capacity == 0 ? EMPTY : new Index(keyFloor + 1, capacity);
+    for (long offset = keyFloor + 1; offset <= head; offset++) {
       index.add(old.handle(offset), old.length(offset), old.key(offset), old.expiresAt(offset));
     }
   }

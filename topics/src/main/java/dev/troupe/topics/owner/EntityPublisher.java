@@ -69,7 +69,7 @@ final class EntityPublisher<E> implements Publisher<E> {
             : new Receipt.Rejected(why));
   }
 
-  /** The position of the retained message that has the ticket's key, if there is one. */
+  /** The position of the message that has the ticket's key, if the key is known. */
   private @Nullable Position findEarlier(Ticket ticket, long now) {
     return ticket.key() instanceof Key key
         ? act(() -> Optional.ofNullable(topic.find(key, now))).orElse(null)

@@ -123,7 +123,7 @@ public final class OwnedTopic implements Resource {
         });
   }
 
-  /** The position of the retained message with this key, if there is one. */
+  /** The position of the message with this key, if the key is known. */
   @Nullable Position find(Key key, long now) {
     lock.lock();
     try {

@@ -64,8 +64,44 @@ class TopicLogTest {
     List<String> retained = readAfter(log, START);
     assertThat(retained).hasSizeBetween(900, BUDGET / 1_000);
     assertThat(retained).isEqualTo(said.subList(said.size() - retained.size(), said.size()));
-    assertThat(log.find(key(3_000), now)).isNull();
     assertThat(store.allocatedBytes()).isLessThanOrEqualTo(BUDGET);
+  }
+
+  /** T210. */
+  @Test
+  void aKeyOutlastsItsEvictedMessageForFifteenSecondsAlsoAcrossAMove() {
+    append(log, 5_000, 1_000);
+    pass(ofSeconds(14));
+    log.trim();
+    var next = new TopicLog(newStore(), log.header());
+    copy(next);
+
+    for (TopicLog each : List.of(log, next)) {
+      assertThat(each.floor()).isGreaterThan(3_000);
+      assertFindsKeys(each, 1, 5_000);
+    }
+    pass(ofSeconds(1));
+    for (TopicLog each : List.of(log, next)) {
+      assertThat(each.find(key(3_000), now)).isNull();
+      each.trim();
+      assertFindsKeys(each, 4_200, 5_000);
+      assertThat(each.headerBytes()).isEqualTo((5_000 - each.floor()) * LogHeader.ROW_BYTES);
+    }
+  }
+
+  @Test
+  void aFloodOfKeysIsBoundedForAllTopicsOfANodeTogether() {
+    LogStore small = newStore(3_000);
+    var logs = List.of(new TopicLog(small, START, 1), new TopicLog(small, START, 2));
+    for (int round = 0; round < 100; round++) {
+      pass(Duration.ofMillis(1));
+      logs.forEach(each -> append(each, 100, 1_000));
+    }
+    for (TopicLog each : logs) {
+      each.trim();
+      assertFindsKeys(each, 8_501, 10_000);
+      assertThat(each.headerBytes()).isLessThanOrEqualTo(3_000 * LogHeader.ROW_BYTES);
+    }
   }
 
   @Test
@@ -239,7 +275,7 @@ class TopicLogTest {
       residents.add(next);
     }
 
-    residents.forEach(each -> assertFindsKeys(each, 41, 50));
+    residents.forEach(each -> assertRetains(each, 41, 50));
   }
 
   /** T19. The last 10 s of all logs would fit, but the first to arrive bring older messages too. */
@@ -262,7 +298,7 @@ class TopicLogTest {
       }
     }
 
-    residents.forEach(each -> assertFindsKeys(each, 41, 50));
+    residents.forEach(each -> assertRetains(each, 41, 50));
   }
 
   /** T19. The last 10 s of all topics take five sixths of the budget, and they go on publishing. */
@@ -287,7 +323,7 @@ class TopicLogTest {
 
     for (int second = 50; second < 70; second++) {
       for (TopicLog each : all) {
-        assertFindsKeys(each, second - 9, second);
+        assertRetains(each, second - 9, second);
       }
       pass(ofSeconds(1));
       all.forEach(each -> append(each, 1, 400));
@@ -314,6 +350,11 @@ class TopicLogTest {
     while (next.nextToCopy() > 0) {
       next.addCopied(log.readBackFrom(next.nextToCopy()));
     }
+  }
+
+  private void assertRetains(TopicLog in, int first, int last) {
+    assertThat(readAfter(in, at(first - 1))).hasSize(last - first + 1);
+    assertFindsKeys(in, first, last);
   }
 
   private void assertFindsKeys(TopicLog in, int first, int last) {
@@ -356,6 +397,10 @@ class TopicLogTest {
   }
 
   private LogStore newStore() {
+    return newStore(Long.MAX_VALUE);
+  }
+
+  private LogStore newStore(long leastKeys) {
     Clock clock =
         new Clock(1) {
           @Override
@@ -363,6 +408,6 @@ class TopicLogTest {
             return now;
           }
         };
-    return new LogStore(new Retention(BUDGET, ofSeconds(60)), clock);
+    return new LogStore(new Retention(BUDGET, ofSeconds(60)), clock, leastKeys);
   }
 }

@@ -21,6 +21,8 @@ final class Excuses {
   /** With a budget of this size, nothing that a simulation publishes needs the room. */
   static final long AMPLE_BYTES = 64 << 20;
 
+  private static final long KEYS_LAST = Duration.ofSeconds(15).toNanos();
+
   private final Simulation simulation;
   private final Retention retention;
   private long disturbedAt;
@@ -82,6 +84,13 @@ final class Excuses {
     return retention.bytes() < AMPLE_BYTES
         || isTooOld(publishedAt)
         || (mayHaveMoved && hasBeenDisturbedSince(publishedAt));
+  }
+
+  /** Neither an eviction nor a failed copy excuses that in a key's first seconds. */
+  boolean mayHaveLostItsKey(Attempt message) {
+    long publishedAt = message.publishedAtOrAfter();
+    return isTooOld(publishedAt)
+        || (simulation.now() - publishedAt >= KEYS_LAST * 0.98 && mayBeGone(message));
   }
 
   private boolean isWell(Machine machine) {

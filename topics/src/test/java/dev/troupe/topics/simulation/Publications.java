@@ -317,8 +317,8 @@ final class Publications {
       simulation.count("keys published again after an eviction");
       Attempt first = Objects.requireNonNull(other.position).offset() < offset ? other : attempt;
       check(
-          excuses.mayBeGone(first),
-          "one key was published twice while it was retained: %s and %s",
+          excuses.mayHaveLostItsKey(first),
+          "one key was published twice while it had to be known: %s and %s",
           other,
           attempt);
     }
