@@ -345,6 +345,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W49](W49-an-expired-token-goes-on-posting.md). A connection goes on posting after its token has expired
 - [W50](W50-a-posts-unknown-field-is-dropped.md). A post is accepted without its unknown field
 - [W60](W60-removed-nodes-let-homes-overrule-a-note.md). Once cut-off nodes are removed, homes that lack a leave overrule its note
+- [W280](W280-a-blocked-session-is-paced-anew.md). A session that was found blocked is paced anew, and overflows 10 s late
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`

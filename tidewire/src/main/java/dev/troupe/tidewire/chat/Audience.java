@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A user's mailbox takes far more than a session's, so a user that catches up would overflow
  * sessions that are not slow. After each <i>step</i> of messages it sends a mark, which the session
  * answers. While too many are unanswered, that session's messages are held back, in order. If they
- * have waited for long, and the session's client is to blame, they are sent regardless and it may
- * overflow. One that is only behind a busy node stays paced, up to {@link #MOST_HELD} messages.
+ * have waited for long, and the session's client is to blame, it is not paced until it answers
+ * again, and may overflow. One that is only behind a busy node stays paced, up to {@link
+ * #MOST_HELD} messages.
  *
  * <p>Posts are left out for a session on a node to which the way is congested; see {@link
  * Abridgement}. But what has been held back for a slow client is old, and its room may have it no
@@ -61,12 +62,17 @@ final class Audience {
   private static final class Line {
     final int number;
     int marks;
+    boolean isBlocked;
     @Nullable Long inquiredAt;
     final Queue<Held> held = new ArrayDeque<>(0);
     int count;
 
     Line(int number) {
       this.number = number;
+    }
+
+    boolean holdsBack() {
+      return marks >= MOST_MARKS && !isBlocked;
     }
 
     void hold(Held next) {
@@ -122,11 +128,13 @@ final class Audience {
     findPrompt();
   }
 
-  /** Sends a session all that has been held back for it. */
+  /** Sends a session all that has been held back for it, and holds no more until it answers. */
   void stopPacing(Context<UserMessage> self, Pid<SessionMessage> session) {
     if (lines.get(session) instanceof Line line) {
-      line.held.forEach(next -> deliver(self, session, next.message()));
-      dropLine(session);
+      while (!line.held.isEmpty()) {
+        deliver(self, session, line.release());
+      }
+      line.isBlocked = true;
       findPrompt();
     }
   }
@@ -173,7 +181,7 @@ final class Audience {
   }
 
   private void send(Context<UserMessage> self, Pid<SessionMessage> session, Held next) {
-    if (lines.get(session) instanceof Line line && line.marks >= MOST_MARKS) {
+    if (lines.get(session) instanceof Line line && line.holdsBack()) {
       line.hold(next);
       while (line.count > MOST_HELD) {
         deliver(self, session, line.release());
@@ -218,7 +226,8 @@ final class Audience {
    * and a move waits for a session only if messages are being held back for it.
    */
   private void mark(Context<UserMessage> self, Pid<SessionMessage> session, Line line) {
-    if (++line.marks >= MOST_MARKS) {
+    line.marks++;
+    if (line.holdsBack()) {
       self.<SessionMessage, Boolean>ask(
           session,
           FromUser.Mark::new,
@@ -249,6 +258,7 @@ final class Audience {
     if (lines.get(session) instanceof Line line && line.number == answer.line()) {
       line.marks--;
       switch (answer.outcome()) {
+        case Outcome.Replied<Boolean> _ when line.isBlocked -> dropLine(session);
         case Outcome.Replied<Boolean>(var isQuick) -> sendAStep(self, session, line, !isQuick);
         case Outcome.Failed<Boolean>(var why) when why == Reason.TIMEOUT -> {
           mark(self, session, line); // Its step is still in the session's mailbox.
@@ -309,7 +319,7 @@ final class Audience {
   private void findPrompt() {
     List<Pid<SessionMessage>> found =
         all.stream()
-            .filter(it -> !(lines.get(it) instanceof Line line && line.marks >= MOST_MARKS))
+            .filter(it -> !(lines.get(it) instanceof Line line && line.holdsBack()))
             .toList();
     prompt = found.size() == all.size() ? all : found;
   }

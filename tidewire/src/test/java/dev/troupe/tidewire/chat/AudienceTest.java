@@ -67,6 +67,29 @@ class AudienceTest {
     assertThat(List.copyOf(ofMute)).isEqualTo(messages);
   }
 
+  /** W280. All of it happens in one handler, so no mark is answered and none times out. */
+  @Test
+  void nothingMoreIsHeldBackForASessionThatWasFoundBlocked() {
+    var got = new ConcurrentLinkedQueue<SessionMessage>();
+    var end = new Request.Close();
+    Pid<SessionMessage> mute = session(got, false);
+    var audience = new Audience(new Blockages(node), _ -> false, new Exemptions());
+    audience.add(mute);
+    Pid<UserMessage> user =
+        node.spawn(
+            (self, _) -> {
+              messages.subList(0, 2000).forEach(message -> audience.sendAll(self, message));
+              audience.stopPacing(self, mute);
+              messages.subList(2000, 6000).forEach(message -> audience.sendAll(self, message));
+              mute.send(end);
+            });
+
+    user.send(new Notebook.Flush());
+
+    await().atMost(PATIENCE).until(() -> got.contains(end));
+    assertThat(got.stream().takeWhile(message -> !message.equals(end)).count()).isEqualTo(6000);
+  }
+
   private Pid<SessionMessage> session(Queue<SessionMessage> got, boolean answers) {
     return node.spawn(
         (_, message) -> {
