@@ -23,6 +23,14 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [R17](R17-a-sender-stays-held-back-for-stuck-receivers.md). A sender stays held back although its receivers are stuck
 - [R18](R18-a-crowds-signals-are-late.md). The signals of a quarter of a million watchers are late
 
+**Ordinary deployments**
+- [R270](R270-handlers-get-the-wrong-class-loader.md). Handlers get the wrong class loader
+- [D271](D271-a-store-that-can-never-open-passes-for-a-failing-disk.md). A store that can never open passes for a failing disk
+- [D272](D272-renewed-certificates-are-never-read.md). Renewed certificates are never read
+- [D273](D273-a-service-called-troupe-node-stops-every-node.md). A Service called `troupe-node` stops every node
+- [D274](D274-the-admin-endpoint-turns-ordinary-http-away.md). The admin endpoint turns ordinary HTTP away
+- [D275](D275-the-locale-leaks-in.md). The locale leaks in
+
 **Between nodes**
 - [C1](C1-a-move-loses-messages-that-are-being-decoded.md). A move loses messages that a worker is still decoding
 - [C2](C2-only-one-address-of-a-seed-is-reached.md). Of a seed's DNS addresses only one is reached

@@ -5,7 +5,6 @@ import dev.troupe.cluster.host.ThreadHosts;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.protocol.Loop;
 import dev.troupe.cluster.remote.RemoteProcesses;
-import dev.troupe.cluster.security.Pem;
 import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.transport.Transport;
 import dev.troupe.cluster.view.Member;
@@ -28,11 +27,8 @@ import dev.troupe.topics.runtime.TopicsService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -59,6 +55,7 @@ final class Assembly {
 
   Assembly(Settings settings, List<Class<?>> messages, Lifetime lifetime) throws IOException {
     DataFolder folder = lifetime.own(openFolder(settings));
+    StateService.checkUsable(folder.store());
     Path urlFile = folder.resolve(Endpoint.URL_FILE);
     Files.deleteIfExists(urlFile); // Left by a start that was killed.
     lifetime.own(() -> Files.deleteIfExists(urlFile)); // Last, since the disk may hang.
@@ -135,7 +132,7 @@ final class Assembly {
     departure =
         new Departure(names, admission.membership, this::absentWhileInDoubt, engine, lifetime);
     stalls = new StallWatch(settings.name(), scheduler, new Abort(lifetime, transport));
-    subject = subject(settings, lifetime);
+    subject = subject(lifetime);
     remote.subscribe(engine.<NodeEvent>endpoint(ClusterEvents::record), event -> event);
     var commands = lifetime.own(new Commands(subject, hosts, departure::retire, admission::found));
 
@@ -188,8 +185,7 @@ final class Assembly {
     hosts.close();
   }
 
-  private Subject subject(Settings settings, Lifetime lifetime) throws IOException {
-    Optional<Settings.Tls> tls = settings.network().flatMap(Settings.Network::tls);
+  private Subject subject(Lifetime lifetime) {
     return new Subject(
         engine,
         remote,
@@ -201,9 +197,7 @@ final class Assembly {
         stalls::count,
         () -> phase(lifetime),
         Optional.ofNullable(transport).map(network -> network::statistics),
-        tls.isPresent()
-            ? Optional.of(expiry(tls.get().certificate(), tls.get().authority()))
-            : Optional.empty());
+        () -> Optional.ofNullable(transport).flatMap(Transport::certificateExpiry));
   }
 
   private Subject.Phase phase(Lifetime lifetime) {
@@ -211,39 +205,6 @@ final class Assembly {
       return Subject.Phase.LEAVING;
     }
     return admission.isReady() ? Subject.Phase.UP : Subject.Phase.STARTING;
-  }
-
-  /**
-   * A chain ends with its first certificate to end. TLS ignores a copy of the root in it, and reads
-   * it only as far as the first key that it trusts.
-   */
-  static Instant expiry(Path chain, Path authority) throws IOException {
-    var certificates = Pem.readCertificates(chain);
-    var trusted = Pem.readCertificates(authority);
-    Stream<X509Certificate> issuers =
-        certificates.stream()
-            .skip(1)
-            .takeWhile(it -> trusted.stream().noneMatch(anchor -> standForOneKey(it, anchor)))
-            .filter(it -> !isRoot(it));
-    return Stream.concat(Stream.of(certificates.getFirst()), issuers)
-        .map(it -> it.getNotAfter().toInstant())
-        .min(Instant::compareTo)
-        .orElseThrow();
-  }
-
-  private static boolean standForOneKey(X509Certificate one, X509Certificate other) {
-    return one.getSubjectX500Principal().equals(other.getSubjectX500Principal())
-        && one.getPublicKey().equals(other.getPublicKey());
-  }
-
-  /** Its names do not tell, since a link to an authority's new key has the same. */
-  private static boolean isRoot(X509Certificate certificate) {
-    try {
-      certificate.verify(certificate.getPublicKey());
-      return true;
-    } catch (GeneralSecurityException _) {
-      return false;
-    }
   }
 
   private CompletableFuture<?> whenServing() {

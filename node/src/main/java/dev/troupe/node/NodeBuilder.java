@@ -129,12 +129,13 @@ public final class NodeBuilder {
   /**
    * Starts the node, without {@linkplain Node#awaitReady waiting} for the cluster.
    *
-   * @throws IllegalArgumentException if a setting is bad or missing, or the JVM allows too little
-   *     direct memory
+   * @throws IllegalArgumentException if a setting is bad or missing, Netty is too old, or the JVM
+   *     lacks a module or allows too little direct memory
    * @throws NodeFailedException if the port, the data folder or a certificate cannot be used
    */
   public Node start() {
     Settings settings = Settings.from(sheet);
+    Prerequisites.check(settings);
     DirectMemory.requireRoomFor(settings.retention());
     if (founders != 0) {
       Founding.requireLoopback(settings);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.security.CertificateAuthority;
+import dev.troupe.cluster.security.Chains;
 import dev.troupe.cluster.security.Pem;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -85,11 +86,15 @@ class AilmentsTest {
     Path link = newCertificate("earlier");
     Path later = newCertificate("later");
 
-    assertThat(Assembly.expiry(chainOf(later, link), link)).isEqualTo(endOf(later));
+    assertThat(expiry(chainOf(later, link), link)).isEqualTo(endOf(later));
   }
 
   private Instant expiry(Path chain) throws IOException {
-    return Assembly.expiry(chain, folder.resolve("later/ca.pem"));
+    return expiry(chain, folder.resolve("later/ca.pem"));
+  }
+
+  private static Instant expiry(Path chain, Path authority) throws IOException {
+    return Chains.expiry(Pem.readCertificates(chain), Pem.readCertificates(authority));
   }
 
   /** It ends with its authority, and before any that is made later. */

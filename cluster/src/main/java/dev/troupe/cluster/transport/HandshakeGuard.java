@@ -15,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ final class HandshakeGuard {
 
   private static final long LONGEST_REST_NANOS = 100_000_000;
 
-  private final Tls tls;
+  private final Supplier<Tls> tls;
   private final int maxStrangers;
   private final BiConsumer<String, String> complain;
   private final SequencedSet<Handshake> strangers = new LinkedHashSet<>();
@@ -47,7 +48,8 @@ final class HandshakeGuard {
   private final ThreadPoolExecutor forStrangers;
 
   /** {@code complain} is told whom a connection was closed to, and why. */
-  HandshakeGuard(String node, Tls tls, int maxStrangers, BiConsumer<String, String> complain) {
+  HandshakeGuard(
+      String node, Supplier<Tls> tls, int maxStrangers, BiConsumer<String, String> complain) {
     this.tls = tls;
     this.maxStrangers = maxStrangers;
     this.complain = complain;
@@ -58,7 +60,7 @@ final class HandshakeGuard {
   /** Puts TLS on a new connection. */
   void secure(Channel channel, boolean dialed, ByteBufAllocator allocator) {
     var handshake = new Handshake(channel, dialed);
-    SslHandler handler = tls.newHandler(dialed, allocator, handshake::submit);
+    SslHandler handler = tls.get().newHandler(dialed, allocator, handshake::submit);
     channel.pipeline().addLast(handshake, handler);
     handler
         .handshakeFuture()
@@ -116,7 +118,7 @@ final class HandshakeGuard {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf bytes = (ByteBuf) message;
-      if (bytesRead == 0 && !isNode && tls.hasHint(bytes)) {
+      if (bytesRead == 0 && !isNode && tls.get().hasHint(bytes)) {
         isNode = true;
         strangers.remove(this);
       }

@@ -36,6 +36,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,8 @@ final class SocketNetwork implements Network {
   /** Busy senders never stop asking for flushes; after this long the sockets get their turn. */
   private static final int TASK_QUANTUM_MILLIS = 1;
 
+  private static final Pattern REFUSAL = Pattern.compile("error\\(-111\\)|Connection refused");
+
   private final boolean epoll = Epoll.isAvailable();
   private final ByteBufAllocator allocator = ByteBufAllocator.DEFAULT;
   private final byte[] scratch = new byte[SocketConnection.BUFFER_BYTES];
@@ -59,7 +62,7 @@ final class SocketNetwork implements Network {
   private final Resolver resolver;
   private volatile boolean outOfMemory;
 
-  SocketNetwork(String node, InetAddress local, @Nullable Tls tls, Resolver.Lookup lookup) {
+  SocketNetwork(String node, InetAddress local, @Nullable TlsFiles tls, Resolver.Lookup lookup) {
     this.local = local;
     ThreadFactory threads = new DefaultThreadFactory("troupe-network-" + node, true);
     ThreadFactory ownThreads = body -> threads.newThread(OwnThreads.marked(body));
@@ -73,7 +76,8 @@ final class SocketNetwork implements Network {
             TASK_QUANTUM_MILLIS);
     loop.execute(ThreadPriorities::wakeCallerFirst);
     int maxStrangers = OpenFiles.ofThisJvm().forStrangers();
-    handshakes = tls == null ? null : new HandshakeGuard(node, tls, maxStrangers, this::complain);
+    handshakes =
+        tls == null ? null : new HandshakeGuard(node, tls::current, maxStrangers, this::complain);
     resolver = new Resolver(lookup, this::execute, this::complain);
   }
 
@@ -141,10 +145,13 @@ final class SocketNetwork implements Network {
             });
   }
 
-  /** Other failures, such as an unreachable network, have the same class. */
-  private static boolean isRefusal(Throwable failure) {
+  /**
+   * Other failures, such as an unreachable network, have the same class. Linux translates the
+   * words, so there the number counts, which epoll gives too.
+   */
+  static boolean isRefusal(Throwable failure) {
     return failure instanceof ConnectException
-        && String.valueOf(failure.getMessage()).contains("Connection refused");
+        && REFUSAL.matcher(String.valueOf(failure.getMessage())).find();
   }
 
   private SocketConnection prepare(

@@ -1,5 +1,6 @@
 package dev.troupe.cluster.transport;
 
+import dev.troupe.cluster.security.Chains;
 import dev.troupe.cluster.security.Pem;
 import dev.troupe.cluster.security.Security;
 import io.netty.buffer.ByteBuf;
@@ -19,6 +20,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -34,6 +36,9 @@ final class Tls {
   private static final int CLOSE_TIMEOUT_MILLIS = 500;
   private static final int REHEARSAL_ROUNDS = 20;
 
+  /** When other nodes cease to accept the certificate. */
+  final Instant expiry;
+
   private final SslContext server;
   private final SslContext client;
 
@@ -47,6 +52,7 @@ final class Tls {
     var trusted = Pem.readCertificates(files.authority());
     var chain = Pem.readCertificates(files.certificate());
     var key = Pem.readKey(files.key());
+    expiry = Chains.expiry(chain, trusted);
     var issuer = chain.getLast().getIssuerX500Principal();
     ownHint =
         hintOf(

@@ -15,10 +15,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One node's streams, over TCP. Make it, let each channel be served, then start it. */
 public final class Transport implements AutoCloseable {
@@ -26,6 +29,7 @@ public final class Transport implements AutoCloseable {
   private static final Duration STOP_TIME = Duration.ofSeconds(10);
   private static final Duration DRAIN_POLL = Duration.ofMillis(2);
 
+  private final @Nullable TlsFiles tls;
   private final SocketNetwork network;
   private final Channel server;
   private final Switchboard switchboard;
@@ -44,9 +48,9 @@ public final class Transport implements AutoCloseable {
 
   Transport(StreamSettings settings, Address listen, Security security, Resolver.Lookup lookup)
       throws IOException {
-    Tls tls =
+    tls =
         switch (security) {
-          case Security.MutualTls files -> new Tls(files);
+          case Security.MutualTls files -> new TlsFiles(files);
           case Security.Plaintext _ -> null;
         };
     network = new SocketNetwork(settings.self().name(), localHost(listen), tls, lookup);
@@ -71,11 +75,10 @@ public final class Transport implements AutoCloseable {
   }
 
   private static IOException cannotListen(Address listen, IOException failure) {
-    String advice =
-        String.valueOf(failure.getMessage()).contains("in use")
-            ? "the port is in use; stop what holds it, or choose another"
-            : failure.getMessage() + "; is that an address of this machine?";
-    return new IOException("cannot listen on " + listen + ": " + advice, failure);
+    return new IOException(
+        "cannot listen on %s: the port is in use, or that is not an address of this machine (%s)"
+            .formatted(listen, failure.getMessage()),
+        failure);
   }
 
   private static StreamSettings withPortOf(Channel server, StreamSettings settings) {
@@ -112,6 +115,9 @@ public final class Transport implements AutoCloseable {
 
   /** Goes on the network. */
   public void start() {
+    if (tls != null) {
+      tls.follow();
+    }
     switchboard.start();
     network.execute(() -> server.config().setAutoRead(true));
   }
@@ -126,6 +132,11 @@ public final class Transport implements AutoCloseable {
     return network.hasRunOutOfMemory();
   }
 
+  /** When the certificate that new connections use ends. It is empty without TLS. */
+  public Optional<Instant> certificateExpiry() {
+    return Optional.ofNullable(tls).map(files -> files.current().expiry);
+  }
+
   /** The counts so far. */
   public StreamStatistics statistics() {
     return switchboard.statistics();
@@ -138,6 +149,9 @@ public final class Transport implements AutoCloseable {
   @Override
   public void close() {
     if (closed.compareAndSet(false, true)) {
+      if (tls != null) {
+        tls.close();
+      }
       var stopped = new CompletableFuture<Boolean>();
       long deadline = network.nanoTime() + DRAIN_TIME.toNanos();
       network.execute(() -> stopOnceDrained(deadline, stopped));

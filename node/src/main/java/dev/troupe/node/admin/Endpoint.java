@@ -15,6 +15,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -80,7 +81,11 @@ public final class Endpoint implements AutoCloseable {
    * aggregator must stay out: it answers some requests by itself, however many replies are unread.
    */
   private void serve(Channel channel) {
-    channel.pipeline().addLast(new HttpServerCodec(), new Exchange(routes, strangers));
+    var limits =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(Exchange.MAX_LINE_BYTES)
+            .setMaxHeaderSize(Exchange.MAX_HEADER_BYTES);
+    channel.pipeline().addLast(new HttpServerCodec(limits), new Exchange(routes, strangers));
   }
 
   /** Says where it is, in the log and in the data folder. */
@@ -89,7 +94,7 @@ public final class Endpoint implements AutoCloseable {
     InetAddress host = bound.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound;
     String literal = host.getHostAddress();
     String url =
-        "http://%s:%d/"
+        "http://%s:%s/"
             .formatted(literal.contains(":") ? "[" + literal + "]" : literal, address.getPort());
     announced = new UrlFile(urlFile, url);
     LOG.info("The admin endpoint is at {}", url);

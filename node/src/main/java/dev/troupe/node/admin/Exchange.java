@@ -15,6 +15,8 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -25,6 +27,11 @@ import org.slf4j.LoggerFactory;
 /** One connection to the admin endpoint, which carries one request and its reply. */
 final class Exchange extends SimpleChannelInboundHandler<HttpRequest> {
   private static final Logger LOG = LoggerFactory.getLogger(Endpoint.class);
+
+  static final int MAX_LINE_BYTES = 8 << 10;
+
+  /** A browser sends all cookies of the host, whichever port has set them. */
+  static final int MAX_HEADER_BYTES = 32 << 10;
 
   /** How long a client may take to send its request, and again to read the reply. */
   private static final int SECONDS_FOR_THE_CLIENT = 10;
@@ -68,8 +75,18 @@ final class Exchange extends SimpleChannelInboundHandler<HttpRequest> {
     CompletableFuture<Reply> reply =
         request.decoderResult().isSuccess()
             ? routes.reply(request.method().name(), request.uri(), authorization)
-            : CompletableFuture.completedFuture(Reply.error(400, "That is not HTTP"));
+            : CompletableFuture.completedFuture(refusalOf(request.decoderResult().cause()));
     reply.thenAcceptAsync(ready -> send(channel, ready), channel.eventLoop());
+  }
+
+  private static Reply refusalOf(Throwable flaw) {
+    return switch (flaw) {
+      case TooLongHttpLineException _ ->
+          Reply.error(414, "The request's first line may take " + MAX_LINE_BYTES + " bytes");
+      case TooLongHttpHeaderException _ ->
+          Reply.error(431, "The headers may take " + MAX_HEADER_BYTES + " bytes");
+      default -> Reply.error(400, "That is not HTTP");
+    };
   }
 
   /** A client may close its side once it has sent its request. */

@@ -162,7 +162,8 @@ final class Routes implements AutoCloseable {
   }
 
   private static void require(String method, String expected) {
-    if (!method.equals(expected)) {
+    // Netty leaves out the body of a reply to HEAD.
+    if (!expected.equals(method.equals("HEAD") ? "GET" : method)) {
       throw new Refusal(405, "Use " + expected);
     }
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A secret that is kept in a file, and shown as {@code Authorization: Bearer}. */
 public final class Token {
   private static final int RANDOM_BYTES = 32;
+  private static final String SCHEME = "Bearer ";
 
   private final String text;
 
@@ -53,9 +54,11 @@ public final class Token {
     return text;
   }
 
-  /** Takes as long whatever the header is. */
+  /** Takes as long whatever token the header has. */
   boolean isShownIn(@Nullable String header) {
     return header != null
-        && MessageDigest.isEqual(("Bearer " + text).getBytes(UTF_8), header.getBytes(UTF_8));
+        && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+        && MessageDigest.isEqual(
+            text.getBytes(UTF_8), header.substring(SCHEME.length()).strip().getBytes(UTF_8));
   }
 }

@@ -2,6 +2,7 @@ package dev.troupe.node.command;
 
 import dev.troupe.node.ClusterFolder;
 import java.io.UncheckedIOException;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,6 +40,7 @@ public final class Troupe {
 
   /** Runs one command. */
   public static void main(String[] arguments) {
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT); // Programs read what it prints.
     System.exit(commandLine().execute(arguments));
   }
 

@@ -31,7 +31,7 @@ public record Subject(
     ToLongFunction<Cause> stalls,
     Supplier<Phase> phase,
     Optional<Supplier<StreamStatistics>> streams,
-    Optional<Instant> certificateExpiry) {
+    Supplier<Optional<Instant>> certificateExpiry) {
   /** Where a node is in its life. */
   public enum Phase {
     STARTING,

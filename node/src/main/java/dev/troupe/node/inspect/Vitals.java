@@ -79,7 +79,7 @@ public record Vitals(
         !subject.state().vouchesForDisk(),
         subject.state().hasStaleStore(),
         subject.names().givenUp(),
-        subject.certificateExpiry().orElse(null));
+        subject.certificateExpiry().get().orElse(null));
   }
 
   /** Of a home of this shard. One that is starting or catching up may have an empty disk. */

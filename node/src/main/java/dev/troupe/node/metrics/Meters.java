@@ -67,9 +67,10 @@ public final class Meters implements MeterBinder {
     node.gauge("ready", it -> it.phase().get() == Subject.Phase.UP ? 1 : 0);
     node.gauge("members", it -> it.cluster().view().map(view -> view.members().size()).orElse(0));
     node.gauge("peers.reachable", it -> it.cluster().reachable().size());
-    subject
-        .certificateExpiry()
-        .ifPresent(end -> node.gauge("certificate.expiry.seconds", _ -> end.getEpochSecond()));
+    var expiry = subject.certificateExpiry();
+    if (expiry.get().isPresent()) {
+      node.gauge("certificate.expiry.seconds", _ -> expiry.get().orElseThrow().getEpochSecond());
+    }
     var membership = new Source<>(registry, subject.membership()::status);
     membership.gauge("view", MembershipStatus::view);
     membership.gauge("leader.known", it -> it.leader().isPresent() ? 1 : 0);

@@ -32,6 +32,11 @@ public final class SettingsSheet {
   /** A stray character in the path of a data folder would start the node on an empty one. */
   private static final Pattern PLAIN_PATH = Pattern.compile("[\\p{L}\\p{M}\\p{N} ._+@:()/\\\\-]+");
 
+  /** What Kubernetes gives every pod for each Service, such as one called troupe-node. */
+  private static final Pattern SERVICE_LINK =
+      Pattern.compile(
+          "\\w+_(SERVICE_HOST=|SERVICE_PORT\\w*=|PORT_\\d+_(TCP|UDP|SCTP)\\w*=|PORT=(tcp|udp|sctp)://).*");
+
   private record Entry(String text, String origin, Path relativeTo) {}
 
   private final Map<Setting, Entry> entries = new EnumMap<>(Setting.class);
@@ -65,12 +70,13 @@ public final class SettingsSheet {
     }
   }
 
-  /** Takes all variables that start with {@code TROUPE_NODE_}. */
+  /** Takes all variables that start with {@code TROUPE_NODE_}, but for Kubernetes' own. */
   public void readEnvironment(Map<String, String> variables) {
     new TreeMap<>(variables)
         .forEach(
             (variable, text) -> {
-              if (variable.startsWith(Setting.VARIABLE_PREFIX)) {
+              if (variable.startsWith(Setting.VARIABLE_PREFIX)
+                  && !SERVICE_LINK.matcher(variable + "=" + text).matches()) {
                 put(variable, Setting::variable, new Entry(text, variable, WORKING_FOLDER));
               }
             });

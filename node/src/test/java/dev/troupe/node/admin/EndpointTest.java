@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +155,49 @@ class EndpointTest {
       socket.shutdownOutput();
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).endsWith("live\n");
     }
+  }
+
+  /** D274. */
+  @Test
+  void ordinaryHttpIsServedAndALimitIsNamed() throws IOException {
+    assertThat(exchange("HEAD /ready", "Host: a")).startsWith("HTTP/1.1 200").endsWith("\r\n\r\n");
+    assertThat(exchange("HEAD /api/drain?node=local", "Authorization: Bearer " + ADMIN))
+        .startsWith("HTTP/1.1 405");
+    assertThat(exchange("GET /metrics", "authorization: bearer  " + METRICS))
+        .startsWith("HTTP/1.1 200");
+    assertThat(exchange("GET /metrics", "authorization: bearer " + "M".repeat(32)))
+        .startsWith("HTTP/1.1 401");
+    assertThat(exchange("GET /ready", "Cookie: a=" + "x".repeat(32_000)))
+        .startsWith("HTTP/1.1 200");
+    assertThat(exchange("GET /ready", "Cookie: a=" + "x".repeat(32_768)))
+        .contains(" 431 ", "32768");
+    assertThat(exchange("GET /" + "x".repeat(8_192), "Host: a")).contains(" 414 ", "8192");
+  }
+
+  /** D275. */
+  @Test
+  void theUrlHasAsciiDigitsInAnyLocale() throws IOException {
+    Locale usual = Locale.getDefault(Locale.Category.FORMAT);
+    Locale.setDefault(Locale.Category.FORMAT, Locale.of("ar", "EG"));
+    try (Node _ = builder("other", ADMIN).start()) {
+      assertThat(Files.readString(folder.resolve("other").resolve(Endpoint.URL_FILE)))
+          .matches("http://127.0.0.1:[0-9]+/\n");
+    } finally {
+      Locale.setDefault(Locale.Category.FORMAT, usual);
+    }
+  }
+
+  private String exchange(String request, String header) throws IOException {
+    var reply = new ByteArrayOutputStream();
+    try (var socket = new Socket(url.getHost(), url.getPort())) {
+      socket
+          .getOutputStream()
+          .write((request + " HTTP/1.1\r\n" + header + "\r\n\r\n").getBytes(UTF_8));
+      socket.getInputStream().transferTo(reply);
+    } catch (SocketException _) {
+      // A reset follows the reply if a part of the request was left unread.
+    }
+    return reply.toString(UTF_8);
   }
 
   @Test

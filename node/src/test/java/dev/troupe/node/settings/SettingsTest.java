@@ -2,6 +2,7 @@ package dev.troupe.node.settings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.view.Address;
 import java.io.IOException;
@@ -39,6 +40,23 @@ class SettingsTest {
   @Test
   void pathsInAFileAreRelativeToIt() {
     assertThat(Settings.from(sheet).dataFolder()).contains(folder.resolve("data"));
+  }
+
+  /** D273. */
+  @Test
+  void variablesThatKubernetesMakesForAServiceAreIgnoredButMistakesAreNot() {
+    sheet.readEnvironment(
+        Map.of(
+            "TROUPE_NODE_SERVICE_HOST", "10.0.0.9",
+            "TROUPE_NODE_SERVICE_PORT", "7400",
+            "TROUPE_NODE_ADMIN_SERVICE_PORT_HTTP", "7500",
+            "TROUPE_NODE_PORT", "tcp://10.0.0.9:7400",
+            "TROUPE_NODE_PORT_7400_TCP_PROTO", "tcp",
+            "TROUPE_NODE_ZONE", "b"));
+
+    assertThat(Settings.from(sheet).zone()).isEqualTo("b");
+    assertThatThrownBy(() -> sheet.readEnvironment(Map.of("TROUPE_NODE_PORT", "7400")))
+        .hasMessageContaining("Unknown setting");
   }
 
   /** D55. */

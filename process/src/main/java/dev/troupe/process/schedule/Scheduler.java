@@ -31,6 +31,11 @@ public final class Scheduler implements TaskScheduler {
 
   private final AtomicReferenceArray<Worker> seats;
   private final ThreadFactory threads;
+
+  /** That of whoever starts the node. Frameworks find the application's classes through it. */
+  private final @Nullable ClassLoader contextLoader =
+      Thread.currentThread().getContextClassLoader();
+
   private final Watchdog watchdog;
   private final AtomicInteger awake = new AtomicInteger();
 
@@ -232,7 +237,9 @@ public final class Scheduler implements TaskScheduler {
   }
 
   Thread newThread(Runnable body) {
-    return threads.newThread(body);
+    Thread thread = threads.newThread(body);
+    thread.setContextClassLoader(contextLoader);
+    return thread;
   }
 
   int seatCount() {

@@ -10,6 +10,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.State;
+import dev.troupe.state.disk.RocksLibrary;
 import dev.troupe.state.disk.RocksStorage;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.fact.Baseline;
@@ -22,6 +23,7 @@ import dev.troupe.state.handle.NodeState;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.protocol.StateProtocol;
 import dev.troupe.state.read.Scan;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +92,11 @@ public final class StateService implements AutoCloseable {
     var processes = new EnginePort(engine, pids, Thread::startVirtualThread);
     return new StateService(
         hosts, RocksStorage.markedOutside(folder, mayOpen), copies, codec, processes);
+  }
+
+  /** See {@link RocksLibrary#checkUsable}. */
+  public static void checkUsable(Path folder) throws IOException {
+    RocksLibrary.checkUsable(folder);
   }
 
   /** See {@link RocksStorage#progressOf}. */

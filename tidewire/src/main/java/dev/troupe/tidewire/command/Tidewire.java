@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.command;
 
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,6 +34,7 @@ public final class Tidewire {
 
   /** Runs a command, and exits. */
   public static void main(String[] arguments) {
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT); // Programs read what it prints.
     System.getProperties()
         .putIfAbsent("logback.configurationFile", "dev/troupe/tidewire/command/logback.xml");
     System.exit(commandLine().execute(arguments));

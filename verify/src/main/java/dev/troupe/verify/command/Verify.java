@@ -4,6 +4,7 @@ import dev.troupe.verify.faults.command.Faults;
 import dev.troupe.verify.flood.Flood;
 import dev.troupe.verify.fuzz.Fuzz;
 import dev.troupe.verify.state.real.CheckState;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,6 +34,7 @@ public final class Verify {
 
   /** Runs one command. */
   public static void main(String[] arguments) {
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT); // Programs read what it prints.
     System.setProperty("logback.configurationFile", "logback-simulation.xml");
     System.exit(new CommandLine(new Verify()).execute(arguments));
   }

@@ -1,0 +1,118 @@
+package dev.troupe.node;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.util.Version;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a node meets in launchers, containers and under a manager of certificates. */
+class DeploymentsTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  @TempDir Path folder;
+
+  /** R270. */
+  @Test
+  void theApplicationsCodeHasTheContextLoaderOfWhoeverStartedTheNode() throws Exception {
+    Map<String, ClassLoader> seen = new ConcurrentHashMap<>();
+    Consumer<String> look =
+        where -> seen.put(where, Thread.currentThread().getContextClassLoader());
+    try (var loader = new URLClassLoader(new URL[0]);
+        Node node = startUnder(loader).awaitReady(PATIENCE)) {
+      node.<String>spawn((_, where) -> look.accept(where)).send("handler");
+      node.<String>keepAlive(
+              "kind",
+              _ -> {
+                look.accept("factory");
+                return (_, where) -> look.accept(where);
+              })
+          .get("id")
+          .send("entity");
+      await().atMost(PATIENCE).until(() -> seen.size() == 3);
+
+      assertThat(seen.values()).containsOnly(loader);
+    }
+  }
+
+  /** D271. */
+  @Test
+  void aPathThatRocksDbWouldMisspellIsRefusedAtTheStart() {
+    assertThatThrownBy(() -> Node.builder().set("data", folder + "/\uD83D\uDE00").start().close())
+        .hasMessageContaining("character");
+  }
+
+  /** D271. */
+  @Test
+  void soIsAFolderThroughWhichItsNativeCodeCannotBeLoaded() throws Exception {
+    var command =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            DirectMemoryTest.Starter.class.getName());
+    command.environment().put("ROCKSDB_SHAREDLIB_DIR", folder.resolve("missing").toString());
+
+    assertThat(command.redirectErrorStream(true).start().inputReader().readAllAsString())
+        .contains("cannot start", "ROCKSDB_SHAREDLIB_DIR", "java.io.tmpdir");
+  }
+
+  /** D272. The second node trusts only the new authority. */
+  @Test
+  void aRunningNodeUsesTheCertificatesThatReplaceItsOwn() throws Exception {
+    var plans = Plans.threeOnLoopback();
+    var cluster = ClusterFolder.init(folder.resolve("old"), plans);
+    ClusterFolder.init(folder.resolve("new"), plans);
+    try (Node running = Node.fromFile(cluster.configuration("n0")).start()) {
+      for (String name : List.of("n0", "n1")) {
+        for (String file : List.of("ca.pem", name + ".pem", name + ".key")) {
+          Files.copy(
+              folder.resolve("new", name, file),
+              folder.resolve("old", name, file),
+              REPLACE_EXISTING);
+        }
+      }
+      try (Node later = Node.fromFile(cluster.configuration("n1")).start()) {
+        await()
+            .atMost(PATIENCE)
+            .untilAsserted(
+                () ->
+                    assertThat(running.cluster().reachable())
+                        .anyMatch(member -> member.id().equals(later.id())));
+      }
+    }
+  }
+
+  @Test
+  void aMissingModuleOrAnOldNettyIsNamedWithItsCure() {
+    assertThatThrownBy(() -> Prerequisites.checkModules(name -> !name.equals("jdk.jfr")))
+        .hasMessageEndingWith("--add-modules jdk.jfr");
+    assertThatThrownBy(() -> Prerequisites.checkNetty(Map.of("netty-transport", "4.1.130.Final")))
+        .hasMessageContainingAll("4.1.130.Final", Prerequisites.TESTED_NETTY, "netty.version");
+    assertThat(Version.identify().values())
+        .extracting(Version::artifactVersion)
+        .containsOnly(Prerequisites.TESTED_NETTY);
+  }
+
+  private static Node startUnder(ClassLoader loader) {
+    ClassLoader usual = Thread.currentThread().getContextClassLoader();
+    Thread.currentThread().setContextClassLoader(loader);
+    try {
+      return Node.start();
+    } finally {
+      Thread.currentThread().setContextClassLoader(usual);
+    }
+  }
+}
