@@ -8,6 +8,9 @@ open module dev.troupe.log {
   requires org.slf4j;
 
   exports dev.troupe.log;
-  exports dev.troupe.log.runtime to
+  exports dev.troupe.log.protocol to
       dev.troupe.node;
+  exports dev.troupe.log.runtime to
+      dev.troupe.node,
+      dev.troupe.topics;
 }

@@ -9,6 +9,7 @@ import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.transport.Transport;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
+import dev.troupe.log.protocol.LogSettings;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.admin.Commands;
@@ -100,7 +101,10 @@ final class Assembly {
             new LogService(
                 hosts,
                 LogService.storageIn(folder.resolve("logs")),
-                settings.copies(),
+                new LogSettings(
+                    settings.copies(),
+                    settings.logDiskBytes(),
+                    settings.network().map(Settings.Network::cluster).orElse("")),
                 remote.codec(),
                 engine,
                 names,

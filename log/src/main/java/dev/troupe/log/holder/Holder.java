@@ -1,5 +1,7 @@
 package dev.troupe.log.holder;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.cluster.view.Shards;
@@ -10,7 +12,9 @@ import dev.troupe.log.wire.LogMessage.Answer;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.PriorityQueue;
+import java.util.UUID;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** What the {@linkplain OpenLog open logs} of one node share: ballots, links and one timer. */
@@ -21,6 +25,7 @@ public final class Holder {
 
   final Links links;
   final int copies;
+  final long clusterHash;
   private final Host<LogMessage> host;
   private final Seats seats;
   private final LongSupplier wallMillis;
@@ -31,8 +36,10 @@ public final class Holder {
   private long usualNanos;
   private boolean isLookDue;
 
-  /** A commit is acknowledged only on at least so many {@code copies}. */
-  public Holder(Host<LogMessage> host, Seats seats, int copies, LongSupplier wallMillis) {
+  /** A save is acknowledged only on at least so many {@code copies}. */
+  public Holder(
+      Host<LogMessage> host, Seats seats, int copies, String cluster, LongSupplier wallMillis) {
+    clusterHash = UUID.nameUUIDFromBytes(cluster.getBytes(UTF_8)).getMostSignificantBits();
     this.host = host;
     this.seats = seats;
     this.copies = copies;
@@ -55,6 +62,23 @@ public final class Holder {
 
   public void onAnswer(NodeId from, Answer answer) {
     links.onAnswer(from, answer);
+  }
+
+  /** Records are acknowledged on a majority, and on at least so many disks. Thread-safe. */
+  public int copiesOfRecords() {
+    return Math.min(copies, 2);
+  }
+
+  public long wallMillis() {
+    return wallMillis.getAsLong();
+  }
+
+  public RandomGenerator random() {
+    return host.random();
+  }
+
+  public void schedule(Duration delay, Runnable step) {
+    host.schedule(delay, step);
   }
 
   long now() {

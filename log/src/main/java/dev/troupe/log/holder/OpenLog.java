@@ -2,6 +2,8 @@ package dev.troupe.log.holder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.Operation;
 import dev.troupe.log.wire.Version;
@@ -30,6 +32,11 @@ public final class OpenLog {
     /** Whether it is still worth outbidding another holder. */
     boolean holdsName();
 
+    /** What to commit as the opening. It must keep the state and the records that were found. */
+    default Head adopt(Head found) {
+      return found;
+    }
+
     /** The log is open, and this is its state. */
     void onOpened(Bytes state);
 
@@ -44,11 +51,12 @@ public final class OpenLog {
   private final Holder holder;
   private final Owner owner;
   private Version version = Version.NONE;
+  private Head head = Head.NONE;
   private @Nullable Round round;
   private long deadline;
 
   /** The commit that waits for the promises. */
-  private @Nullable Bytes deferred;
+  private @Nullable Head deferred;
 
   private boolean holdsNotes;
   private boolean isLoaded;
@@ -66,6 +74,20 @@ public final class OpenLog {
     return name;
   }
 
+  /** The last that was acknowledged. */
+  public Head head() {
+    return head;
+  }
+
+  /** See {@link Epoch#era}. Only once a majority has answered. */
+  public long era() {
+    return holder.clusterHash;
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
   public void open() {
     deadline = holder.now() + PATIENCE.toNanos();
     bid();
@@ -80,12 +102,18 @@ public final class OpenLog {
 
   /** Only once it is loaded, and while no other commit is in flight. */
   public void commit(Bytes state) {
+    commit(head.withState(state), true);
+  }
+
+  /** The same for all of a head but its version. Unless it {@code saves}, two disks may do. */
+  public void commit(Head next, boolean saves) {
     deadline = holder.now() + PATIENCE.toNanos();
     if (isOpen) {
       version = version.next();
-      start(new Operation.Commit(key(), new Head(version, state)), holdsNotes ? 1 : holder.copies);
+      int disks = saves ? holder.copies : holder.copiesOfRecords();
+      start(new Operation.Commit(key(), next.with(version)), holdsNotes ? 1 : disks);
     } else {
-      deferred = state;
+      deferred = next;
       bid();
     }
   }
@@ -102,25 +130,28 @@ public final class OpenLog {
     round = null;
     switch (operation) {
       case Operation.Read _ when headsDiffer || highest.state().length() > 0 -> bid();
-      case Operation.Read _ -> onStored(highest.state());
-      case Operation.Promise _ -> onPromised(highest.state());
-      case Operation.Commit commit -> onStored(commit.head().state());
+      case Operation.Read _ -> onStored(highest);
+      case Operation.Promise _ -> onPromised(highest);
+      case Operation.Commit commit -> onStored(commit.head());
     }
   }
 
-  private void onPromised(Bytes found) {
+  private void onPromised(Head found) {
     if (deferred == null) {
-      start(new Operation.Commit(key(), new Head(version, found)), 1);
-    } else if (found.length() == 0 && owner.holdsName()) {
+      start(new Operation.Commit(key(), owner.adopt(found).with(version)), 1);
+    } else if (found.state().length() == 0 && owner.holdsName()) {
       isOpen = true;
-      start(new Operation.Commit(key(), new Head(version, deferred)), 1);
+      start(new Operation.Commit(key(), deferred.with(version)), 1);
       deferred = null;
     } else {
       fail("another node has opened it");
     }
   }
 
-  private void onStored(Bytes state) {
+  private void onStored(Head stored) {
+    // The seats file the newest block once the next commit comes, so it need not travel again.
+    head = stored.chain() instanceof Chain chain ? stored.with(chain.acknowledged()) : stored;
+    Bytes state = stored.state();
     isOpen = !holdsNotes || state.length() > 0;
     if (isLoaded) {
       owner.onCommitted();

@@ -5,6 +5,12 @@ import dev.troupe.cluster.protocol.Intake;
 import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
+import dev.troupe.log.blocks.Answerer;
+import dev.troupe.log.blocks.FullDisks;
+import dev.troupe.log.blocks.Questions;
+import dev.troupe.log.blocks.Reads;
+import dev.troupe.log.blocks.Repairs;
+import dev.troupe.log.blocks.Upkeep;
 import dev.troupe.log.holder.Holder;
 import dev.troupe.log.holder.OpenLog;
 import dev.troupe.log.seat.Acceptor;
@@ -14,14 +20,18 @@ import dev.troupe.log.seat.Seats;
 import dev.troupe.log.store.Store;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Answers;
+import dev.troupe.log.wire.LogMessage.Asked;
 import dev.troupe.log.wire.LogMessage.Compare;
 import dev.troupe.log.wire.LogMessage.Compared;
 import dev.troupe.log.wire.LogMessage.Declined;
+import dev.troupe.log.wire.LogMessage.Replied;
 import dev.troupe.log.wire.LogMessage.Requests;
+import dev.troupe.log.wire.LogMessage.Space;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.disk.Storage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -42,6 +52,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
   public record Condition(int withoutVote, List<String> awaited, List<String> excused) {}
 
   public final Holder holder;
+  public final Reads reads;
   public final Intake intake;
   private final Host<LogMessage> host;
   private final Store store;
@@ -49,32 +60,46 @@ public final class LogProtocol implements Protocol<LogMessage> {
   private final Acceptor acceptor;
   private final Merges merges;
   private final FormerSeats formerSeats;
+  private final Questions questions;
+  private final Answerer answerer;
+  private final Repairs repairs;
+  private final FullDisks fullDisks;
+  private final Upkeep upkeep;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private boolean hasView;
   private volatile long settledView;
   private volatile int members;
+  private volatile int shards;
+  private volatile int shardsInRepair;
   private volatile Condition condition = new Condition(0, List.of(), List.of());
 
   /**
    * Makes the protocol.
    *
-   * @param copies how many disks a commit must be on before it is acknowledged
    * @param renewSeats asks for a view in which this start takes all its seats anew
    */
   public LogProtocol(
       Host<LogMessage> host,
       Storage storage,
-      int copies,
+      LogSettings settings,
       LongSupplier wallMillis,
       Runnable renewSeats) {
     this.host = host;
     intake = new Intake(host::execute);
     seats = new Seats(host.self().id(), renewSeats);
     store = new Store(host, storage, this::onStoreLost);
-    acceptor = new Acceptor(host, seats, store);
+    questions = new Questions(host);
+    repairs = new Repairs(host, seats, store, questions, this::onProgress);
+    seats.afterEachMerge(repairs::onMerged);
+    answerer = new Answerer(host, seats, store, repairs, wallMillis);
+    reads = new Reads(host, seats, questions);
+    fullDisks = new FullDisks(host, seats);
+    LongPredicate isFullAt = bytes -> bytes >= settings.budgetBytes() || storage.isNearlyFull();
+    upkeep = new Upkeep(host, store, wallMillis, isFullAt, fullDisks::onOwnSpace);
+    acceptor = new Acceptor(host, seats, store, repairs::onCommit);
     merges = new Merges(host, seats, store, this::onProgress);
     formerSeats = new FormerSeats(host, seats, store);
-    holder = new Holder(host, seats, copies, wallMillis);
+    holder = new Holder(host, seats, settings.copies(), settings.cluster(), wallMillis);
   }
 
   /**
@@ -92,6 +117,26 @@ public final class LogProtocol implements Protocol<LogMessage> {
   /** As of a moment ago. Thread-safe. */
   public Condition condition() {
     return condition;
+  }
+
+  /** None until the cluster uses logs. Thread-safe. */
+  public int shards() {
+    return shards;
+  }
+
+  /** How many of its seats have blocks on their way home, as of a moment ago. Thread-safe. */
+  public int shardsInRepair() {
+    return shardsInRepair;
+  }
+
+  /** Whether a name's homes are too few for more records, or one is full. Thread-safe. */
+  public boolean refusesRecords(String name) {
+    return members < holder.copiesOfRecords() || fullDisks.refuses(name);
+  }
+
+  /** Whether this node wants no more records. Thread-safe. */
+  public boolean isDiskFull() {
+    return fullDisks.isFull();
   }
 
   /** See {@link Store#isFailing}. */
@@ -115,6 +160,9 @@ public final class LogProtocol implements Protocol<LogMessage> {
       case Compare request -> merges.onCompare(from, request);
       case Compared answer -> merges.onCompared(answer);
       case Declined answer -> merges.onDeclined(answer);
+      case Asked asked -> answerer.onAsked(from, asked);
+      case Replied replied -> questions.onReplied(replied);
+      case Space space -> fullDisks.onSpace(from, space);
     }
   }
 
@@ -122,12 +170,16 @@ public final class LogProtocol implements Protocol<LogMessage> {
   public void onPeerUp(Member peer) {
     holder.onPeerUp(peer.id());
     merges.onPeerUp(peer.id());
+    questions.onPeerUp(peer.id());
+    fullDisks.onPeerUp(peer.id());
   }
 
   @Override
   public void onPeerDown(NodeId peer) {
     holder.onPeerDown(peer);
     merges.onPeerDown(peer);
+    questions.onPeerDown(peer);
+    fullDisks.onPeerDown(peer);
   }
 
   @Override
@@ -139,6 +191,11 @@ public final class LogProtocol implements Protocol<LogMessage> {
     }
     members = view.members().size();
     seats.onView(view);
+    shards = seats.shards();
+    if (shards > 0) {
+      upkeep.ensureStarted();
+    }
+    fullDisks.review();
     formerSeats.onView();
     holder.onView();
     merges.review();
@@ -150,6 +207,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
   }
 
   private void onProgress() {
+    shardsInRepair = repairs.shardsInRepair();
     settledView = seats.settledView();
     condition = new Condition(merges.withoutVote(), merges.awaited(), merges.excused());
     if (condition.withoutVote() == 0 || (merges.hasWaited() && merges.areAllWaiting())) {

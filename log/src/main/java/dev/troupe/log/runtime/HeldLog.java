@@ -1,36 +1,113 @@
 package dev.troupe.log.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.troupe.log.holder.OpenLog;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Head;
 import dev.troupe.names.resource.Ownership;
 import dev.troupe.names.resource.Release;
 import dev.troupe.names.resource.Resource;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.schedule.Wait;
-import java.util.Objects;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A name's log for as long as this node holds the name, and so across restarts of its process. The
- * process starts only once the log is open, and dies if it fails. Thread-safe.
+ * process starts only once the log is open, and dies if it fails. One commit is in flight at a
+ * time, and all that comes meanwhile shares the next. Thread-safe.
  */
-final class HeldLog implements Resource, OpenLog.Owner {
+public final class HeldLog implements Resource {
+  private static final int MOST_WAITING_BYTES = 1 << 20;
+  private static final Duration A_MARK_WAITS = Duration.ofSeconds(1);
+
+  /** Hears of a log's records, on the log's thread. */
+  public interface Listener {
+    /** It is the listener's turn to call {@link Ownership#onReady}. */
+    void onOpened(Tip tip);
+
+    /** More records are on disk for good. */
+    void onAcknowledged(Tip tip);
+  }
+
   private final Site site;
   private final Ownership ownership;
+  private final Steps steps = new Steps();
   private final OpenLog log;
 
-  /** That of the last commit, be it acknowledged or in flight. */
+  /** Null if its kind has no records. */
+  private final @Nullable Tail tail;
+
+  private volatile @Nullable Tip tip;
+
+  /** That of the last save, be it acknowledged or not. */
   private volatile Bytes state = Bytes.EMPTY;
 
-  private volatile @Nullable CompletableFuture<Boolean> inFlight;
+  private volatile @Nullable CompletableFuture<Boolean> unconfirmedSave;
 
   /** Tells the saver's futures that its process has died first. */
   private volatile @Nullable Runnable ifUnconfirmed;
 
-  HeldLog(Site site, String kind, Ownership ownership) {
+  /** A handler that has saved is still running. */
+  private boolean isSaveStaged;
+
+  private boolean isSaveWaiting;
+
+  /** A commit is in flight, or a step is due that begins one. */
+  private boolean isBusy;
+
+  private boolean isMarkDue;
+
+  HeldLog(Site site, String kind, Ownership ownership, @Nullable Tail tail) {
     this.site = site;
     this.ownership = ownership;
-    log = new OpenLog(site.protocol.holder, kind + "/" + ownership.id(), this);
+    this.tail = tail;
+    log = new OpenLog(site.protocol.holder, nameOf(kind, ownership.id()), steps);
+  }
+
+  static String nameOf(String kind, String id) {
+    return kind + "/" + id;
+  }
+
+  /** What is acknowledged. Only once it is open. */
+  public Tip tip() {
+    return requireNonNull(tip);
+  }
+
+  /** Stages a copy of a record, and returns its offset. A key of 0 is none. */
+  public synchronized long append(long key, byte[] bytes, int from, int length) {
+    return requireNonNull(tail).append(key, bytes, from, length);
+  }
+
+  /** Has the staged records committed together. If a save is staged, they go with that. */
+  public synchronized void release() {
+    if (tail != null && !isSaveStaged) {
+      tail.release();
+      if (tail.hasReleased()) {
+        commitSoon();
+      }
+    }
+  }
+
+  /** Raises {@link Tip#mark}, with the next commit or within about a second. */
+  public synchronized void mark(long offset) {
+    requireNonNull(tail).mark(offset);
+    if (!isMarkDue) {
+      isMarkDue = true;
+      site.post(steps::awaitMark);
+    }
+  }
+
+  /** Whether a new record should be refused, as too much waits or there is no disk for it. */
+  public boolean isOverloaded() {
+    synchronized (this) {
+      if (requireNonNull(tail).bytes() > MOST_WAITING_BYTES) {
+        return true;
+      }
+    }
+    return site.protocol.refusesRecords(log.name());
   }
 
   void open() {
@@ -48,7 +125,7 @@ final class HeldLog implements Resource, OpenLog.Owner {
   /** For a new run. It blocks if the last one was killed in the middle of a save. */
   Bytes load() {
     disownLastRun();
-    if (inFlight instanceof CompletableFuture<Boolean> commit) {
+    if (unconfirmedSave instanceof CompletableFuture<Boolean> commit) {
       while (!commit.isDone()) { // If it fails, the name is given up, which ends this process.
         var over = new Wait();
         var _ = commit.thenRun(over::open);
@@ -59,42 +136,24 @@ final class HeldLog implements Resource, OpenLog.Owner {
   }
 
   /** The result completes on the protocol's thread, and only if the commit is acknowledged. */
-  CompletableFuture<Boolean> commit(Bytes next) {
+  synchronized CompletableFuture<Boolean> commit(Bytes next) {
     var acknowledged = new CompletableFuture<Boolean>();
     state = next;
-    inFlight = acknowledged;
-    site.post(() -> log.commit(next));
+    unconfirmedSave = acknowledged;
+    isSaveStaged = false;
+    isSaveWaiting = true;
+    release();
+    commitSoon();
     return acknowledged;
   }
 
-  /** {@code task} runs on a worker once the run that sets it is known to be dead. */
-  void ifRunDies(@Nullable Runnable task) {
+  /**
+   * A run has staged a save, or with null, is done with it. {@code task} runs on a worker once that
+   * run is known to be dead.
+   */
+  synchronized void ifRunDies(@Nullable Runnable task) {
     ifUnconfirmed = task;
-  }
-
-  @Override
-  public boolean holdsName() {
-    return ownership.isValid();
-  }
-
-  @Override
-  public void onOpened(Bytes loaded) {
-    state = loaded;
-    ownership.onReady();
-  }
-
-  @Override
-  public void onCommitted() {
-    CompletableFuture<Boolean> acknowledged = Objects.requireNonNull(inFlight);
-    inFlight = null;
-    site.saves.increment();
-    acknowledged.complete(true);
-  }
-
-  @Override
-  public void onFailed(String why) {
-    site.onFailure(log.name(), why);
-    ownership.giveUp();
+    isSaveStaged = task != null;
   }
 
   @Override
@@ -115,8 +174,120 @@ final class HeldLog implements Resource, OpenLog.Owner {
 
   private void disownLastRun() {
     if (ifUnconfirmed instanceof Runnable task) {
-      ifUnconfirmed = null;
+      ifRunDies(null);
       site.engine.execute(task);
+    }
+  }
+
+  private void commitSoon() {
+    if (!isBusy) {
+      isBusy = true;
+      site.post(steps);
+    }
+  }
+
+  /** What runs on the protocol's thread. */
+  private final class Steps implements OpenLog.Owner, Runnable {
+    private boolean isSaving;
+
+    /** Commits all that waits. */
+    @Override
+    public void run() {
+      Head next = log.head();
+      synchronized (HeldLog.this) {
+        isSaving = isSaveWaiting;
+        isSaveWaiting = false;
+        if (isSaving) {
+          next = next.withState(state);
+        }
+        if (tail != null) {
+          next =
+              next.with(
+                  tail.extend(requireNonNull(next.chain()), site.protocol.holder.wallMillis()));
+        }
+      }
+      log.commit(next, isSaving);
+    }
+
+    void awaitMark() {
+      if (!log.isClosed()) {
+        site.protocol.holder.schedule(A_MARK_WAITS, this::commitMark);
+      }
+    }
+
+    private void commitMark() {
+      synchronized (HeldLog.this) {
+        isMarkDue = requireNonNull(tail).bookmark() > tip().mark();
+        if (isMarkDue) {
+          commitSoon();
+          awaitMark();
+        }
+      }
+    }
+
+    @Override
+    public boolean holdsName() {
+      return ownership.isValid();
+    }
+
+    @Override
+    public Head adopt(Head found) {
+      return tail == null
+          ? found
+          : found.with(tail.adopt(found.chain(), log.era(), site.protocol.holder.random()));
+    }
+
+    @Override
+    public void onOpened(Bytes loaded) {
+      state = loaded;
+      if (tail != null && log.head().chain() instanceof Chain chain) {
+        synchronized (HeldLog.this) {
+          tail.onOpened(chain);
+        }
+        tail.listener.onOpened(advance(chain));
+      } else {
+        ownership.onReady();
+      }
+    }
+
+    @Override
+    public void onCommitted() {
+      boolean hasSaved = isSaving;
+      if (tail != null && log.head().chain() instanceof Chain chain) {
+        long before = tip().last();
+        Tip acknowledged = advance(chain);
+        if (acknowledged.last() > before) {
+          tail.listener.onAcknowledged(acknowledged);
+        }
+      }
+      if (hasMore()) {
+        run();
+      }
+      if (hasSaved) {
+        CompletableFuture<Boolean> acknowledged = requireNonNull(unconfirmedSave);
+        unconfirmedSave = null;
+        site.saves.increment();
+        acknowledged.complete(true);
+      }
+    }
+
+    @Override
+    public void onFailed(String why) {
+      site.onFailure(log.name(), why);
+      ownership.giveUp();
+    }
+
+    private Tip advance(Chain chain) {
+      var next = new Tip(chain, chain.newest().end());
+      tip = next;
+      return next;
+    }
+
+    private boolean hasMore() {
+      synchronized (HeldLog.this) {
+        isBusy = isSaveWaiting || (tail != null && tail.hasReleased());
+        return isBusy;
+      }
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.log.Persistence;
 import dev.troupe.log.Saved;
 import dev.troupe.log.protocol.LogProtocol;
+import dev.troupe.log.protocol.LogSettings;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
@@ -14,6 +15,7 @@ import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.disk.RocksStorage;
 import dev.troupe.state.disk.Storage;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -30,15 +32,14 @@ public final class LogService implements Persistence, AutoCloseable {
   /**
    * Installs the protocol.
    *
-   * @param copies how many disks a save must be on before it is acknowledged
    * @param useLogs asks membership for a view in which the cluster uses logs
    * @param renewSeats asks it for one in which this start takes all its seats anew
-   * @param wallMillis the time of day. A wrong one costs a round trip, and nothing else
+   * @param wallMillis the time of day. Records expire by it
    */
   public LogService(
       Hosts hosts,
       Storage storage,
-      int copies,
+      LogSettings settings,
       Codec codec,
       Engine engine,
       Resources names,
@@ -53,8 +54,8 @@ public final class LogService implements Persistence, AutoCloseable {
         hosts.install(
             LogProtocol.NAME,
             LogMessage.class,
-            host -> new LogProtocol(host, storage, copies, wallMillis, renewSeats));
-    site = new Site(engine, protocol, copies);
+            host -> new LogProtocol(host, storage, settings, wallMillis, renewSeats));
+    site = new Site(engine, protocol, settings.copies());
   }
 
   /** The disk of a real node. Nothing is written to {@code folder} until the cluster uses logs. */
@@ -80,6 +81,14 @@ public final class LogService implements Persistence, AutoCloseable {
       Function<Saved<S>, ? extends Behavior<M>> factory,
       KeepAliveOptions options) {
     return keep(kind, new SavedKind<>(site, kind, codec, type, none, true), factory, options);
+  }
+
+  /** The logs of a kind with records, each kept for an {@code age} and up to so many bytes. */
+  public <S> DurableKind<S> durableKind(
+      String kind, Class<S> type, S initial, Duration age, long bytes) {
+    var saved = new SavedKind<>(site, kind, codec, type, initial, false);
+    useLogs.run();
+    return new DurableKind<>(site, kind, saved, age, bytes);
   }
 
   private <M, S> KeepAlive<M> keep(

@@ -36,7 +36,7 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
 
   @Override
   public HeldLog onHeld(Ownership ownership, @Nullable NodeId previous) {
-    var log = new HeldLog(site, kind, ownership);
+    var log = new HeldLog(site, kind, ownership, null);
     if (holdsNotes) {
       log.read();
     } else {

@@ -98,6 +98,7 @@ final class SavedRun<S> extends Pause implements Saved<S> {
     Staged<S> over = Objects.requireNonNull(staged);
     staged = null;
     value = over.before;
+    log.ifRunDies(null);
     fail(over);
   }
 

@@ -34,12 +34,21 @@ public final class Acceptor {
 
   private static final int LARGE_ANSWER_BYTES = 1 << 10;
 
+  /** Hears of each head with a chain that this seat has stored, or may have. */
+  public interface Chains {
+    void onCommit(int shard, Bytes name, boolean mayLackBlocks);
+  }
+
+  private record Applied(Verdict verdict, boolean mayLack) {}
+
   private final Host<LogMessage> host;
+  private final Chains chains;
   private final Seats seats;
   private final Store store;
   private final Map<NodeId, Unsent> unsent = new LinkedHashMap<>();
 
-  public Acceptor(Host<LogMessage> host, Seats seats, Store store) {
+  public Acceptor(Host<LogMessage> host, Seats seats, Store store, Chains chains) {
+    this.chains = chains;
     this.host = host;
     this.seats = seats;
     this.store = store;
@@ -49,9 +58,13 @@ public final class Acceptor {
     int shard = request.shard();
     if (seats.serves(shard, request.roster()) && seats.votes(shard)) {
       store.submit(
-          entries -> apply(entries, shard, request.operation()),
-          verdict -> answer(from, request, verdict),
-          () -> answer(from, request, NOT_NOW));
+          entries -> {
+            Verdict verdict = apply(entries, shard, request.operation());
+            return new Applied(
+                verdict, entries.blocks().mayLack(shard, request.operation().name()));
+          },
+          applied -> onApplied(from, request, applied),
+          () -> onApplied(from, request, new Applied(NOT_NOW, true)));
     } else {
       answer(from, request, NOT_NOW);
     }
@@ -76,6 +89,14 @@ public final class Acceptor {
       entries.put(shard, new Entry(entry.name(), ballot, entry.head()));
     }
     return new Verdict.Promised(entry.head());
+  }
+
+  private void onApplied(NodeId from, Request request, Applied applied) {
+    answer(from, request, applied.verdict());
+    if (request.operation() instanceof Operation.Commit(Bytes name, Head head)
+        && head.chain() != null) {
+      chains.onCommit(request.shard(), name, applied.mayLack());
+    }
   }
 
   private void answer(NodeId to, Request request, Verdict verdict) {

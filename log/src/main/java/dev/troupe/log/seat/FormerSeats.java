@@ -6,6 +6,7 @@ import dev.troupe.log.wire.Digest;
 import dev.troupe.process.Bytes;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Optional;
 
 /**
  * Deletes what this node has of the shards that it does not sit in. Nobody reads that: a seat is
@@ -14,6 +15,7 @@ import java.util.BitSet;
  */
 public final class FormerSeats {
   private static final Duration BETWEEN_LOOKS = Duration.ofMinutes(5);
+  private static final int BYTES_AT_ONCE = 1 << 20;
 
   private final Host<?> host;
   private final Seats seats;
@@ -58,7 +60,16 @@ public final class FormerSeats {
     store.submit(
         entries -> {
           Page<Digest> page = Page.ofDigests(entries, shard, after);
-          page.items().forEach(digest -> entries.delete(shard, digest.name()));
+          Bytes last = after;
+          long enough = entries.bytesTouched() + BYTES_AT_ONCE;
+          for (Digest digest : page.items()) {
+            if (entries.bytesTouched() >= enough
+                || !entries.blocks().drop(shard, digest.name(), Long.MAX_VALUE)) {
+              return Optional.of(last);
+            }
+            entries.delete(shard, digest.name());
+            last = digest.name();
+          }
           return page.through();
         },
         through -> {

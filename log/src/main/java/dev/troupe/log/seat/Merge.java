@@ -131,7 +131,7 @@ final class Merge {
     merges.onDisk(
         this,
         entries -> {
-          answer.newer().forEach(it -> entries.put(shard, entries.get(shard, it.name()).merge(it)));
+          answer.newer().forEach(it -> entries.merge(shard, it));
           return answer.through();
         },
         through -> {

@@ -4,8 +4,10 @@ import dev.troupe.cluster.view.Roster;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,13 @@ public final class Seats {
   /** For each shard, the roster under which it has last merged. */
   private long[] merged = {};
 
+  private final BitSet homes = new BitSet();
+
+  /** The shards that it has merged, and whose blocks it may still lack. */
+  private final BitSet lacking = new BitSet();
+
+  private IntConsumer fetchBlocks = _ -> {};
+
   /** Seats that were taken in this view or earlier were those of a store that is lost. */
   private long lostIn;
 
@@ -52,7 +61,24 @@ public final class Seats {
     for (int shard = 0; shard < shards; shard++) {
       taken[shard] = rosters.get(shard).seatOf(self).map(Roster.Seat::since).orElse(0L);
       merged[shard] = Math.max(merged[shard], next.logsSince());
+      lacking.set(shard, lacking.get(shard) && sitsIn(shard));
+      homes.set(shard, rosters.get(shard).homes().stream().anyMatch(it -> it.node().equals(self)));
     }
+  }
+
+  /** {@code task} is given each shard that has merged, and must lead to {@link #onWhole}. */
+  public void afterEachMerge(IntConsumer task) {
+    fetchBlocks = task;
+  }
+
+  /** It has the blocks that it should have. Returns whether that now holds of all its seats. */
+  public boolean onWhole(int shard) {
+    lacking.clear(shard);
+    return lacking.isEmpty();
+  }
+
+  public boolean isHome(int shard) {
+    return homes.get(shard);
   }
 
   /** It has answered under no later roster than its view's, so a renewal fences off all of them. */
@@ -75,11 +101,11 @@ public final class Seats {
   }
 
   /** Whether it has a seat in this very roster, with the store that took that seat. */
-  boolean serves(int shard, long roster) {
+  public boolean serves(int shard, long roster) {
     return shard < shards() && taken[shard] > lostIn && rosters.get(shard).number() == roster;
   }
 
-  boolean votes(int shard) {
+  public boolean votes(int shard) {
     return taken[shard] > lostIn && merged[shard] >= taken[shard];
   }
 
@@ -90,13 +116,15 @@ public final class Seats {
 
   void onMerged(int shard, long roster) {
     merged[shard] = Math.max(merged[shard], roster);
+    lacking.set(shard);
+    fetchBlocks.accept(shard);
   }
 
   /** The newest view after which any of its groups may take another step. */
   public long settledView() {
     long settled = view == null ? 0 : view.number();
     for (int shard = 0; shard < shards(); shard++) {
-      if (owesMerge(shard)) {
+      if (owesMerge(shard) || (lacking.get(shard) && isHome(shard))) {
         settled = Math.min(settled, lastStep(shard) - 1);
       }
     }

@@ -3,7 +3,6 @@ package dev.troupe.log.store;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
-import dev.troupe.state.disk.Table;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +25,8 @@ public final class Store {
   private static final Logger LOG = LoggerFactory.getLogger(Store.class);
   private static final int BATCH_JOBS = 4096;
   private static final long BATCH_BYTES = 4 << 20;
+  private static final int UNHURRIED_JOBS = 64;
+  private static final long UNHURRIED_BYTES = 1 << 20;
   private static final long HUNG_NANOS = Duration.ofSeconds(20).toNanos();
   private static final Duration BEFORE_REOPENING = Duration.ofSeconds(1);
 
@@ -36,8 +37,10 @@ public final class Store {
   /** Bounded by the askers' windows. */
   private final Deque<Job<?>> waiting = new ArrayDeque<>();
 
+  private final Deque<Job<?>> unhurried = new ArrayDeque<>();
+
   /** Only the batch that is running touches these two. */
-  private @Nullable Table table;
+  private @Nullable Entries entries;
 
   private boolean isDamaged;
 
@@ -59,11 +62,20 @@ public final class Store {
 
   /** Runs one of the two callbacks, as a later step. A job that has failed may yet take effect. */
   public <T> void submit(Function<Entries, T> work, Consumer<T> done, Runnable failed) {
+    add(waiting, new Job<>(work, done, failed));
+  }
+
+  /** The same for reads and repairs. Each sync takes only a few, so commits overtake them. */
+  public <T> void submitUnhurried(Function<Entries, T> work, Consumer<T> done, Runnable failed) {
+    add(unhurried, new Job<>(work, done, failed));
+  }
+
+  private void add(Deque<Job<?>> queue, Job<?> job) {
     if (isResting) {
-      host.execute(failed);
+      host.execute(job.failed());
       return;
     }
-    waiting.add(new Job<>(work, done, failed));
+    queue.add(job);
     if (!isBusy) {
       batchBegan = host.nanoTime();
       isBusy = true;
@@ -78,49 +90,57 @@ public final class Store {
 
   private void runNext() {
     batchBegan = host.nanoTime();
-    isBusy = !waiting.isEmpty();
+    isBusy = !waiting.isEmpty() || !unhurried.isEmpty();
     if (isBusy) {
-      List<Job<?>> batch = waiting.stream().limit(BATCH_JOBS).toList();
-      host.offload(() -> run(batch), this::onSynced, this::onFailed);
+      List<Job<?>> first = waiting.stream().limit(BATCH_JOBS).toList();
+      List<Job<?>> then = unhurried.stream().limit(UNHURRIED_JOBS).toList();
+      host.offload(() -> run(first, then), this::onSynced, this::onFailed);
     }
   }
 
-  private List<Runnable> run(List<Job<?>> batch) {
+  private Batch run(List<Job<?>> first, List<Job<?>> then) {
     try {
-      var entries = new Entries(open());
-      List<Runnable> results = new ArrayList<>(batch.size());
-      for (int i = 0; i < batch.size() && entries.bytesTouched() < BATCH_BYTES; i++) {
-        results.add(batch.get(i).run(entries));
-      }
-      entries.sync();
-      return results;
+      Entries open = open();
+      return new Batch(
+          run(open, first, BATCH_BYTES), run(open, then, UNHURRIED_BYTES), open.sync());
     } catch (StorageException failure) {
-      table = null;
+      entries = null;
       isDamaged |= failure.isDamaged();
       throw failure;
     }
   }
 
-  private Table open() {
+  private static List<Runnable> run(Entries open, List<Job<?>> jobs, long bytes) {
+    long enough = open.bytesTouched() + bytes;
+    List<Runnable> results = new ArrayList<>(jobs.size());
+    for (int i = 0; i < jobs.size() && open.bytesTouched() < enough; i++) {
+      results.add(jobs.get(i).run(open));
+    }
+    return results;
+  }
+
+  private Entries open() {
     if (isDamaged) {
       storage.setAside();
       isDamaged = false;
     }
-    if (table == null) {
-      table = storage.open();
+    if (entries == null) {
+      entries = new Entries(storage.open(), storage.memoryBytes() / 2);
     }
-    return table;
+    return entries;
   }
 
-  private void onSynced(List<Runnable> results) {
-    if (isFailing) {
+  private void onSynced(Batch batch) {
+    if (isFailing && (batch.hasWritten() || !batch.first().isEmpty())) {
       isFailing = false;
       LOG.info("The disk of the logs works again");
     }
-    hasServed = true;
-    results.forEach(_ -> waiting.remove());
+    hasServed |= batch.hasWritten() || !batch.first().isEmpty();
+    batch.first().forEach(_ -> waiting.remove());
+    batch.then().forEach(_ -> unhurried.remove());
     runNext();
-    results.forEach(Runnable::run);
+    batch.first().forEach(Runnable::run);
+    batch.then().forEach(Runnable::run);
   }
 
   private void onFailed(Exception failure) {
@@ -139,10 +159,15 @@ public final class Store {
     isBusy = false;
     isResting = true;
     host.schedule(BEFORE_REOPENING, () -> isResting = false);
-    while (waiting.poll() instanceof Job<?> job) {
-      job.failed().run();
+    for (Deque<Job<?>> queue : List.of(waiting, unhurried)) {
+      while (queue.poll() instanceof Job<?> job) {
+        job.failed().run();
+      }
     }
   }
+
+  /** The results of the jobs of either queue. */
+  private record Batch(List<Runnable> first, List<Runnable> then, boolean hasWritten) {}
 
   private record Job<T>(Function<Entries, T> work, Consumer<T> done, Runnable failed) {
     Runnable run(Entries entries) {

@@ -21,6 +21,6 @@ public record Entry(Bytes name, Ballot promise, Head head) {
   }
 
   public int weight() {
-    return OVERHEAD_BYTES + name.length() + head.state().length();
+    return OVERHEAD_BYTES + name.length() + head.weight();
   }
 }

@@ -45,4 +45,11 @@ public sealed interface LogMessage {
 
   /** A {@link Compare} is refused, for now. */
   record Declined(long id) implements LogMessage {}
+
+  record Asked(long id, int shard, long roster, Question question) implements LogMessage {}
+
+  record Replied(long id, Reply reply) implements LogMessage {}
+
+  /** Whether the sender wants no more records. It holds until the next, or the stream's end. */
+  record Space(boolean isFull) implements LogMessage {}
 }

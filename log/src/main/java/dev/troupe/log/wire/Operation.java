@@ -30,7 +30,7 @@ public sealed interface Operation {
   record Commit(Bytes name, Head head) implements Operation {
     @Override
     public int weight() {
-      return Entry.OVERHEAD_BYTES + name.length() + head.state().length();
+      return Entry.OVERHEAD_BYTES + name.length() + head.weight();
     }
   }
 }

@@ -10,7 +10,7 @@ public sealed interface Verdict {
   record Promised(Head head) implements Verdict {
     @Override
     public int weight() {
-      return Entry.OVERHEAD_BYTES + head.state().length();
+      return Entry.OVERHEAD_BYTES + head.weight();
     }
   }
 

@@ -19,7 +19,7 @@ class AcceptorTest {
   private static final Ballot LOW = new Ballot(1, 9);
   private static final Ballot HIGH = new Ballot(2, -9);
 
-  private final Entries entries = new Entries(new MemoryStorage());
+  private final Entries entries = new Entries(new MemoryStorage(), 0);
 
   @Test
   void aCommitThatArrivesLateLeavesTheHigherHead() {

@@ -20,7 +20,7 @@ import java.util.function.Function;
  * Makes the logs' disks fill up, fail to sync and rot, and bounds how many are lost before the logs
  * are repaired: two while every group has five seats, and otherwise one.
  */
-final class DiskFaults {
+public final class DiskFaults {
   private final Simulation simulation;
   private final Function<SimulatedNode, LogProtocol> protocols;
   private final Set<Machine> everStarted = new LinkedHashSet<>();
@@ -33,26 +33,33 @@ final class DiskFaults {
   private boolean healed;
   private boolean isBeyondThePromise;
 
+  /** For whole nodes that {@link SavingNode} has given logs. */
+  public DiskFaults(Simulation simulation) {
+    this(simulation, node -> node.part(LogProtocol.class));
+  }
+
   DiskFaults(Simulation simulation, Function<SimulatedNode, LogProtocol> protocols) {
     this.simulation = simulation;
     this.protocols = protocols;
   }
 
-  void start() {
+  /** With the load. */
+  public void start() {
     simulation.every(Duration.ofMillis(200), this::look);
     if (simulation.random().nextBoolean()) {
       simulation.every(Duration.ofSeconds(8), this::harmOne);
     }
   }
 
-  void onBoot(SimulatedNode node) {
+  /** For each start of a node. */
+  public void onBoot(SimulatedNode node) {
     if (!everStarted.add(node.machine()) || node.machine().isReplacement()) {
       restarted.add(node.machine().name());
     }
   }
 
   /** Also adds a node if fewer than three are left, since a commit needs three disks. */
-  void onHealed() {
+  public void onHealed() {
     while (simulation.machines().size() < Group.HOMES) {
       simulation.join();
     }
@@ -70,7 +77,7 @@ final class DiskFaults {
   }
 
   /** If so, it counts as lost. */
-  boolean mayLose(Machine machine) {
+  public boolean mayLose(Machine machine) {
     boolean bearsTwo =
         simulation.machines().size() >= Group.SEATS && newestView().isPresent() && allHaveFive();
     boolean bearable = lost.contains(machine.name()) || lost.size() < (bearsTwo ? 2 : 1);
@@ -85,11 +92,16 @@ final class DiskFaults {
    * Runs checks of what is kept. They are void once two disks are lost and, before the repair, a
    * group has shrunk below five, or four seats have restarted and gone on without the fifth.
    */
-  void check(Runnable checks) {
-    review();
-    if (!isBeyondThePromise) {
+  public void check(Runnable checks) {
+    if (isWithinThePromise()) {
       simulation.guard(checks);
     }
+  }
+
+  /** Whether those checks still count. */
+  public boolean isWithinThePromise() {
+    review();
+    return !isBeyondThePromise;
   }
 
   private void review() {
@@ -127,6 +139,7 @@ final class DiskFaults {
               return machine.isRunning()
                   && machine.node().id().equals(member.id())
                   && LogDisk.of(machine).condition() == Condition.SOUND
+                  && protocols.apply(machine.node()).shardsInRepair() == 0
                   && protocols.apply(machine.node()).settledView() >= view.number();
             });
   }

@@ -1,14 +1,27 @@
 package dev.troupe.log.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedStore;
+import dev.troupe.cluster.view.Shards;
+import dev.troupe.log.store.Entries;
+import dev.troupe.log.wire.Entry;
+import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The logs' disk on a simulated machine. */
 public final class LogDisk extends MemoryStorage implements SimulatedStore {
+  private static final int MOST_SHARDS = 512;
+
+  private @Nullable Entries recovered;
+  private long recoveredVersion;
+  private boolean isNearlyFull;
+
   /** The one of a machine. */
   public static LogDisk of(Machine machine) {
     return machine.store(LogDisk.class, LogDisk::new);
@@ -28,12 +41,39 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
     return copy;
   }
 
-  /** The rows that are synced and can be read. */
-  List<byte[]> rows() {
-    List<byte[]> rows = new ArrayList<>();
-    if (condition() != Condition.DAMAGED) {
-      scan(new byte[0], new byte[] {(byte) 0xFF}, (_, row) -> rows.add(row));
+  /** From now on it says so, or not. */
+  public void setNearlyFull(boolean isIt) {
+    isNearlyFull = isIt;
+  }
+
+  @Override
+  public boolean isNearlyFull() {
+    return isNearlyFull;
+  }
+
+  /** The entries that a start would find in what is synced. */
+  List<Entry> entries() {
+    List<Entry> all = new ArrayList<>();
+    for (int shard = 0; shard < MOST_SHARDS; shard++) {
+      recovered().scan(shard, Bytes.EMPTY, all::add);
     }
-    return rows;
+    return all;
+  }
+
+  /** The same for one name. */
+  Entry entry(String name, int shards) {
+    return recovered().get(Shards.of(name, shards), Bytes.copyOf(name.getBytes(UTF_8)));
+  }
+
+  /** What a start would find in what is synced. It must not be synced itself. */
+  Entries recovered() {
+    if (condition() == Condition.DAMAGED) {
+      return new Entries(new MemoryStorage(), 0);
+    }
+    if (recovered == null || recoveredVersion != version()) {
+      recovered = new Entries(this, 0);
+      recoveredVersion = version();
+    }
+    return recovered;
   }
 }

@@ -14,6 +14,8 @@ import dev.troupe.cluster.view.Group;
 import dev.troupe.log.holder.OpenLog;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.simulation.Lineage.Tenure;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
@@ -33,15 +35,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogsScenario implements Scenario {
   private static final int NAMES = 96;
+  private static final int SHARDS = 8;
+  private static final String PREFIX = "kind/";
 
   private final Simulation simulation;
   private final MembershipScenario membership;
   private final DiskFaults disks;
   private final List<Lineage> lineages = new ArrayList<>();
   private final List<List<Writer>> writers = new ArrayList<>();
+
+  /** Empty unless the logs have records. */
+  private final List<Transcript> transcripts = new ArrayList<>();
+
+  private final Readers readers;
   private final int slowness;
   private final BitSet unproven = new BitSet();
   private long lastValue = Lineage.NOTHING;
+  private long lastAuthor;
   private boolean healed;
   private long healedAt = Long.MAX_VALUE;
 
@@ -51,7 +61,7 @@ public final class LogsScenario implements Scenario {
     slowness = simulation.pick(List.of(1, 20, 20));
     disks = new DiskFaults(simulation, node -> node.part(Lag.class).protocol);
     Duration repairAfter = Duration.ofSeconds(simulation.pick(List.of(5, 10, 60)));
-    var setup = new MembershipScenario.Setup(8, repairAfter, Duration.ofMillis(1), true);
+    var setup = new MembershipScenario.Setup(SHARDS, repairAfter, Duration.ofMillis(1), true);
     var tenants =
         new Tenants() {
           @Override
@@ -69,6 +79,23 @@ public final class LogsScenario implements Scenario {
       lineages.add(new Lineage(simulation, "log " + name));
       writers.add(new ArrayList<>());
     }
+    readers = new Readers(simulation, disks, transcripts, PREFIX, SHARDS);
+  }
+
+  /**
+   * The same with records, which must fit a {@link Transcript}. Half of the commits count as posts,
+   * and so need only two disks in a group of three.
+   */
+  public static LogsScenario withRecords(Simulation simulation) {
+    var scenario = new LogsScenario(simulation);
+    for (int name = 0; name < NAMES; name++) {
+      scenario.transcripts.add(new Transcript(simulation, PREFIX + name));
+    }
+    return scenario;
+  }
+
+  private boolean hasRecords() {
+    return !transcripts.isEmpty();
   }
 
   private final class Writer implements OpenLog.Owner {
@@ -80,6 +107,9 @@ public final class LogsScenario implements Scenario {
     private @Nullable Tenure tenure;
     private long value;
     private int lossesBefore;
+    private int copiesOwed = Group.HOMES;
+    private final long offsetOwed;
+    private final long author = ++lastAuthor;
     private boolean isBusy = true;
     private boolean isClosed;
 
@@ -87,8 +117,9 @@ public final class LogsScenario implements Scenario {
       this.node = node;
       this.name = name;
       lineage = lineages.get(name);
-      log = new OpenLog(node.part(Lag.class).protocol.holder, "kind/" + name, this);
+      log = new OpenLog(node.part(Lag.class).protocol.holder, PREFIX + name, this);
       began = simulation.now();
+      offsetOwed = hasRecords() ? transcripts.get(name).last() : 0;
       node.part(Lag.class).execute(log::open);
     }
 
@@ -105,7 +136,33 @@ public final class LogsScenario implements Scenario {
         value = ++lastValue;
         lineage.onProposed(Objects.requireNonNull(tenure), replaced, value);
         Bytes state = Bytes.copyOf(ByteBuffer.allocate(Long.BYTES).putLong(value).array());
-        node.part(Lag.class).execute(() -> log.commit(state));
+        node.part(Lag.class).execute(() -> commit(state));
+      }
+    }
+
+    private void commit(Bytes state) {
+      if (log.head().chain() instanceof Chain chain) {
+        boolean saves = simulation.random().nextBoolean();
+        copiesOwed = saves ? Group.HOMES : 2;
+        long now = node.part(Lag.class).protocol.holder.wallMillis();
+        Chain next = transcripts.get(name).extend(chain, author, now);
+        log.commit(log.head().withState(state).with(next), saves);
+      } else {
+        log.commit(state);
+      }
+    }
+
+    @Override
+    public Head adopt(Head found) {
+      return hasRecords() && found.chain() == null
+          ? found.with(transcripts.get(name).begin())
+          : found;
+    }
+
+    private void confirmRecords() {
+      if (log.head().chain() instanceof Chain chain) {
+        transcripts.get(name).checkReaches(chain.newest().last(), offsetOwed);
+        transcripts.get(name).confirm(chain.epoch(), chain.newest().end());
       }
     }
 
@@ -120,6 +177,7 @@ public final class LogsScenario implements Scenario {
       value = state.length() == 0 ? Lineage.NOTHING : state.asBuffer().getLong();
       tenure = new Tenure(node.toString(), began, simulation.now(), value);
       disks.check(() -> lineage.onOpened(node.toString(), began, value));
+      disks.check(this::confirmRecords);
       isBusy = false;
       if (healed || simulation.random().nextBoolean()) {
         commit();
@@ -132,9 +190,10 @@ public final class LogsScenario implements Scenario {
       disks.check(
           () -> {
             lineage.onAcknowledged(Objects.requireNonNull(tenure), value, began);
+            confirmRecords();
             long copies = disks.everStarted().stream().filter(this::hasValue).count();
             check(
-                copies + disks.losses() - lossesBefore >= Group.HOMES,
+                copies + disks.losses() - lossesBefore >= copiesOwed,
                 "log %d: %d is acknowledged on %d disks",
                 name,
                 value,
@@ -153,9 +212,8 @@ public final class LogsScenario implements Scenario {
     }
 
     private boolean hasValue(Machine machine) {
-      return LogDisk.of(machine).rows().stream()
-          .map(row -> ByteBuffer.wrap(row).getLong(row.length - Long.BYTES))
-          .anyMatch(stored -> lineage.descends(stored, value));
+      Bytes state = LogDisk.of(machine).entry(log.name(), SHARDS).head().state();
+      return state.length() > 0 && lineage.descends(state.asBuffer().getLong(), value);
     }
   }
 
@@ -174,7 +232,7 @@ public final class LogsScenario implements Scenario {
                     new LogProtocol(
                         lagging,
                         LogDisk.of(node.machine()),
-                        Group.HOMES,
+                        SavingNode.SETTINGS,
                         () -> simulation.now() / 1_000_000 + clockError,
                         () -> node.part(Membership.class).renewSeats())));
     membership.boot(node);
@@ -195,6 +253,9 @@ public final class LogsScenario implements Scenario {
   private void act() {
     if (healed || simulation.nodes().isEmpty()) {
       return;
+    }
+    if (hasRecords()) {
+      readers.act();
     }
     double draw = simulation.random().nextDouble();
     int name = (int) (NAMES * draw * draw);
@@ -245,6 +306,9 @@ public final class LogsScenario implements Scenario {
           "%s has not settled: %s",
           node,
           protocol.condition());
+    }
+    if (hasRecords() && disks.isWithinThePromise()) {
+      readers.checkProgress();
     }
   }
 

@@ -8,7 +8,6 @@ import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.log.Persistence;
 import dev.troupe.log.Saved;
-import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.simulation.Lineage.Tenure;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
@@ -71,7 +70,7 @@ public final class SavedScenario implements Scenario {
   /** For one simulation, in half of which silent nodes are soon removed. */
   public SavedScenario(Simulation simulation) {
     this.simulation = simulation;
-    disks = new DiskFaults(simulation, node -> node.part(LogProtocol.class));
+    disks = new DiskFaults(simulation);
     Duration repairAfter = Duration.ofSeconds(simulation.random().nextBoolean() ? 10 : 600);
     cluster = new SimulatedCluster(simulation, repairAfter, this::declare);
     cluster.losesDisksOnlyIf(disks::mayLose);

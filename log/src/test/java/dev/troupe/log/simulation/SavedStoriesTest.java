@@ -176,7 +176,7 @@ class SavedStoriesTest {
     start(3);
     ballastBytes = 200_000;
     IntStream.range(0, 40).forEach(id -> add(0, "large " + id, 1));
-    List<byte[]> before = LogDisk.of(cluster.machine(1)).rows();
+    var before = LogDisk.of(cluster.machine(1)).entries();
 
     cluster.machine(1).kill();
     LogDisk.of(cluster.machine(1)).setAside();
@@ -184,7 +184,7 @@ class SavedStoriesTest {
     cluster.awaitReady();
     simulation.runUntil(TIMEOUT, () -> status(cluster.machine(1)).seatsMerging() == 0);
 
-    assertThat(LogDisk.of(cluster.machine(1)).rows()).hasSameSizeAs(before).hasSize(40);
+    assertThat(LogDisk.of(cluster.machine(1)).entries()).hasSameSizeAs(before).hasSize(40);
   }
 
   @Test
@@ -194,7 +194,7 @@ class SavedStoriesTest {
     IntStream.range(0, 5).forEach(_ -> simulation.join());
     simulation.runFor(ofMinutes(16));
 
-    int rows = simulation.machines().stream().mapToInt(it -> LogDisk.of(it).rows().size()).sum();
+    int rows = simulation.machines().stream().mapToInt(it -> LogDisk.of(it).entries().size()).sum();
     assertThat(rows).isEqualTo(40 * Group.SEATS);
     cluster.machine(0).crash();
     cluster.machine(1).crash();
@@ -243,7 +243,7 @@ class SavedStoriesTest {
   private void saveOnlyOnTheHomes(int asker, String id) {
     add(asker, id, 7);
     cluster.await(counter(asker, id).stop());
-    seats(id).subList(3, 5).forEach(spare -> assertThat(LogDisk.of(spare).rows()).isEmpty());
+    seats(id).subList(3, 5).forEach(spare -> assertThat(LogDisk.of(spare).entries()).isEmpty());
   }
 
   /** The cluster can do without it, also when it restarts. */

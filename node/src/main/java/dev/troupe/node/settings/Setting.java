@@ -32,6 +32,7 @@ public enum Setting {
   MAILBOX_BUDGET_MB("mailbox-budget-mb"),
   RETENTION_MB("retention-mb"),
   RETENTION_S("retention-s"),
+  LOG_DISK_MB("log-disk-mb"),
   // This spares the certificates and some CPU: with 119 peers and 5,000 frames a second, the
   // network's thread took 0.15 cores instead of 0.19 to 0.28. It is off because whoever reaches the
   // port could read the traffic and join. Turn it on only where nobody else can reach the port, as

@@ -30,6 +30,7 @@ public record Settings(
     Optional<Integer> workers,
     Optional<Long> mailboxBudgetBytes,
     Retention retention,
+    long logDiskBytes,
     boolean singleCopy) {
   private static final List<Setting> TLS =
       List.of(Setting.TLS_CERTIFICATE, Setting.TLS_KEY, Setting.TLS_AUTHORITY);
@@ -67,6 +68,9 @@ public record Settings(
         sheet.get(Setting.WORKERS, text -> number(text, 1_024)),
         sheet.get(Setting.MAILBOX_BUDGET_MB, text -> (long) number(text, 1 << 24) << 20),
         retention(sheet),
+        sheet
+            .get(Setting.LOG_DISK_MB, text -> (long) number(text, 1 << 30) << 20)
+            .orElse(Long.MAX_VALUE),
         sheet.get(Setting.UNSAFE_SINGLE_COPY, Settings::flag).orElse(false));
   }
 

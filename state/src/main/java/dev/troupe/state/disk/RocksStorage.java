@@ -293,6 +293,14 @@ public final class RocksStorage implements Storage, Table {
     return memoryBytesInThisJvm();
   }
 
+  /** Compactions need room, and so does what else is on the disk. */
+  @Override
+  public boolean isNearlyFull() {
+    long size = directory.toFile().getTotalSpace();
+    long reserve = Math.clamp(size / 50, Math.min(size / 4, 512 * MIB), 4096 * MIB);
+    return directory.toFile().getUsableSpace() < reserve;
+  }
+
   /** A node with a larger heap has more processes, and so more state. */
   public static long memoryBytesInThisJvm() {
     return Math.max(32 * MIB, Runtime.getRuntime().maxMemory() / 8);

@@ -10,6 +10,11 @@ public interface Storage {
     return true;
   }
 
+  /** Whether its file system has so little room that what can be refused should be. */
+  default boolean isNearlyFull() {
+    return false;
+  }
+
   /** How much memory may hold recent rows, which spares the table most of its work. */
   long memoryBytes();
 

@@ -64,6 +64,7 @@ final class Scenarios {
     all.put("entity-writes", EntityWritesScenario::new);
     all.put("two-writers", TwoWritersScenario::new);
     all.put("logs", LogsScenario::new);
+    all.put("records", LogsScenario::withRecords);
     all.put("saved", SavedScenario::new);
     all.put("notes", SavedScenario::withNotes);
     all.put("topics", TopicsScenario::new);

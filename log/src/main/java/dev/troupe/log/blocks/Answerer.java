@@ -1,0 +1,107 @@
+package dev.troupe.log.blocks;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.log.seat.Seats;
+import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.Store;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Entry;
+import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.LogMessage;
+import dev.troupe.log.wire.LogMessage.Asked;
+import dev.troupe.log.wire.LogMessage.Replied;
+import dev.troupe.log.wire.Question;
+import dev.troupe.log.wire.Reply;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/** Answers the {@linkplain Question questions} that this node's seats are asked. */
+public final class Answerer {
+  private static final int NAMES_A_PAGE = 1024;
+  private static final int BYTES_A_PAGE = 1 << 20;
+
+  /** A small question can have a large answer, so the asker's bounds do not bound these. */
+  private static final long MOST_UNSENT_BYTES = 32 << 20;
+
+  private final Host<LogMessage> host;
+  private final Seats seats;
+  private final Store store;
+  private final Repairs repairs;
+  private final LongSupplier wallMillis;
+
+  public Answerer(
+      Host<LogMessage> host, Seats seats, Store store, Repairs repairs, LongSupplier wallMillis) {
+    this.host = host;
+    this.seats = seats;
+    this.store = store;
+    this.repairs = repairs;
+    this.wallMillis = wallMillis;
+  }
+
+  public void onAsked(NodeId from, Asked asked) {
+    int shard = asked.shard();
+    boolean serves = seats.serves(shard, asked.roster());
+    long now = wallMillis.getAsLong();
+    switch (asked.question()) {
+      case Question.Fetch fetch when host.backlog(from, Lane.BULK) < MOST_UNSENT_BYTES ->
+          answer(from, asked, entries -> entries.blocks().read(shard, fetch, now, serves));
+      case Question.Offer(Entry entry) when serves -> {
+        answer(from, asked, entries -> take(entries, shard, entry));
+        repairs.lookAt(shard, entry.name());
+      }
+      case Question.Names names when serves && seats.votes(shard) ->
+          answer(from, asked, entries -> list(entries, shard, names));
+      default -> reply(from, asked, Questions.NONE);
+    }
+  }
+
+  private static Reply take(Entries entries, int shard, Entry offered) {
+    entries.merge(shard, offered);
+    Chain chain = Objects.requireNonNull(offered.head().chain());
+    return new Reply.Whole(entries.blocks().wholeThrough(shard, offered.name(), chain.epoch()));
+  }
+
+  private static Reply list(Entries entries, int shard, Question.Names names) {
+    List<Entry> found = new ArrayList<>();
+    var progress =
+        new Object() {
+          int count;
+          long bytes;
+          Optional<Bytes> through = Optional.empty();
+        };
+    entries.scan(
+        shard,
+        names.after(),
+        entry -> {
+          if (!entry.name().startsWith(names.prefix())) {
+            return false;
+          }
+          if (entry.head().chain() instanceof Chain chain) {
+            Chain bare = chain.with(chain.newest().withRecords(Bytes.EMPTY));
+            Head head = Head.NONE.with(entry.head().version()).with(bare);
+            found.add(new Entry(entry.name(), entry.promise(), head));
+          }
+          progress.bytes += entry.weight();
+          if (++progress.count >= NAMES_A_PAGE || progress.bytes >= BYTES_A_PAGE) {
+            progress.through = Optional.of(entry.name());
+          }
+          return progress.through.isEmpty();
+        });
+    return new Reply.Named(found, progress.through);
+  }
+
+  private void answer(NodeId to, Asked asked, Function<Entries, Reply> work) {
+    store.submitUnhurried(work, it -> reply(to, asked, it), () -> reply(to, asked, Questions.NONE));
+  }
+
+  private void reply(NodeId to, Asked asked, Reply reply) {
+    host.send(to, Lane.BULK, new Replied(asked.id(), reply));
+  }
+}

@@ -1,0 +1,101 @@
+package dev.troupe.log.blocks;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Roster;
+import dev.troupe.log.wire.Question;
+import dev.troupe.log.wire.Reply;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts one question to a shard's seats, one after another and the homes first, until their replies
+ * are enough. A seat that is slow is passed over, and its reply still counts.
+ */
+final class Canvass<R extends Reply> {
+  private static final Duration PATIENCE = Duration.ofMillis(250);
+
+  private final Host<?> host;
+  private final Questions questions;
+  private final int shard;
+  private final Roster roster;
+  private final Question question;
+  private final Class<R> type;
+  private final Goal<R> goal;
+  private final Deque<NodeId> unasked = new ArrayDeque<>();
+  private final Map<NodeId, R> replies = new LinkedHashMap<>();
+  private Host.@Nullable Scheduled timer;
+  private int awaited;
+  private boolean isOver;
+
+  /**
+   * When to end, and what to do with the replies then.
+   *
+   * @param isMet no other seat need be asked
+   * @param willDo no slow seat need be waited for
+   */
+  record Goal<R>(
+      Predicate<Map<NodeId, R>> isMet,
+      Predicate<Map<NodeId, R>> willDo,
+      Consumer<Map<NodeId, R>> then) {}
+
+  Canvass(
+      Host<?> host,
+      Questions questions,
+      int shard,
+      Roster roster,
+      Question question,
+      Class<R> type,
+      Goal<R> goal) {
+    this.host = host;
+    this.questions = questions;
+    this.shard = shard;
+    this.roster = roster;
+    this.question = question;
+    this.type = type;
+    this.goal = goal;
+    for (Roster.Seat seat : roster.seats()) {
+      if (seat.node().equals(host.self().id()) && roster.homes().contains(seat)) {
+        unasked.addFirst(seat.node());
+      } else {
+        unasked.addLast(seat.node());
+      }
+    }
+  }
+
+  void start() {
+    goOn();
+  }
+
+  private void goOn() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    if (goal.isMet().test(replies)
+        || (unasked.isEmpty() && (awaited == 0 || goal.willDo().test(replies)))) {
+      isOver = true;
+      goal.then().accept(replies);
+    } else if (unasked.poll() instanceof NodeId next) {
+      awaited++;
+      questions.ask(next, shard, roster.number(), question, reply -> onReply(next, reply));
+      timer = host.schedule(PATIENCE, this::goOn);
+    }
+  }
+
+  private void onReply(NodeId from, Reply reply) {
+    awaited--;
+    if (!isOver) {
+      if (type.isInstance(reply)) {
+        replies.put(from, type.cast(reply));
+      }
+      goOn();
+    }
+  }
+}

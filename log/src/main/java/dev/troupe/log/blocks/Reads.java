@@ -1,0 +1,240 @@
+package dev.troupe.log.blocks;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Roster;
+import dev.troupe.cluster.view.Shards;
+import dev.troupe.log.seat.Seats;
+import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Entry;
+import dev.troupe.log.wire.Question;
+import dev.troupe.log.wire.Question.Fetch;
+import dev.troupe.log.wire.Reply.Fetched;
+import dev.troupe.log.wire.Reply.Named;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+
+/** Reads of records, and of a kind's names, which need no holder. A few run at a time. */
+public final class Reads {
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
+  private static final int AT_ONCE = 256;
+
+  /** Consecutive blocks, of which the first has the record after {@code after}, or none. */
+  public record Found(long after, List<Block> blocks) {}
+
+  /**
+   * The highest entry of a name among a majority, without its state and records.
+   *
+   * @param isDecided whether its newest block is surely in the log
+   */
+  public record Listed(Entry entry, boolean isDecided) {}
+
+  private final Host<?> host;
+  private final Seats seats;
+  private final Questions questions;
+
+  /** Bounded by their patience. */
+  private final Deque<Read<?>> waiting = new ArrayDeque<>();
+
+  private int running;
+
+  public Reads(Host<?> host, Seats seats, Questions questions) {
+    this.host = host;
+    this.seats = seats;
+    this.questions = questions;
+  }
+
+  /** It passes over records that are gone, and finds no block only if all are. */
+  public void fetch(String name, Fetch fetch, CompletableFuture<Found> result) {
+    add(new Fetching(name, fetch, result));
+  }
+
+  /** Lists the names of a shard that have a chain. */
+  public void list(int shard, Bytes prefix, CompletableFuture<List<Listed>> result) {
+    add(new Listing(shard, prefix, result));
+  }
+
+  private void add(Read<?> read) {
+    waiting.add(read);
+    startMore();
+  }
+
+  private void startMore() {
+    while (running < AT_ONCE && waiting.poll() instanceof Read<?> read) {
+      if (!read.result.isDone()) {
+        running++;
+        host.execute(read::goOn);
+      }
+    }
+  }
+
+  private abstract class Read<T> {
+    private final CompletableFuture<T> result;
+    private final Host.Scheduled timeout;
+
+    Read(CompletableFuture<T> result) {
+      this.result = result;
+      String why = "Too few of the log's seats have answered within " + PATIENCE.toSeconds() + " s";
+      timeout =
+          host.schedule(PATIENCE, () -> result.completeExceptionally(new TimeoutException(why)));
+    }
+
+    abstract void ask();
+
+    final void goOn() {
+      if (result.isDone()) {
+        end();
+      } else if (seats.shards() == 0) {
+        goOnLater();
+      } else {
+        ask();
+      }
+    }
+
+    final void goOnLater() {
+      host.schedule(BETWEEN_TRIES, this::goOn);
+    }
+
+    final void complete(T value) {
+      end();
+      result.complete(value);
+    }
+
+    private void end() {
+      timeout.cancel();
+      running--;
+      startMore();
+    }
+  }
+
+  private final class Fetching extends Read<Found> {
+    private final String name;
+    private Fetch fetch;
+
+    Fetching(String name, Fetch fetch, CompletableFuture<Found> result) {
+      super(result);
+      this.name = name;
+      this.fetch = fetch;
+    }
+
+    @Override
+    void ask() {
+      if (fetch.after() >= fetch.through() || fetch.known().author() == Block.NOBODY) {
+        complete(new Found(Math.max(fetch.after(), fetch.through()), List.of()));
+        return;
+      }
+      int shard = Shards.of(name, seats.shards());
+      var goal =
+          new Canvass.Goal<Fetched>(
+              it -> theNext(it).isPresent(), this::isNextGone, this::onReplies);
+      new Canvass<>(host, questions, shard, seats.roster(shard), fetch, Fetched.class, goal)
+          .start();
+    }
+
+    private void onReplies(Map<NodeId, Fetched> replies) {
+      boolean skips = theNext(replies).isEmpty() && isNextGone(replies);
+      if (skips) {
+        fetch =
+            fetch.above(replies.values().stream().mapToLong(this::resumesAt).min().orElseThrow());
+      }
+      Optional<List<Block>> next = theNext(replies);
+      if (next.isPresent()) {
+        complete(new Found(Math.max(fetch.after(), next.get().getFirst().after()), next.get()));
+      } else if (skips) {
+        goOn();
+      } else {
+        goOnLater();
+      }
+    }
+
+    private Optional<List<Block>> theNext(Map<NodeId, Fetched> replies) {
+      return replies.values().stream().map(Fetched::blocks).filter(this::areNext).findFirst();
+    }
+
+    private boolean areNext(List<Block> blocks) {
+      return !blocks.isEmpty()
+          && (blocks.getFirst().after() <= fetch.after()
+              || blocks.getFirst().previous() == Block.NOBODY);
+    }
+
+    private boolean isNextGone(Map<NodeId, Fetched> replies) {
+      return replies.values().stream().anyMatch(reply -> reply.goneThrough() > fetch.after());
+    }
+
+    private long resumesAt(Fetched reply) {
+      if (reply.goneThrough() > fetch.after()) {
+        return reply.goneThrough();
+      }
+      return reply.blocks().isEmpty() ? Long.MAX_VALUE : reply.blocks().getFirst().after();
+    }
+  }
+
+  private final class Listing extends Read<List<Listed>> {
+    private final int shard;
+    private final Bytes prefix;
+    private final List<Listed> all = new ArrayList<>();
+    private Bytes after;
+
+    Listing(int shard, Bytes prefix, CompletableFuture<List<Listed>> result) {
+      super(result);
+      this.shard = shard;
+      this.prefix = prefix;
+      after = prefix;
+    }
+
+    @Override
+    void ask() {
+      Roster roster = seats.roster(shard);
+      var goal =
+          new Canvass.Goal<Named>(
+              replies -> replies.size() >= roster.majority(),
+              _ -> false,
+              replies -> {
+                if (replies.size() >= roster.majority()) {
+                  onPages(replies.values());
+                } else {
+                  goOnLater();
+                }
+              });
+      var names = new Question.Names(prefix, after);
+      new Canvass<>(host, questions, shard, roster, names, Named.class, goal).start();
+    }
+
+    private void onPages(Collection<Named> pages) {
+      Optional<Bytes> through =
+          pages.stream().flatMap(page -> page.through().stream()).min(Comparator.naturalOrder());
+      var byName = new TreeMap<Bytes, List<Entry>>();
+      for (Named page : pages) {
+        page.entries()
+            .forEach(it -> byName.computeIfAbsent(it.name(), _ -> new ArrayList<>()).add(it));
+      }
+      for (List<Entry> entries :
+          through.map(it -> byName.headMap(it, true)).orElse(byName).values()) {
+        Entry highest = entries.stream().reduce(Entry::merge).orElseThrow();
+        var version = highest.head().version();
+        long holding = entries.stream().filter(it -> it.head().version().equals(version)).count();
+        all.add(
+            new Listed(
+                highest, holding == pages.size() && highest.promise().equals(version.ballot())));
+      }
+      if (through.isPresent()) {
+        after = through.get();
+        goOn();
+      } else {
+        complete(all);
+      }
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.troupe.log.blocks;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Roster;
+import dev.troupe.log.seat.Seats;
+import dev.troupe.log.store.Blocks;
+import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.Store;
+import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Entry;
+import dev.troupe.log.wire.Question;
+import dev.troupe.log.wire.Question.Fetch;
+import dev.troupe.log.wire.Reply;
+import dev.troupe.log.wire.Reply.Fetched;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * One attempt to bring one name's blocks home. A home fills its gaps from any seat. A spare offers
+ * its head to the homes, and drops what all of them have.
+ *
+ * <p><b>Invariant:</b> a home gives a gap up only if another seat says that it is gone, or if no
+ * seat has it. Those answers count under one roster, in which no spare drops what this home lacks.
+ */
+final class Repair {
+  /** So many gaps it fills before other names have their turn. */
+  private static final int MOST_STEPS = 32;
+
+  interface Done {
+    /** If not {@code isComplete}, it is to be tried again. */
+    void accept(long wholeThrough, boolean isComplete);
+  }
+
+  private final Host<?> host;
+  private final Seats seats;
+  private final Store store;
+  private final Questions questions;
+  private final int shard;
+  private final Bytes name;
+  private final Done done;
+  private final Roster roster;
+  private long wholeThrough = -1;
+  private int steps;
+
+  Repair(
+      Host<?> host,
+      Seats seats,
+      Store store,
+      Questions questions,
+      int shard,
+      Bytes name,
+      Done done) {
+    this.host = host;
+    this.seats = seats;
+    this.store = store;
+    this.questions = questions;
+    this.shard = shard;
+    this.name = name;
+    this.done = done;
+    roster = seats.roster(shard);
+  }
+
+  void start() {
+    if (seats.isHome(shard)) {
+      onDisk(entries -> entries.blocks().lackOf(shard, name), this::onLack);
+    } else {
+      onDisk(entries -> entries.get(shard, name), this::offer);
+    }
+  }
+
+  private void onLack(Blocks.Lack lack) {
+    wholeThrough = lack.wholeThrough();
+    if (wholeThrough == Long.MAX_VALUE) {
+      done.accept(wholeThrough, true);
+    } else if (++steps > MOST_STEPS) {
+      giveUp();
+    } else if (lack.gap() instanceof Fetch gap) {
+      var goal =
+          new Canvass.Goal<Fetched>(
+              replies -> !blocksIn(replies).isEmpty(),
+              replies -> goneThrough(replies) > gap.after(),
+              replies -> onFetched(gap, replies));
+      new Canvass<>(host, questions, shard, roster, gap, Fetched.class, goal).start();
+    } else {
+      onDisk(entries -> entries.blocks().lackOf(shard, name), this::onLack);
+    }
+  }
+
+  private void onFetched(Fetch gap, Map<NodeId, Fetched> replies) {
+    List<Block> found = blocksIn(replies);
+    long gone =
+        !found.isEmpty() ? 0 : haveAllReplied(replies) ? gap.through() : goneThrough(replies);
+    if (found.isEmpty() && gone <= gap.after()) {
+      giveUp();
+      return;
+    }
+    onDisk(
+        entries -> {
+          entries.blocks().onFetched(shard, gap, found, gone);
+          return entries.blocks().lackOf(shard, name);
+        },
+        this::onLack);
+  }
+
+  private boolean haveAllReplied(Map<NodeId, Fetched> replies) {
+    return roster.seats().stream()
+        .allMatch(
+            seat ->
+                seat.declared()
+                    || (replies.get(seat.node()) instanceof Fetched it && it.isOfRoster()));
+  }
+
+  private static List<Block> blocksIn(Map<NodeId, Fetched> replies) {
+    return replies.values().stream().flatMap(reply -> reply.blocks().stream()).toList();
+  }
+
+  private static long goneThrough(Map<NodeId, Fetched> replies) {
+    return replies.values().stream().mapToLong(Fetched::goneThrough).max().orElse(0);
+  }
+
+  private void offer(Entry entry) {
+    if (!(entry.head().chain() instanceof Chain chain)) {
+      done.accept(wholeThrough, true);
+      return;
+    }
+    long filedThrough = chain.newest().after();
+    List<Long> needless = new ArrayList<>();
+    Consumer<Reply> onReply =
+        reply -> {
+          needless.add(reply instanceof Reply.Whole(long through) ? through : -1L);
+          if (needless.size() == roster.homes().size()) {
+            long through = Math.min(Collections.min(needless), chain.newest().last());
+            drop(through, through >= filedThrough);
+          }
+        };
+    for (Roster.Seat home : roster.homes()) {
+      questions.ask(home.node(), shard, roster.number(), new Question.Offer(entry), onReply);
+    }
+  }
+
+  private void drop(long through, boolean isAll) {
+    onDisk(
+        entries -> entries.blocks().drop(shard, name, through),
+        isDone -> {
+          if (isDone) {
+            done.accept(wholeThrough, isAll);
+          } else {
+            drop(through, isAll);
+          }
+        });
+  }
+
+  private <T> void onDisk(Function<Entries, T> work, Consumer<T> then) {
+    if (seats.serves(shard, roster.number())) {
+      store.submitUnhurried(work, then, this::giveUp);
+    } else {
+      host.execute(this::giveUp);
+    }
+  }
+
+  private void giveUp() {
+    done.accept(wholeThrough, false);
+  }
+}

@@ -1,0 +1,215 @@
+package dev.troupe.log.blocks;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Roster;
+import dev.troupe.log.seat.Seats;
+import dev.troupe.log.store.Store;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Entry;
+import dev.troupe.process.Bytes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Decides which names get a {@link Repair}, and runs a few at a time: all of a shard after each
+ * merge, and then those of which a home has missed a commit, or a spare has taken one.
+ *
+ * <p><b>Invariant:</b> a home has settled only once it has every block below the heads that it has
+ * merged. So a group loses no seat that has a block which its homes lack.
+ */
+public final class Repairs {
+  private static final int AT_ONCE = 64;
+  private static final int NAMES_A_PAGE = 256;
+  private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(500);
+
+  private final Host<?> host;
+  private final Seats seats;
+  private final Store store;
+  private final Questions questions;
+  private final Runnable onProgress;
+
+  /** Those that have something to do. */
+  private final Map<Integer, Shard> shards = new TreeMap<>();
+
+  private final SequencedSet<Shard> due = new LinkedHashSet<>();
+  private int running;
+  private boolean isRoundDue;
+
+  /** {@code onProgress} runs now and then, and when the last seat has settled. */
+  public Repairs(Host<?> host, Seats seats, Store store, Questions questions, Runnable onProgress) {
+    this.host = host;
+    this.seats = seats;
+    this.store = store;
+    this.questions = questions;
+    this.onProgress = onProgress;
+  }
+
+  /** How many shards have blocks on their way home. */
+  public int shardsInRepair() {
+    return shards.size();
+  }
+
+  public void onMerged(int number) {
+    Shard shard = shard(number);
+    shard.owed.clear();
+    list(shard, ++shard.listings, Bytes.EMPTY);
+  }
+
+  /** This seat has stored a commit, or may have. */
+  public void onCommit(int shard, Bytes name, boolean mayLack) {
+    if (mayLack || !seats.isHome(shard)) {
+      lookAt(shard, name);
+    }
+  }
+
+  void lookAt(int shard, Bytes name) {
+    shard(shard).later.add(name);
+  }
+
+  private Shard shard(int number) {
+    if (!isRoundDue) {
+      isRoundDue = true;
+      host.schedule(BETWEEN_ROUNDS, this::beginRound);
+    }
+    return shards.computeIfAbsent(number, Shard::new);
+  }
+
+  private void list(Shard shard, int listing, Bytes after) {
+    if (listing != shard.listings) {
+      return;
+    }
+    shard.isListing = true;
+    store.submitUnhurried(
+        entries -> {
+          List<Listed> page = new ArrayList<>();
+          entries.scan(
+              shard.number, after, it -> page.add(Listed.of(it)) && page.size() < NAMES_A_PAGE);
+          return page;
+        },
+        page -> onListed(shard, listing, page),
+        () -> host.schedule(BETWEEN_ROUNDS, () -> list(shard, listing, after)));
+  }
+
+  private void onListed(Shard shard, int listing, List<Listed> page) {
+    if (listing != shard.listings) {
+      return;
+    }
+    for (Listed listed : page) {
+      if (listed.hasChain()) {
+        shard.now.add(listed.name());
+        shard.owed.put(listed.name(), listed.filedThrough());
+      }
+    }
+    if (page.size() == NAMES_A_PAGE) {
+      list(shard, listing, page.getLast().name());
+    } else {
+      shard.isListing = false;
+      settleIfWhole(shard);
+    }
+    due.add(shard);
+    startMore();
+  }
+
+  private void beginRound() {
+    shards.values().removeIf(Shard::isIdle);
+    for (Shard shard : shards.values()) {
+      shard.now.addAll(shard.later);
+      shard.later.clear();
+      due.add(shard);
+    }
+    isRoundDue = !shards.isEmpty();
+    if (isRoundDue) {
+      host.schedule(BETWEEN_ROUNDS, this::beginRound);
+    }
+    startMore();
+    onProgress.run();
+  }
+
+  private void startMore() {
+    while (running < AT_ONCE && !due.isEmpty()) {
+      Shard shard = due.removeFirst();
+      if (!seats.sitsIn(shard.number)) {
+        shard.now.clear();
+      } else if (!shard.now.isEmpty() && mayHelp(shard.number)) {
+        due.add(shard);
+        start(shard, shard.now.removeFirst());
+      }
+    }
+  }
+
+  /** A spare can drop nothing while a home is away. */
+  private boolean mayHelp(int shard) {
+    return seats.isHome(shard)
+        || seats.roster(shard).homes().stream().map(Roster.Seat::node).allMatch(questions::reaches);
+  }
+
+  private void start(Shard shard, Bytes name) {
+    if (!shard.running.add(name)) {
+      shard.later.add(name);
+      return;
+    }
+    running++;
+    int listing = shard.listings;
+    Repair.Done done =
+        (wholeThrough, isComplete) -> {
+          running--;
+          shard.running.remove(name);
+          if (!isComplete) {
+            shard.later.add(name);
+          }
+          if (listing == shard.listings
+              && shard.owed.get(name) instanceof Long owed
+              && wholeThrough >= owed) {
+            shard.owed.remove(name);
+            settleIfWhole(shard);
+          }
+          startMore();
+        };
+    new Repair(host, seats, store, questions, shard.number, name, done).start();
+  }
+
+  private void settleIfWhole(Shard shard) {
+    if (!shard.isListing
+        && (shard.owed.isEmpty() || !seats.isHome(shard.number))
+        && seats.onWhole(shard.number)) {
+      onProgress.run();
+    }
+  }
+
+  private record Listed(Bytes name, boolean hasChain, long filedThrough) {
+    static Listed of(Entry entry) {
+      return entry.head().chain() instanceof Chain chain
+          ? new Listed(entry.name(), true, chain.newest().after())
+          : new Listed(entry.name(), false, 0);
+    }
+  }
+
+  private static final class Shard {
+    final int number;
+    final SequencedSet<Bytes> now = new LinkedHashSet<>();
+    final Set<Bytes> later = new LinkedHashSet<>();
+    final Set<Bytes> running = new HashSet<>();
+
+    /** For each name, the offset up to which a home must be whole before it has settled. */
+    final Map<Bytes, Long> owed = new LinkedHashMap<>();
+
+    int listings;
+    boolean isListing;
+
+    Shard(int number) {
+      this.number = number;
+    }
+
+    boolean isIdle() {
+      return !isListing && now.isEmpty() && later.isEmpty() && running.isEmpty();
+    }
+  }
+}

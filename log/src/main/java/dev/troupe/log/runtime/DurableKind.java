@@ -1,0 +1,147 @@
+package dev.troupe.log.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.troupe.log.Saved;
+import dev.troupe.log.blocks.Reads;
+import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Question.Fetch;
+import dev.troupe.names.resource.Ownership;
+import dev.troupe.process.Bytes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One kind of process whose logs have records. Reads work on any node. Their futures complete on
+ * the log's thread, or fail after 5 s with a {@code TimeoutException}. Thread-safe.
+ */
+public final class DurableKind<S> {
+  /** More than that is for ever, and sums of it do not overflow. */
+  private static final long UNLIMITED = 1L << 56;
+
+  private static final int KEYS_AT_ONCE = 8192;
+
+  private final Site site;
+  private final String kind;
+  private final SavedKind<S> saved;
+  private final long keptMillis;
+  private final long keptBytes;
+
+  DurableKind(Site site, String kind, SavedKind<S> saved, Duration age, long bytes) {
+    this.site = site;
+    this.kind = kind;
+    this.saved = saved;
+    keptMillis = age.compareTo(Duration.ofMillis(UNLIMITED)) > 0 ? UNLIMITED : age.toMillis();
+    keptBytes = Math.clamp(bytes, 1, UNLIMITED);
+  }
+
+  /** Opens the log of a name that was won. A new log's first record will follow {@code start}. */
+  public HeldLog open(Ownership ownership, long start, HeldLog.Listener listener) {
+    var log = new HeldLog(site, kind, ownership, new Tail(start, keptMillis, keptBytes, listener));
+    log.open();
+    return log;
+  }
+
+  /** Inside the new process. */
+  public Saved<S> saved(HeldLog log) {
+    return new SavedRun<>(saved, log);
+  }
+
+  /**
+   * The next records above {@code after} and up to {@code through}: at least one, if any is left.
+   */
+  public CompletableFuture<Records> read(
+      String id, Tip tip, long after, long through, int enoughBytes) {
+    return read(id, tip, after, Math.min(through, tip.last()), enoughBytes, false);
+  }
+
+  /** The records with a key, within a span of the newest, oldest first and without payloads. */
+  public CompletableFuture<List<LogRecord>> recentKeys(String id, Tip tip, Duration span) {
+    return keysBelow(id, tip, span, tip.last(), new ArrayList<>());
+  }
+
+  /** None until the cluster has agreed to use logs. */
+  public int shards() {
+    return site.protocol.shards();
+  }
+
+  /** The kind's logs in one shard, by id. */
+  public CompletableFuture<List<Listed>> list(int shard) {
+    Objects.checkIndex(shard, shards());
+    Bytes prefix = bytesOf(HeldLog.nameOf(kind, ""));
+    var found = new CompletableFuture<List<Reads.Listed>>();
+    site.post(() -> site.protocol.reads.list(shard, prefix, found));
+    return found.thenApply(all -> all.stream().map(it -> listed(prefix.length(), it)).toList());
+  }
+
+  private CompletableFuture<Records> read(
+      String id, Tip tip, long after, long through, int enoughBytes, boolean keysOnly) {
+    String name = HeldLog.nameOf(kind, id);
+    var fetch = new Fetch(bytesOf(name), tip.epoch, tip.end, after, through, enoughBytes, keysOnly);
+    var found = new CompletableFuture<Reads.Found>();
+    site.post(() -> site.protocol.reads.fetch(name, fetch, found));
+    return found.thenApply(it -> recordsIn(it, through));
+  }
+
+  private CompletableFuture<List<LogRecord>> keysBelow(
+      String id, Tip tip, Duration span, long through, List<LogRecord> newestFirst) {
+    long after = Math.max(0, through - KEYS_AT_ONCE);
+    return keysBetween(id, tip, after, through, new ArrayList<>())
+        .thenCompose(
+            page -> {
+              newestFirst.addAll(page.reversed());
+              long since =
+                  newestFirst.isEmpty() ? 0 : newestFirst.getFirst().timeMillis() - span.toMillis();
+              if (page.size() == KEYS_AT_ONCE && page.getFirst().timeMillis() >= since) {
+                return keysBelow(id, tip, span, after, newestFirst);
+              }
+              newestFirst.removeIf(it -> it.key() == 0 || it.timeMillis() < since);
+              return CompletableFuture.completedFuture(newestFirst.reversed());
+            });
+  }
+
+  private CompletableFuture<List<LogRecord>> keysBetween(
+      String id, Tip tip, long after, long through, List<LogRecord> found) {
+    return read(id, tip, after, through, Integer.MAX_VALUE, true)
+        .thenCompose(
+            records -> {
+              found.addAll(records.all());
+              return records.last() >= through
+                  ? CompletableFuture.completedFuture(found)
+                  : keysBetween(id, tip, records.last(), through, found);
+            });
+  }
+
+  private static Records recordsIn(Reads.Found found, long through) {
+    List<LogRecord> all = new ArrayList<>();
+    for (Block block : found.blocks()) {
+      block.forEach(
+          (offset, key, bytes, from, length) -> {
+            if (offset > found.after() && offset <= through) {
+              all.add(
+                  new LogRecord(
+                      offset, block.timeMillis(), key, Bytes.copyOf(bytes, from, length)));
+            }
+          });
+    }
+    return new Records(found.after(), List.copyOf(all));
+  }
+
+  private static Listed listed(int prefixBytes, Reads.Listed found) {
+    byte[] name = found.entry().name().toArray();
+    Chain chain = Objects.requireNonNull(found.entry().head().chain());
+    Block newest = chain.newest();
+    return new Listed(
+        new String(name, prefixBytes, name.length - prefixBytes, UTF_8),
+        new Tip(chain, found.isDecided() ? newest.end() : newest.start()),
+        newest.last());
+  }
+
+  private static Bytes bytesOf(String name) {
+    return Bytes.copyOf(name.getBytes(UTF_8));
+  }
+}

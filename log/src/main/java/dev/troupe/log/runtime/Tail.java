@@ -1,0 +1,90 @@
+package dev.troupe.log.runtime;
+
+import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Buffers;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Epoch;
+import dev.troupe.process.Bytes;
+import java.nio.ByteBuffer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The records of a held log that wait for a commit. Its {@link HeldLog} guards it. */
+final class Tail {
+  final HeldLog.Listener listener;
+  private final long keptMillis;
+  private final long keptBytes;
+  private @Nullable ByteBuffer records;
+  private int releasedBytes;
+  private long released;
+  private long last;
+  private long bookmark;
+  private long author;
+
+  Tail(long start, long keptMillis, long keptBytes, HeldLog.Listener listener) {
+    this.keptMillis = keptMillis;
+    this.keptBytes = keptBytes;
+    this.listener = listener;
+    last = start;
+  }
+
+  /** What an opening commits, given what it has found. */
+  Chain adopt(@Nullable Chain found, long era, RandomGenerator random) {
+    author = random.nextLong() | 1;
+    if (found == null) {
+      var first = new Epoch(random.nextLong(), era, 0, last);
+      return new Chain(first, random.nextLong(), keptMillis, keptBytes, last, Block.origin(last));
+    }
+    Epoch epoch = found.epoch();
+    if (epoch.era() != era) {
+      epoch = new Epoch(random.nextLong(), era, epoch.number() + 1, found.newest().last());
+    }
+    return new Chain(
+        epoch, found.keySeed(), keptMillis, keptBytes, found.bookmark(), found.newest());
+  }
+
+  void onOpened(Chain chain) {
+    released = last = chain.newest().last();
+    bookmark = chain.bookmark();
+  }
+
+  long append(long key, byte[] bytes, int from, int length) {
+    records = Buffers.withRoom(records, Block.RECORD_HEADER_BYTES + length);
+    Block.putRecord(records, key, bytes, from, length);
+    return ++last;
+  }
+
+  void release() {
+    released = last;
+    releasedBytes = bytes();
+  }
+
+  boolean hasReleased() {
+    return releasedBytes > 0;
+  }
+
+  int bytes() {
+    return records == null ? 0 : records.position();
+  }
+
+  void mark(long offset) {
+    bookmark = Math.max(bookmark, offset);
+  }
+
+  long bookmark() {
+    return bookmark;
+  }
+
+  /** Takes all that is released, as the block that follows the acknowledged ones. */
+  Chain extend(Chain acknowledged, long nowMillis) {
+    Bytes taken = Bytes.EMPTY;
+    if (records != null && releasedBytes > 0) {
+      taken = Bytes.copyOf(records.array(), records.arrayOffset(), releasedBytes);
+      records = bytes() == releasedBytes ? null : records.flip().position(releasedBytes).compact();
+      releasedBytes = 0;
+    }
+    Block newest = acknowledged.newest();
+    int count = Math.toIntExact(released - newest.last());
+    return acknowledged.with(bookmark, newest.next(author, count, nowMillis, taken));
+  }
+}

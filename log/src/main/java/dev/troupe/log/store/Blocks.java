@@ -1,0 +1,364 @@
+package dev.troupe.log.store;
+
+import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Entry;
+import dev.troupe.log.wire.Epoch;
+import dev.troupe.log.wire.Mark;
+import dev.troupe.log.wire.Question.Fetch;
+import dev.troupe.log.wire.Reply.Fetched;
+import dev.troupe.process.Bytes;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The blocks on one disk. A block leaves its head when the next one comes, and is <em>filed</em> if
+ * that vouches for it. If this seat has missed the commits that would tell, it is kept as a stray.
+ *
+ * <p><b>Invariant:</b> a filed block is acknowledged, so any seat may hand it out, whether or not
+ * it votes. A stray, or a head's block, is handed out only to one who vouches for it.
+ */
+public final class Blocks {
+  /** A run is written once it is this large. */
+  private static final int RUN_BYTES = 32 << 10;
+
+  /** What one call reads, at about the most. Commits wait behind it. */
+  private static final int EFFORT_BYTES = 512 << 10;
+
+  private static final int REPAIR_BYTES = 128 << 10;
+  private static final int EXPIRED_AT_ONCE = 64;
+
+  /**
+   * What a name lacks.
+   *
+   * @param wholeThrough the largest offset if it lacks nothing
+   * @param gap what to ask for, or null if none was found in time
+   */
+  public record Lack(long wholeThrough, @Nullable Fetch gap) {}
+
+  private final Entries entries;
+  private final Draft draft;
+
+  Blocks(Entries entries, Draft draft) {
+    this.entries = entries;
+    this.draft = draft;
+  }
+
+  /** Gives a slot its next entry. */
+  void onChange(Slot slot, Entry next) {
+    Chain before = slot.entry.head().chain();
+    Chain chain = next.head().chain();
+    slot.entry = next;
+    if (before == null) {
+      return;
+    }
+    long shared = chain == null ? 0 : chain.epoch().sharedThrough(before.epoch());
+    boolean hasChangedRows = shared < Math.max(slot.top, slot.whole);
+    if (hasChangedRows) {
+      forgetAbove(slot, shared);
+    }
+    if (chain != null && before.newest().count() > 0) {
+      hasChangedRows |= onReplaced(slot, before.newest(), chain);
+    }
+    if (hasChangedRows) {
+      entries.write(slot);
+    }
+  }
+
+  /** Returns whether it has changed a row. */
+  private boolean onReplaced(Slot slot, Block old, Chain chain) {
+    Block newest = chain.newest();
+    if (newest.start().vouchesFor(old)) {
+      return old.last() > slot.top && file(slot, old);
+    }
+    if (old.hasRecords() && old.last() < newest.after()) {
+      byte[] row = Rows.written(Rows.put(ByteBuffer.allocate(old.weight()), old));
+      draft.put(Rows.strayKey(slot.shard, slot.name, old.end()), row);
+      slot.onKept(old);
+      slot.top = Math.max(slot.top, old.last());
+      return true;
+    }
+    if (!newest.hasRecords() && newest.end().equals(old.end())) {
+      setNewest(slot, chain, old); // It has expired by another seat's clock only.
+    }
+    return false;
+  }
+
+  /** Returns whether it has changed a row. */
+  private boolean file(Slot slot, Block block) {
+    boolean endsRun =
+        slot.run != null && (slot.runLast != block.after() || slot.run.position() >= RUN_BYTES);
+    if (endsRun) {
+      slot.writeRun(draft);
+    }
+    if (block.hasRecords()) {
+      slot.addToRun(block);
+    }
+    slot.top = Math.max(slot.top, block.last());
+    if (follows(slot, block)) {
+      slot.whole = Math.max(slot.whole, block.last());
+    }
+    return endsRun;
+  }
+
+  /** Files what {@link #lackOf} has asked for, and gives up what is missing up to an offset. */
+  public void onFetched(int shard, Fetch asked, List<Block> found, long goneThrough) {
+    Slot slot = entries.slot(shard, asked.name());
+    if (isOf(slot, asked.epoch())) {
+      slot.writeRun(draft);
+      slot.whole = Math.max(slot.whole, Math.min(goneThrough, asked.through()));
+      found.stream().filter(it -> it.last() > slot.whole).forEach(it -> file(slot, it));
+      entries.write(slot);
+    }
+  }
+
+  /** Up to this offset it needs none of the blocks that a seat in this epoch has. */
+  public long wholeThrough(int shard, Bytes name, Epoch epoch) {
+    Slot slot = entries.slot(shard, name);
+    if (!(slot.entry.head().chain() instanceof Chain chain)) {
+      return 0;
+    }
+    long whole = wholeThrough(slot, chain);
+    return whole >= chain.epoch().sharedThrough(epoch) ? Long.MAX_VALUE : whole;
+  }
+
+  /** Whether {@link #lackOf} has anything to do. It reads no blocks. */
+  public boolean mayLack(int shard, Bytes name) {
+    Slot slot = entries.slot(shard, name);
+    return slot.entry.head().chain() instanceof Chain chain && !follows(slot, chain.newest());
+  }
+
+  /** Looks for the name's lowest gap. */
+  public Lack lackOf(int shard, Bytes name) {
+    Slot slot = entries.slot(shard, name);
+    long enough = draft.bytesTouched() + EFFORT_BYTES;
+    while (slot.entry.head().chain() instanceof Chain chain && !follows(slot, chain.newest())) {
+      if (draft.bytesTouched() >= enough) {
+        return new Lack(slot.whole, null);
+      }
+      List<Block> next = consecutive(slot, slot.whole, Long.MAX_VALUE, RUN_BYTES);
+      Block first = next.isEmpty() ? chain.newest() : next.getFirst();
+      if (!follows(slot, first)) {
+        Mark end = first.start();
+        var gap =
+            new Fetch(name, chain.epoch(), end, slot.whole, end.offset(), REPAIR_BYTES, false);
+        return new Lack(slot.whole, gap);
+      }
+      slot.whole = next.getLast().last();
+      entries.write(slot);
+    }
+    return new Lack(Long.MAX_VALUE, null);
+  }
+
+  public Fetched read(int shard, Fetch fetch, long nowMillis, boolean isOfRoster) {
+    Slot slot = entries.slot(shard, fetch.name());
+    expire(slot, nowMillis);
+    if (!(slot.entry.head().chain() instanceof Chain chain)) {
+      return new Fetched(List.of(), 0, isOfRoster);
+    }
+    long after = Math.max(fetch.after(), slot.floor);
+    long through = Math.min(fetch.through(), chain.epoch().sharedThrough(fetch.epoch()));
+    List<Block> found =
+        consecutive(slot, after, through, Math.min(fetch.enoughBytes(), EFFORT_BYTES));
+    long gone = wholeThrough(slot, chain);
+    Block unfiled = chain.newest();
+    if (found.isEmpty()
+        && draft.get(Rows.strayKey(shard, slot.name, fetch.known())) instanceof byte[] stray) {
+      unfiled = Rows.block(ByteBuffer.wrap(stray));
+    }
+    if (unfiled.count() > 0 && fetch.known().vouchesFor(unfiled)) {
+      boolean isNext =
+          found.isEmpty() ? unfiled.last() > after : unfiled.after() == found.getLast().last();
+      if (!unfiled.hasRecords()) {
+        gone = Math.max(gone, unfiled.last());
+      } else if (isNext && unfiled.after() < through) {
+        found.add(unfiled);
+      }
+    }
+    if (!found.isEmpty()) {
+      gone = Math.min(gone, found.getFirst().after());
+    }
+    List<Block> blocks =
+        found.stream().map(it -> fetch.keysOnly() ? it.withoutPayloads() : it).toList();
+    return new Fetched(blocks, Math.min(gone, through), isOfRoster);
+  }
+
+  /** Deletes some of what has expired, of any names. Returns whether more is due. */
+  public boolean expireSome(long nowMillis) {
+    List<byte[]> due = new ArrayList<>();
+    draft.scan(
+        Rows.expiryKey(0, 0, Bytes.EMPTY),
+        Rows.expiryKey(Math.max(0, nowMillis), 0, Bytes.EMPTY),
+        (key, _) -> due.add(key) && due.size() < EXPIRED_AT_ONCE);
+    long enough = draft.bytesTouched() + EFFORT_BYTES;
+    for (int i = 0; i < due.size() && draft.bytesTouched() < enough; i++) {
+      ByteBuffer key = ByteBuffer.wrap(due.get(i)).position(Rows.EXPIRY_PREFIX_BYTES);
+      Slot slot = entries.slot(key.getShort(), Rows.bytes(key));
+      expire(slot, nowMillis);
+      entries.write(slot);
+    }
+    return due.size() == EXPIRED_AT_ONCE || draft.bytesTouched() >= enough;
+  }
+
+  /**
+   * Deletes some blocks up to an offset, since other seats keep them. Returns whether that was all.
+   */
+  public boolean drop(int shard, Bytes name, long through) {
+    Slot slot = entries.slot(shard, name);
+    if (slot.oldestMillis == Slot.NEVER) {
+      return true;
+    }
+    long floor = slot.floor;
+    boolean isDone = deleteWhile(slot, block -> block.last() <= through);
+    slot.whole = slot.floor = floor;
+    entries.write(slot);
+    return isDone;
+  }
+
+  private void expire(Slot slot, long nowMillis) {
+    if (!(slot.entry.head().chain() instanceof Chain chain)) {
+      return;
+    }
+    if (chain.hasExpired(slot.oldestMillis, slot.oldestBytes, nowMillis)) {
+      deleteWhile(slot, block -> chain.hasExpired(block, nowMillis));
+      slot.whole = Math.max(slot.whole, slot.floor);
+      entries.write(slot);
+    }
+    Block newest = chain.newest();
+    if (slot.oldestMillis == Slot.NEVER
+        && newest.hasRecords()
+        && chain.hasExpired(newest, nowMillis)) {
+      setNewest(slot, chain, newest.withRecords(Bytes.EMPTY));
+      entries.write(slot);
+    }
+  }
+
+  /**
+   * Raises the floor over the oldest blocks that are not wanted, and deletes such strays and the
+   * runs below it. Returns whether it has got to the end of those.
+   */
+  private boolean deleteWhile(Slot slot, Predicate<Block> isUnwanted) {
+    slot.writeRun(draft);
+    slot.oldestMillis = slot.oldestBytes = Slot.NEVER;
+    List<byte[]> keys = new ArrayList<>();
+    long enough = draft.bytesTouched() + EFFORT_BYTES;
+    draft.scan(
+        Rows.runKey(slot.shard, slot.name, slot.floor + 1),
+        Rows.runKey(slot.shard, slot.name, Long.MAX_VALUE),
+        (key, row) -> {
+          boolean isTired = draft.bytesTouched() >= enough && !keys.isEmpty();
+          for (var in = ByteBuffer.wrap(row); in.hasRemaining(); ) {
+            Block block = Rows.block(in);
+            if (block.last() > slot.floor && (isTired || !isUnwanted.test(block))) {
+              slot.onKept(block);
+              return false;
+            }
+            slot.floor = Math.max(slot.floor, block.last());
+          }
+          draft.countRun(-row.length);
+          return keys.add(key);
+        });
+    boolean isDone = draft.bytesTouched() < enough || keys.isEmpty();
+    keys.forEach(draft::delete);
+    deleteStrays(slot, stray -> stray.last() <= slot.whole || isUnwanted.test(stray));
+    return isDone;
+  }
+
+  private void deleteStrays(Slot slot, Predicate<Block> isUnwanted) {
+    List<Block> strays = new ArrayList<>();
+    draft.scan(
+        Rows.strayKey(slot.shard, slot.name, new Mark(0, 0)),
+        Rows.strayKey(slot.shard, slot.name, new Mark(Long.MAX_VALUE, 0)),
+        (_, row) -> strays.add(Rows.block(ByteBuffer.wrap(row))));
+    for (Block stray : strays) {
+      if (isUnwanted.test(stray)) {
+        draft.delete(Rows.strayKey(slot.shard, slot.name, stray.end()));
+      } else {
+        slot.onKept(stray);
+      }
+    }
+  }
+
+  /** The log has gone back to this offset, so what is filed above it is of another history. */
+  private void forgetAbove(Slot slot, long offset) {
+    slot.writeRun(draft);
+    List<byte[]> keys = new ArrayList<>();
+    draft.scan(
+        Rows.runKey(slot.shard, slot.name, offset + 1),
+        Rows.runKey(slot.shard, slot.name, Long.MAX_VALUE),
+        (key, row) -> {
+          for (var in = ByteBuffer.wrap(row); in.hasRemaining(); ) {
+            Block block = Rows.block(in);
+            if (block.last() > slot.floor && block.last() <= offset) {
+              slot.addToRun(block);
+            }
+          }
+          draft.countRun(-row.length);
+          return keys.add(key);
+        });
+    keys.forEach(draft::delete);
+    deleteStrays(slot, stray -> stray.last() > offset);
+    slot.floor = Math.min(slot.floor, offset);
+    slot.whole = Math.min(slot.whole, offset);
+    slot.top = Math.min(slot.top, offset);
+  }
+
+  /** The first filed block with records in the range, and those that follow it without a gap. */
+  private List<Block> consecutive(Slot slot, long after, long through, int enoughBytes) {
+    List<Block> found = new ArrayList<>();
+    if (after >= Math.min(through, slot.top)) {
+      return found;
+    }
+    var reader =
+        new Object() {
+          long bytes;
+          boolean goesOn = true;
+
+          boolean take(ByteBuffer run) {
+            while (goesOn && run.hasRemaining()) {
+              Block block = Rows.block(run);
+              goesOn =
+                  block.after() < through
+                      && (found.isEmpty() || found.getLast().last() == block.after());
+              if (goesOn && block.last() > after) {
+                found.add(block);
+                bytes += block.weight();
+                goesOn = bytes < enoughBytes && block.last() < through;
+              }
+            }
+            return goesOn;
+          }
+        };
+    draft.scan(
+        Rows.runKey(slot.shard, slot.name, after + 1),
+        Rows.runKey(slot.shard, slot.name, Long.MAX_VALUE),
+        (_, row) -> reader.take(ByteBuffer.wrap(row)));
+    if (slot.run != null) {
+      reader.take(slot.run.duplicate().flip());
+    }
+    return found;
+  }
+
+  private static long wholeThrough(Slot slot, Chain chain) {
+    return follows(slot, chain.newest())
+        ? Math.max(slot.whole, chain.newest().after())
+        : slot.whole;
+  }
+
+  /** Whether nothing is missing below the block. */
+  private static boolean follows(Slot slot, Block block) {
+    return block.after() <= slot.whole || block.previous() == Block.NOBODY;
+  }
+
+  private static boolean isOf(Slot slot, Epoch epoch) {
+    return slot.entry.head().chain() instanceof Chain chain && chain.epoch().equals(epoch);
+  }
+
+  private static void setNewest(Slot slot, Chain chain, Block newest) {
+    Entry entry = slot.entry;
+    slot.entry = new Entry(entry.name(), entry.promise(), entry.head().with(chain.with(newest)));
+  }
+}

@@ -1,0 +1,108 @@
+package dev.troupe.log.store;
+
+import dev.troupe.state.disk.Table;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A table together with the changes that its next commit will make, all or none. */
+final class Draft {
+  private final Table table;
+  private final NavigableMap<byte[], byte @Nullable []> changes =
+      new TreeMap<>(Arrays::compareUnsigned);
+  private long bytesTouched;
+  private long runBytes;
+
+  Draft(Table table) {
+    this.table = table;
+    runBytes =
+        table.get(Rows.usageKey()) instanceof byte[] row ? ByteBuffer.wrap(row).getLong() : 0;
+  }
+
+  /** What all runs take. */
+  long runBytes() {
+    return runBytes;
+  }
+
+  void countRun(long bytes) {
+    runBytes += bytes;
+    changes.put(Rows.usageKey(), ByteBuffer.allocate(Long.BYTES).putLong(runBytes).array());
+  }
+
+  byte @Nullable [] get(byte[] key) {
+    byte[] row = changes.containsKey(key) ? changes.get(key) : table.get(key);
+    bytesTouched += row == null ? 0 : row.length;
+    return row;
+  }
+
+  void put(byte[] key, byte[] row) {
+    bytesTouched += row.length;
+    changes.put(key, row);
+  }
+
+  void delete(byte[] key) {
+    changes.put(key, null);
+  }
+
+  /** As {@link Table#scan}. The visitor must change nothing. */
+  void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+    var scan = new Scan(changes.subMap(from, to), visitor);
+    table.scan(from, to, scan::onStored);
+    scan.visitChangesBelow(to);
+  }
+
+  /** How much has been read and written so far. */
+  long bytesTouched() {
+    return bytesTouched;
+  }
+
+  /** Returns whether there was any change. */
+  boolean commit() {
+    if (changes.isEmpty()) {
+      return false;
+    }
+    table.commit(changes);
+    changes.clear();
+    return true;
+  }
+
+  private final class Scan {
+    private final Iterator<Map.Entry<byte[], byte @Nullable []>> rest;
+    private final BiPredicate<byte[], byte[]> visitor;
+    private Map.@Nullable Entry<byte[], byte @Nullable []> next;
+    private boolean goesOn = true;
+
+    Scan(Map<byte[], byte @Nullable []> changed, BiPredicate<byte[], byte[]> visitor) {
+      this.visitor = visitor;
+      rest = changed.entrySet().iterator();
+      next = rest.hasNext() ? rest.next() : null;
+    }
+
+    boolean onStored(byte[] key, byte[] row) {
+      visitChangesBelow(key);
+      if (next == null || !Arrays.equals(next.getKey(), key)) {
+        visit(key, row);
+      }
+      return goesOn;
+    }
+
+    void visitChangesBelow(byte[] key) {
+      while (goesOn && next != null && Arrays.compareUnsigned(next.getKey(), key) < 0) {
+        visit(next.getKey(), next.getValue());
+        next = rest.hasNext() ? rest.next() : null;
+      }
+    }
+
+    private void visit(byte[] key, byte @Nullable [] row) {
+      if (goesOn && row != null) {
+        bytesTouched += row.length;
+        goesOn = visitor.test(key, row);
+      }
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.troupe.log.wire;
+
+/**
+ * A stretch of a log in which no offset is given twice.
+ *
+ * @param id drawn at random
+ * @param era changes when the cluster is restored or has lost logs. The next opening then begins a
+ *     new epoch
+ * @param number how many epochs the log had before
+ * @param began the offset before its first record
+ */
+public record Epoch(long id, long era, int number, long began) {
+  /** Up to this offset the two have the same records. */
+  public long sharedThrough(Epoch other) {
+    if (id == other.id) {
+      return Long.MAX_VALUE;
+    }
+    Epoch later = number > other.number ? this : other;
+    return number == other.number ? Math.min(began, other.began) : later.began;
+  }
+}

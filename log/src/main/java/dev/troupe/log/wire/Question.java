@@ -1,0 +1,32 @@
+package dev.troupe.log.wire;
+
+import dev.troupe.process.Bytes;
+
+/** What a reader, or a seat that repairs, asks one seat about records. See {@link Reply}. */
+public sealed interface Question {
+  /**
+   * Return consecutive blocks with records above {@code after} and up to {@code through}, from the
+   * first that you have.
+   *
+   * @param known is acknowledged in {@code epoch}, and not below {@code through}
+   */
+  record Fetch(
+      Bytes name,
+      Epoch epoch,
+      Mark known,
+      long after,
+      long through,
+      int enoughBytes,
+      boolean keysOnly)
+      implements Question {
+    public Fetch above(long offset) {
+      return new Fetch(name, epoch, known, offset, through, enoughBytes, keysOnly);
+    }
+  }
+
+  /** From a spare to a home: merge this, and fetch what you then lack. */
+  record Offer(Entry entry) implements Question {}
+
+  /** Return the next names that have this prefix and a chain. Only a seat that votes answers. */
+  record Names(Bytes prefix, Bytes after) implements Question {}
+}

@@ -1,0 +1,297 @@
+package dev.troupe.log.simulation;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.membership.Membership;
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.View;
+import dev.troupe.log.protocol.LogSettings;
+import dev.troupe.log.runtime.DurableKind;
+import dev.troupe.log.runtime.HeldLog;
+import dev.troupe.log.runtime.Listed;
+import dev.troupe.log.runtime.LogRecord;
+import dev.troupe.log.runtime.Records;
+import dev.troupe.log.runtime.Tip;
+import dev.troupe.names.resource.Ownership;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.names.simulation.node.WholeNode;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A log's records on simulated nodes, under chosen faults. Each record holds a new number. */
+class RecordsStoriesTest {
+  private static final String ID = "lobby";
+  private static final long START = 1000;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, ofMinutes(10), this::declare);
+  private String clusterName = "first";
+  private long budgetBytes = Long.MAX_VALUE;
+  private Duration keptFor = ofDays(1);
+  private long keptBytes = Long.MAX_VALUE;
+  private int recordBytes = Long.BYTES;
+  private long lastNumber;
+
+  @Test
+  void aSuccessorHasTheEpochTheRecordsAndTheRecentKeys() {
+    start(5);
+    HeldLog first = open(cluster.machine(0), ID);
+    post(first, 3, 1);
+    simulation.runFor(ofSeconds(61));
+    post(first, 2, 10_000);
+    cluster.machine(0).crash();
+    simulation.runFor(ofMinutes(2));
+
+    Tip tip = open(cluster.machine(1), ID).tip();
+
+    assertThat(tip.epoch()).isEqualTo(first.tip().epoch());
+    assertThat(tip.keySeed()).isEqualTo(first.tip().keySeed());
+    assertThat(read(cluster.machine(2), tip)).isEqualTo(numbers(1, 20_003));
+    assertThat(cluster.await(kind(cluster.machine(1)).recentKeys(ID, tip, ofSeconds(60))))
+        .allMatch(it -> it.offset() == START + it.key() && it.payload().length() == 0)
+        .map(LogRecord::key)
+        .isEqualTo(numbers(4, 20_003));
+  }
+
+  @Test
+  void aGroupOfThreeTakesRecordsOnTwoDisksAndTheThirdFetchesThemWhenItIsBack() {
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    cluster.machine(2).crash();
+    post(log, 20, 2);
+
+    cluster.machine(2).start();
+    simulation.runFor(ofSeconds(15));
+    cluster.machine(0).crash();
+    cluster.machine(1).crash();
+
+    assertThat(read(cluster.machine(2), log.tip())).isEqualTo(numbers(1, 40));
+  }
+
+  @Test
+  void theRecordsOutliveAllNodesThatTookThem() {
+    recordBytes = 10_000;
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    post(log, 100, 1);
+    List<Machine> first = List.copyOf(simulation.machines());
+
+    for (Machine old : first) {
+      simulation.join();
+      simulation.runFor(ofSeconds(10));
+      var _ = old.node().part(Membership.class).leave();
+      simulation.runFor(ofSeconds(40));
+    }
+
+    assertThat(seats()).doesNotContainAnyElementsOf(first);
+    assertThat(read(seats().getFirst(), log.tip())).isEqualTo(numbers(1, 100));
+  }
+
+  @Test
+  void oldRecordsLeaveTheDisksWithoutAHolderAndTheOffsetsGoOn() {
+    keptFor = ofSeconds(60);
+    recordBytes = 10_000;
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    post(log, 100, 1);
+    simulation.runFor(ofSeconds(40));
+    post(log, 5, 1);
+    simulation.runFor(ofSeconds(40));
+    assertThat(read(cluster.machine(1), log.tip())).isEqualTo(numbers(101, 105));
+
+    simulation.runFor(ofSeconds(40));
+
+    assertThat(seats()).allMatch(seat -> LogDisk.of(seat).bytes() < 1_000);
+    assertThat(read(cluster.machine(1), log.tip())).isEmpty();
+    HeldLog next = open(cluster.machine(1), ID);
+    post(next, 2, 1);
+    assertThat(next.tip().last()).isEqualTo(START + 107);
+    assertThat(read(cluster.machine(2), next.tip())).isEqualTo(numbers(106, 107));
+  }
+
+  @Test
+  void aLogKeepsItsSizeAndLittleMore() {
+    keptBytes = 200_000;
+    recordBytes = 10_000;
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+
+    post(log, 100, 1);
+    simulation.runFor(ofSeconds(3));
+
+    assertThat(seats()).allMatch(seat -> LogDisk.of(seat).bytes() < 300_000);
+    assertThat(read(cluster.machine(1), log.tip())).isEqualTo(numbers(80, 100));
+  }
+
+  @Test
+  void atItsBudgetANodeHasRecordsRefusedUntilSomeHaveExpiredAndDropsNoneSooner() {
+    budgetBytes = 100_000;
+    keptFor = ofSeconds(30);
+    recordBytes = 10_000;
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+
+    post(log, 20, 1);
+    simulation.runFor(ofSeconds(3));
+    assertThat(log.isOverloaded()).isTrue();
+    assertThat(read(cluster.machine(1), log.tip())).isEqualTo(numbers(1, 20));
+
+    simulation.runFor(ofSeconds(35));
+    assertThat(log.isOverloaded()).isFalse();
+  }
+
+  @Test
+  void aNearlyFullDiskHasRecordsRefusedOnlyWhereItIsAHome() {
+    start(5);
+    HeldLog log = open(seats().get(3), ID);
+
+    LogDisk.of(seats().get(4)).setNearlyFull(true);
+    simulation.runFor(ofSeconds(3));
+    assertThat(log.isOverloaded()).isFalse();
+
+    LogDisk.of(seats().get(1)).setNearlyFull(true);
+    simulation.runFor(ofSeconds(3));
+    assertThat(log.isOverloaded()).isTrue();
+  }
+
+  @Test
+  void aRestoreBeginsANewEpochAndKeepsWhatTheBackupHas() {
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    post(log, 3, 1);
+    simulation.machines().forEach(Machine::backUpDisk);
+    post(log, 3, 1);
+
+    simulation.machines().forEach(Machine::crash);
+    simulation.machines().forEach(Machine::restoreOldDisk);
+    clusterName = "second";
+    simulation.machines().forEach(Machine::start);
+    simulation.runFor(ofSeconds(30));
+    HeldLog restored = open(cluster.machine(1), ID);
+    post(restored, 1, 1);
+
+    assertThat(restored.tip().epoch()).isNotEqualTo(log.tip().epoch());
+    assertThat(restored.tip().began()).isEqualTo(START + 3);
+    assertThat(read(cluster.machine(2), restored.tip())).containsExactly(1L, 2L, 3L, 7L);
+  }
+
+  @Test
+  void theListsHaveEachLogWithItsEndAndItsMark() {
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    open(cluster.machine(0), "größe/2");
+    post(log, 3, 1);
+    log.mark(START + 2);
+    simulation.runFor(ofSeconds(2));
+
+    DurableKind<?> kind = kind(cluster.machine(1));
+    List<Listed> all = new ArrayList<>();
+    IntStream.range(0, kind.shards()).forEach(shard -> all.addAll(cluster.await(kind.list(shard))));
+
+    assertThat(all)
+        .noneMatch(Listed::mayHaveMore)
+        .map(it -> "%s %d %d".formatted(it.id(), it.tip().last(), it.tip().mark()))
+        .containsExactlyInAnyOrder("lobby 1003 1002", "größe/2 1000 1000");
+  }
+
+  private void start(int nodes) {
+    simulation.start(cluster, nodes);
+    cluster.awaitReady();
+  }
+
+  private void declare(WholeNode node) {
+    var settings = new LogSettings(Group.HOMES, budgetBytes, clusterName);
+    node.simulated()
+        .attach(
+            SavingNode.install(simulation, node, settings)
+                .durableKind("room", Long.class, 0L, keptFor, keptBytes));
+  }
+
+  private static DurableKind<?> kind(Machine machine) {
+    return machine.node().part(DurableKind.class);
+  }
+
+  private HeldLog open(Machine machine, String id) {
+    var hold = new Hold(id, new CompletableFuture<>());
+    HeldLog log = kind(machine).open(hold, START, hold);
+    cluster.await(hold.opened());
+    return log;
+  }
+
+  private void post(HeldLog log, int commits, int recordsEach) {
+    for (int commit = 0; commit < commits; commit++) {
+      long last = log.tip().last() + recordsEach;
+      for (int i = 0; i < recordsEach; i++) {
+        byte[] payload = ByteBuffer.allocate(recordBytes).putLong(++lastNumber).array();
+        log.append(lastNumber, payload, 0, payload.length);
+      }
+      log.release();
+      simulation.runFor(ofMillis(100));
+      assertThat(log.tip().last()).isEqualTo(last);
+    }
+  }
+
+  private List<Long> read(Machine machine, Tip tip) {
+    List<Long> numbers = new ArrayList<>();
+    for (long after = 0; after < tip.last(); ) {
+      Records page = cluster.await(kind(machine).read(ID, tip, after, tip.last(), 50_000));
+      page.all().forEach(it -> numbers.add(it.payload().asBuffer().getLong()));
+      after = page.last();
+    }
+    return numbers;
+  }
+
+  private static List<Long> numbers(long first, long last) {
+    return LongStream.rangeClosed(first, last).boxed().toList();
+  }
+
+  private List<Machine> seats() {
+    View view = simulation.nodes().getLast().view().orElseThrow();
+    return view.group(view.shardOf("room/" + ID)).seats().stream()
+        .map(simulation::machine)
+        .toList();
+  }
+
+  private record Hold(String id, CompletableFuture<Tip> opened)
+      implements Ownership, HeldLog.Listener {
+    @Override
+    public void onOpened(Tip tip) {
+      opened.complete(tip);
+    }
+
+    @Override
+    public void onAcknowledged(Tip tip) {}
+
+    @Override
+    public boolean isValid() {
+      return true;
+    }
+
+    @Override
+    public boolean isLost() {
+      return false;
+    }
+
+    @Override
+    public void onReady() {}
+
+    @Override
+    public void giveUp() {}
+
+    @Override
+    public void onUnused() {}
+  }
+}
