@@ -49,8 +49,8 @@ The target was then raised to 5 ms, for the same reason as the door's. That room
 
 - Clients that ignore `retry_after_ms` keep a node refusing for 14 s or more after a surge, which fails the audit.
 - Through sockets one run in three had a p99 of 3.3 s. The door does not see what waits in the clients' sockets or on the gateway's loops. It was not traced.
-- `shapes/every-fault-in-a-surge` passed on eight cores and failed twice on five. Once leases were lost at its very end, and rooms were not live again in time. Once nine clients of a killed node got two or so posts again. One stretch has times that the kill cannot explain, so we suspect the benchmark's hand-over of clients on starved cores. That is a guess.
-- One run of `bot-feed` in five had three posts twice, around its kill. We suspect retries whose keys had been evicted with their posts, which the protocol allows and the audit does not. It did not come again.
+- `shapes/every-fault-in-a-surge` passed on eight cores and failed twice on five. Once leases were lost at its very end, and rooms were not live again in time. Once nine clients of a killed node got two or so posts again. That was [L210](bugs/L210-a-client-goes-back-to-an-earlier-nodes-positions.md).
+- One run of `bot-feed` in five had three posts twice, around its kill. That was [T210](bugs/T210-an-eviction-forgets-a-key.md).
 - "A gap to a new epoch has no lost epoch behind it" came only with less than a core a node, and each time beside nodes that lost each other with no fault. So those epochs had probably ended with a lease. The audit counts only planned events.
 - `dense-death` was not run again.
 - A death has become slower since these changes came in among others: `small/node-death` on three cores recovers in about 8 s instead of 5.8. We suspect that the door sheds during a recovery, and that the new suspensions count in its time. Neither was tested alone.

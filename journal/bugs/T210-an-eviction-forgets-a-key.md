@@ -18,3 +18,5 @@ and those that had been published before the kill were published again in the sa
 The tests of T19 took a known key as proof of a retained message, and now read the messages too.
 
 **Cost.** Up to 64 bytes of heap for each such key, and at most an eighth of the heap. Beyond that, and beyond a topic's newest 393,216, keys are still forgotten early.
+
+**On real nodes.** With posts of 2,500 to 3,000 bytes, four nodes of two cores and one kill, the first run before the fix had two such repeats. Three runs with it had none.

@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -90,23 +92,22 @@ final class Arrival {
   private Recorder takeIn(int user, int device) throws IOException {
     arrived.add(Popularity.session(user, device));
     Recorder client = new Recorder(crowd, user, device);
-    List<SavedClients.Saved> saved = find(user, device);
-    if (!saved.isEmpty() && saved.getLast().whole) {
-      client.resume(saved.getLast().slots, saved.getLast().displacedAt);
-    } else {
-      client.restoreNothing();
-    }
+    Set<Draft> posts = new LinkedHashSet<>();
+    find(user, device, posts)
+        .ifPresentOrElse(it -> client.resume(it.slots, it.displacedAt), client::restoreNothing);
     // Others may have got these posts, so they must reach a ledger even if the positions are lost.
-    crowd.add(client, saved.stream().flatMap(it -> it.posts.values().stream()).distinct().toList());
+    crowd.add(client, List.copyOf(posts));
     return client;
   }
 
   /**
-   * What its nodes have saved of a client, from the last one back to one that has saved all of it.
-   * The last may have gone before the client had got there.
+   * The state of a client on the last node that it may have connected to, if that has saved it. An
+   * older one would make it fetch posts again. All open posts on the way are added to {@code
+   * posts}.
    */
-  private List<SavedClients.Saved> find(int user, int device) throws IOException {
-    List<SavedClients.Saved> found = new ArrayList<>(1);
+  private Optional<SavedClients.Saved> find(int user, int device, Set<Draft> posts)
+      throws IOException {
+    boolean isLatest = true;
     for (int earlier = move; earlier >= 0; earlier--) {
       if (hosting.displaces(user, earlier)) {
         var route =
@@ -115,13 +116,14 @@ final class Arrival {
           log(route).readOn();
         }
         Optional<SavedClients.Saved> saved = log(route).take(user, device);
-        saved.ifPresent(found::add);
+        saved.ifPresent(it -> posts.addAll(it.posts.values()));
         if (saved.isPresent() && saved.get().whole) {
-          break;
+          return isLatest ? saved : Optional.empty();
         }
+        isLatest &= log(route).hasAll();
       }
     }
-    return found;
+    return Optional.empty();
   }
 
   private SavedClients log(Route route) {

@@ -183,6 +183,7 @@ final class Crowd {
     stage.witness().backUpTo(leaving);
     posts.saveTo(leaving);
     all().forEach(leaving::enrol);
+    leaving.enrolledAll();
   }
 
   /** Sends a client to its next node. */

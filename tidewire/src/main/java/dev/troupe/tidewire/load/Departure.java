@@ -100,9 +100,18 @@ final class Departure implements Backup {
 
   /** All clients have departed. */
   void end() {
+    appendToAll(Line.END);
+  }
+
+  /** All clients that are here have been enrolled. */
+  void enrolledAll() {
+    appendToAll(Line.ALL_SAVED);
+  }
+
+  private void appendToAll(Line kind) {
     for (Exit exit : exits.values()) {
       exit.log.append(
-          ByteBuffer.allocate(Line.BYTES).putLong(0, (long) Line.END.ordinal() << Line.KIND_SHIFT));
+          ByteBuffer.allocate(Line.BYTES).putLong(0, (long) kind.ordinal() << Line.KIND_SHIFT));
     }
   }
 

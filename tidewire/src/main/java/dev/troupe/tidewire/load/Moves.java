@@ -76,7 +76,7 @@ final class Moves {
       background.start(
           "saving clients",
           () -> {
-            stage.clock().sleepUntil(kill.at() - (sharesFolder ? LEAD : LEAD_TO_SEND));
+            stage.clock().sleepUntil(savingBegins(kill));
             prepare();
           });
     }
@@ -113,6 +113,18 @@ final class Moves {
 
   Crew background() {
     return background;
+  }
+
+  /** A node saves nothing while it is paused, and little while it catches up afterwards. */
+  private double savingBegins(Event.Kill kill) {
+    double lead = sharesFolder ? LEAD : LEAD_TO_SEND;
+    double begins = kill.at() - lead;
+    for (Event.Pause pause : stage.workload().events(Event.Pause.class).reversed()) {
+      if (pause.nodes().contains(stage.index()) && pause.until() >= begins) {
+        begins = Math.min(begins, pause.at() - lead);
+      }
+    }
+    return begins;
   }
 
   private Departure prepare() throws IOException {

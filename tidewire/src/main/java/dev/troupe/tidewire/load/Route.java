@@ -21,6 +21,8 @@ record Route(int move, int from, int to) {
     CONCLUDED,
     /** It was dismissed at that time, and may sign in elsewhere. */
     DEPARTED,
+    /** Each client that is on the node has been saved, and each that comes will be at once. */
+    ALL_SAVED,
     /** No client is left. */
     END;
 

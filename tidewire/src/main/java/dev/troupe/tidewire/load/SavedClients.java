@@ -36,6 +36,7 @@ final class SavedClients {
   private final long faultAt;
   private final Long2ObjectMap<Saved> clients = new Long2ObjectOpenHashMap<>();
   private long offset;
+  private boolean hasAll;
   private boolean ended;
 
   /** For the log in {@code file}, of a node that was killed or drained at {@code faultAt}. */
@@ -64,6 +65,11 @@ final class SavedClients {
     return ended;
   }
 
+  /** Whether a client that has not been saved whole has never connected to that node. */
+  boolean hasAll() {
+    return hasAll;
+  }
+
   /** Takes whatever was saved of a client. */
   Optional<Saved> take(int user, int device) {
     return Optional.ofNullable(clients.remove(Popularity.session(user, device)));
@@ -85,6 +91,7 @@ final class SavedClients {
         saved(client).displacedAt = numbers[0];
         departed.add(client);
       }
+      case ALL_SAVED -> hasAll = true;
       case END -> ended = true;
     }
   }

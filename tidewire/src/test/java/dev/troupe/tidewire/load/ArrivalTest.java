@@ -1,10 +1,12 @@
 package dev.troupe.tidewire.load;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.tidewire.ledger.LedgerReader;
 import dev.troupe.tidewire.ledger.LedgerWriter;
@@ -13,6 +15,7 @@ import dev.troupe.tidewire.workload.Hosting;
 import dev.troupe.tidewire.workload.Popularity;
 import dev.troupe.tidewire.workload.WorkloadFile;
 import dev.troupe.tidewire.workload.World;
+import dev.troupe.topics.Position;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,17 +23,20 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Node 1 is killed, and the only client of its only user comes to node 0. */
+/** Node 1 is killed, and its only client comes to node 0. When that is killed, it goes back. */
 class ArrivalTest {
   private static final int USER = 1;
+  private static final Position FIVE = new Position(7, 5);
   private static final String WORKLOAD =
       """
       {"seed": 1, "nodes": 2, "users_per_node": 1, "rooms_per_node": 1, "sessions_per_user": [1, 1],
-       "duration_s": 100, "events": [{"at_s": 1, "kind": "kill", "nodes": [1]}]}
+       "duration_s": 100, "events": [{"at_s": 1, "kind": "kill", "nodes": [1], "restart_after_s": 5},
+                                     {"at_s": 20, "kind": "kill", "nodes": [0]}]}
       """;
 
   private final World world = new World(WorkloadFile.of(WORKLOAD).workload());
@@ -81,6 +87,51 @@ class ArrivalTest {
         .filteredOn(Entry.Post.class::isInstance)
         .singleElement()
         .matches(it -> it instanceof Entry.Post post && post.setback().inDoubt());
+  }
+
+  /** L210. With its first node's position it would get posts again. */
+  @Test
+  void aClientWhoseSecondNodeSavedNothingSignsInAsANewOne() throws Exception {
+    Crowd second = killTheFirstNodeAtOffsetFive();
+    new Arrival(second, hosting, 0).run(new int[] {USER}, () -> false);
+    assertThat(positionsIn(second)).containsExactly(FIVE);
+    requireNonNull(second.client(USER, 0)).gap(0, new Position(8, 9), Cause.NEW_EPOCH);
+
+    assertThat(positionsOnTheThirdNode()).isEmpty();
+  }
+
+  @Test
+  void aClientThatNeverReachedItsSecondNodeKeepsTheFirstOnesPositions() throws Exception {
+    Crowd second = killTheFirstNodeAtOffsetFive();
+    second.prepare(new Departure(second.stage(), hosting, 1));
+
+    assertThat(positionsOnTheThirdNode()).containsExactly(FIVE);
+  }
+
+  /** Returns the crowd of the second node, whose clients ignore their sessions. */
+  private Crowd killTheFirstNodeAtOffsetFive() throws IOException {
+    clock.set(Instant.now().minusSeconds(30), 0);
+    Crowd first = crowd(1);
+    var client = new Recorder(first, USER, 0);
+    first.add(client, List.of());
+    client.live(0, FIVE);
+    first.prepare(new Departure(first.stage(), hosting, 0));
+    Crowd second = crowd(0);
+    second.stopRecording();
+    return second;
+  }
+
+  private List<Position> positionsOnTheThirdNode() throws Exception {
+    Crowd third = crowd(1);
+    third.stopRecording();
+    new Arrival(third, hosting, 1).run(new int[] {USER}, () -> false);
+    return positionsIn(third);
+  }
+
+  private static List<Position> positionsIn(Crowd crowd) {
+    List<Position> positions = new ArrayList<>();
+    requireNonNull(crowd.client(USER, 0)).forEachPosition((_, it) -> positions.add(it));
+    return positions;
   }
 
   private Crowd crowd(int index) throws IOException {
