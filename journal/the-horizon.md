@@ -63,7 +63,7 @@ It was run once, before the fix of D61, on three shared cores with 200 writes a 
 ## Review
 
 A separate model review, by reading, found that the horizon passed three disks that were given up, which is mended ([D60](bugs/D60-the-horizon-passes-three-given-up-disks.md)). It judged the changed tests to be as strict, or gone with their mechanism.
-It also found a gap that is left. A crash just after a stale store was renamed, and before the new one is stamped, forgets that there is one to salvage. That matters only if all three homes are stale, and the renamed store stays.
+It also found that a crash just after a stale store was renamed forgot to salvage it, which is mended ([S220](bugs/S220-a-crash-forgets-a-stale-store.md)).
 
 ## Costs
 

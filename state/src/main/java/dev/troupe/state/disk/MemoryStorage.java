@@ -26,6 +26,7 @@ public class MemoryStorage implements Storage, Table {
       new TreeMap<>(Arrays::compareUnsigned);
   private Condition condition = Condition.SOUND;
   private @Nullable MemoryStorage stale;
+  private SetAside lastSetAside = SetAside.NEVER;
   private long version;
 
   /** From now on the disk behaves so. Damage stays until it is set aside. */
@@ -52,6 +53,7 @@ public class MemoryStorage implements Storage, Table {
   public void copyFrom(MemoryStorage other) {
     synced.putAll(other.synced);
     stale = other.stale;
+    lastSetAside = other.lastSetAside;
     version++;
   }
 
@@ -83,6 +85,7 @@ public class MemoryStorage implements Storage, Table {
     synced.clear();
     unsynced.clear();
     condition = Condition.SOUND;
+    lastSetAside = SetAside.AS_DAMAGED;
   }
 
   @Override
@@ -91,6 +94,12 @@ public class MemoryStorage implements Storage, Table {
     stale = new MemoryStorage();
     stale.synced.putAll(synced);
     setAside();
+    lastSetAside = SetAside.AS_STALE;
+  }
+
+  @Override
+  public SetAside lastSetAside() {
+    return lastSetAside;
   }
 
   @Override

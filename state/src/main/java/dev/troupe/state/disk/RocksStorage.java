@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -45,6 +46,7 @@ public final class RocksStorage implements Storage, Table {
   private static final String IDENTITY = "IDENTITY";
 
   private static final String STALE = "stale-";
+  private static final String DAMAGED = "damaged-";
 
   private final Path directory;
   private final @Nullable Path outsideMark;
@@ -308,7 +310,7 @@ public final class RocksStorage implements Storage, Table {
 
   @Override
   public void setAside() {
-    moveAside("damaged-");
+    moveAside(DAMAGED);
   }
 
   @Override
@@ -317,22 +319,39 @@ public final class RocksStorage implements Storage, Table {
   }
 
   @Override
+  public SetAside lastSetAside() {
+    return newestAside(STALE + "|" + DAMAGED)
+        .map(
+            it ->
+                it.toString().matches(".*" + STALE + "\\d+")
+                    ? SetAside.AS_STALE
+                    : SetAside.AS_DAMAGED)
+        .orElse(SetAside.NEVER);
+  }
+
+  @Override
   public synchronized Table openStale() {
     closeStale();
-    String beside = directory.getFileName() + "." + STALE;
+    stale =
+        newestAside(STALE)
+            .filter(_ -> !closed)
+            .map(RocksStorage::new)
+            .orElseThrow(() -> failed("open the stale store of", new IOException("there is none")));
+    return stale.open();
+  }
+
+  /** The last folder that {@link #moveAside} has made for a reason which matches the pattern. */
+  private Optional<Path> newestAside(String reasons) {
+    String name = "(" + reasons + ")\\d+";
+    String beside = Pattern.quote(directory.getFileName() + ".") + name;
     try (var siblings = Files.list(directory.toAbsolutePath().getParent());
         var children = Files.list(directory)) {
-      stale =
-          Stream.concat(
-                  siblings.filter(it -> it.getFileName().toString().startsWith(beside)),
-                  children.filter(it -> it.getFileName().toString().startsWith(STALE)))
-              .max(comparing(it -> it.toString().substring(it.toString().lastIndexOf(STALE))))
-              .filter(_ -> !closed)
-              .map(RocksStorage::new)
-              .orElseThrow(() -> new IOException("there is none"));
-      return stale.open();
+      return Stream.concat(
+              siblings.filter(it -> it.getFileName().toString().matches(beside)),
+              children.filter(it -> it.getFileName().toString().matches(name)))
+          .max(comparing(it -> it.toString().substring(it.toString().lastIndexOf('-'))));
     } catch (IOException | UncheckedIOException failure) {
-      throw failed("open the stale store of", failure);
+      throw failed("list what was set aside of", failure);
     }
   }
 

@@ -2,6 +2,16 @@ package dev.troupe.state.disk;
 
 /** Where one node keeps its rows. The methods block, and throw {@link StorageException}. */
 public interface Storage {
+  /** Why contents were set aside. */
+  enum SetAside {
+    /** None were, or they have been deleted. */
+    NEVER,
+    /** By {@link #setAside}. */
+    AS_DAMAGED,
+    /** By {@link #setAsideAsStale}. */
+    AS_STALE
+  }
+
   /** Opens what is there, or an empty table. Whatever was opened before is closed first. */
   Table open();
 
@@ -23,6 +33,9 @@ public interface Storage {
 
   /** The same for sound contents that are too old to be used. */
   void setAsideAsStale();
+
+  /** Why contents were last set aside, by any start of the node. */
+  SetAside lastSetAside();
 
   /** Opens the stale contents that were last set aside, beside the present ones. */
   Table openStale();

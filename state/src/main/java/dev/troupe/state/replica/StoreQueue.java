@@ -56,6 +56,8 @@ public final class StoreQueue {
     void onCommitted(List<KeyChange> changes);
   }
 
+  private record Opened(Store store, Content content) {}
+
   private record Turn(List<KeyChange> changes, List<Runnable> results, StoreStamp stamp) {}
 
   private final Host<?> host;
@@ -109,7 +111,7 @@ public final class StoreQueue {
     damaged = false;
     stale = false;
     if (isDamaged || isStale) {
-      nextStamp = new StoreStamp(0, isStale ? Content.AFTER_STALE : Content.OLD);
+      nextStamp = new StoreStamp(0, Content.OLD);
       listener.onSetAside(isDamaged);
     }
     long random = host.random().nextLong();
@@ -124,7 +126,8 @@ public final class StoreQueue {
                 "The store was older than the cluster's horizon, and was set aside as"
                     + " 'state.stale-TIME'. Delete that once 'status' reports no loss");
           }
-          return new Store(storage.open(), cells, random);
+          var store = new Store(storage.open(), cells, random);
+          return new Opened(store, contentOf(store));
         },
         this::opened,
         this::fail);
@@ -216,14 +219,27 @@ public final class StoreQueue {
     }
   }
 
-  private void opened(Store store) {
+  /** A store gets its first stamp with its first turn, and a crash may come before that. */
+  private Content contentOf(Store store) {
+    if (!store.stamp().equals(StoreStamp.NONE) || !store.hashes().isEmpty()) {
+      return store.stamp().content();
+    }
+    return switch (storage.lastSetAside()) {
+      case NEVER -> Content.WHOLE;
+      case AS_DAMAGED -> Content.OLD;
+      case AS_STALE -> Content.AFTER_STALE;
+    };
+  }
+
+  private void opened(Opened opened) {
+    Store store = opened.store();
     if (failing) {
       LOG.info("The store of shared state is open again");
     }
     opening = false;
     failing = false;
     stamp = store.stamp();
-    nextStamp = new StoreStamp(0, content() == Content.WHOLE ? stamp.content() : content());
+    nextStamp = new StoreStamp(0, opened.content() == Content.WHOLE ? content() : opened.content());
     listener.onOpened();
     startTurn(store);
   }

@@ -196,6 +196,22 @@ class FormerMembersTest {
     assertThat(reader.node().view().orElseThrow().loss().homes()).hasSize(3);
   }
 
+  /** S220. */
+  @Test
+  void theyKeepItAlsoIfTheyCrashAsSoonAsTheirStoresAreSetAside() {
+    start();
+    List<Machine> homes = homes();
+    await(rooms(homes.getFirst()).add("old"));
+    homes.forEach(Machine::crash);
+    homes.forEach(home -> SimulatedStorage.of(home).setAsideAsStale());
+    homes.forEach(Machine::start);
+    Machine reader = others().getLast();
+
+    assertThat(await(rooms(reader).read())).containsOnly("old");
+    simulation.runFor(ofSeconds(5));
+    assertThat(reader.node().view().orElseThrow().loss().homes()).hasSize(3);
+  }
+
   @Test
   void control_threeHomesThatOnlyCrashedAreNotTakenForRolledBack() {
     start();
