@@ -265,6 +265,11 @@ public final class Chat {
     return !text.isEmpty() && text.codePointCount(0, text.length()) <= MAX_NAME_LENGTH;
   }
 
+  /** See {@link EarlyMemberships}. */
+  SharedSet<String> earlyRoomsOf(String user) {
+    return state().set(ROOMS_OF + user, String.class);
+  }
+
   /** The members whose users have a feed of the room. */
   CompletableFuture<Subscribers> members(String room) {
     return rooms.get(room).subscribers(MAX_LISTED);

@@ -7,6 +7,7 @@ import dev.troupe.process.supervision.Backoff;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedSet;
+import dev.troupe.state.Subscription;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.tidewire.chat.Notebook.Note;
 import dev.troupe.tidewire.chat.Notice.Answer;
@@ -46,6 +47,7 @@ final class Memberships {
 
   private static final Backoff REVIEWS =
       Backoff.between(Duration.ofMillis(100), Duration.ofSeconds(30));
+  private static final Duration FOR_THE_FIRST_WORD = Duration.ofSeconds(1);
   private static final Duration WHILE_IN_DOUBT = Duration.ofMillis(100);
 
   /** In this time a cut is noticed, and replicas agree after a heal. */
@@ -61,6 +63,11 @@ final class Memberships {
 
   /** The user's timer for comparing a room with its homes. */
   record Review(String room) implements User.Local {}
+
+  /** The user's timer for the replica's first word. */
+  record NoWord() implements User.Local {}
+
+  private record Unheard(Subscription subscription, Timer timer) {}
 
   private record Waiting(Save save, long since) {}
 
@@ -94,6 +101,9 @@ final class Memberships {
   /** Null before the replica's first word. */
   private @Nullable Map<String, Position> believed;
 
+  /** Null from the replica's first word on. */
+  private @Nullable Unheard unheard;
+
   /** It is nearly always empty, and then takes no memory. */
   private Map<String, Unsettled> unsettled = Map.of();
 
@@ -105,8 +115,28 @@ final class Memberships {
   }
 
   void subscribe(Context<UserMessage> self) {
-    joins.subscribe(
-        self.pid(), news -> new Stored(Joins.firstByRoom(news.updated()), news.removed()));
+    Subscription subscription =
+        joins.subscribe(
+            self.pid(), news -> new Stored(Joins.firstByRoom(news.updated()), news.removed()));
+    unheard = new Unheard(subscription, self.sendAfter(FOR_THE_FIRST_WORD, new NoWord()));
+  }
+
+  /**
+   * Only now does it listen for a failure, since that takes memory for as long as the user runs.
+   */
+  void onNoWord(Context<UserMessage> self) {
+    if (unheard != null) {
+      self.onComplete(
+          unheard.subscription().ended(),
+          _ -> {},
+          _ ->
+              EarlyMemberships.convert(
+                  self,
+                  chat.earlyRoomsOf(notes.user()),
+                  notes,
+                  chat.viewNumber(),
+                  () -> subscribe(self)));
+    }
   }
 
   boolean hasBeliefs() {
@@ -143,6 +173,8 @@ final class Memberships {
     rooms.putAll(news.joinedAt());
     heard = Map.copyOf(rooms);
     if (believed == null) {
+      Objects.requireNonNull(unheard).timer().cancel();
+      unheard = null;
       believed = heard;
       notes.all().forEach((room, note) -> believe(room, note.start()));
       notes.all().keySet().forEach(room -> reviewIn(self, room, Duration.ZERO));

@@ -52,6 +52,10 @@ final class Notebook {
     this.saved = saved;
   }
 
+  String user() {
+    return saved.id();
+  }
+
   /** With the edits that are not saved yet. */
   Map<String, Note> all() {
     return draft == null ? saved.get().byRoom() : draft.byRoom();

@@ -34,7 +34,12 @@ final class User implements Behavior<UserMessage>, Memberships.Listener {
 
   /** Messages that never leave the node. */
   sealed interface Local extends UserMessage
-      permits Local.Admit, Local.Marked, Local.TellHeads, Memberships.Review, Notebook.Flush {
+      permits Local.Admit,
+          Local.Marked,
+          Local.TellHeads,
+          Memberships.Review,
+          Memberships.NoWord,
+          Notebook.Flush {
     record Admit(Open open) implements Local {}
 
     /** What has become of a mark on the line with that number; see {@link Audience}. */
@@ -85,6 +90,7 @@ final class User implements Behavior<UserMessage>, Memberships.Listener {
       case Local.TellHeads _ -> sessions.tellHeads();
       case Stored news -> memberships.onStored(self, news);
       case Memberships.Review(var room) -> memberships.review(self, room);
+      case Memberships.NoWord _ -> memberships.onNoWord(self);
       case Notebook.Flush _ -> notes.flush(self);
       case UserMessage.Follows(var room, var reply) -> tellWhetherItFollows(self, room, reply);
       case BelongsHere(var reply) ->
