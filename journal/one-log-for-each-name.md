@@ -49,6 +49,18 @@ With all seats restarted none votes, and rule 4 waits for all five. A commit was
 The first thought was to allow that whenever four have answered. The model refutes it (`excused-without-power-cut`): two nodes come back with empty disks while the third home is merely paused, and an acknowledged commit is gone although only two disks were lost.
 So each answer names the seats that its start has never had a stream to. The fifth is excused only if none of the four has heard of it, and after 10 s. A group of three cannot excuse one (`three-excuse-one`), nor a group of five two (`two-excused`).
 
+## A restart beside a dead node
+
+The chat's users now start only while most of their log's seats vote. On real nodes one node was killed, another restarted, and 40 users then tried to sign in.
+
+| Nodes | `54a85b3e` | With logs |
+| --- | --- | --- |
+| Three | none signed in, since membership cannot admit the restarted node | the same |
+| Four, and the dead one is no voter | 40 | 16. The others' shards wait, and `status` names the dead node |
+
+That stays, as a limit. A note may be only on the dead node and the restarted one, and a rollback of that one's folder cannot always be noticed. To go on would let one lost disk undo a leave.
+With five seats it takes two absent nodes.
+
 ## The model
 
 [`log.pml`](../log/src/test/resources/models/log.pml) has holders without leases that all write at once. `log/src/test/resources/models/run` searches each scenario of its `cases`, and demands that each planted mistake is caught.

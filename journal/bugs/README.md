@@ -101,6 +101,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S63](S63-an-upgrade-changes-stored-values.md). An upgrade from `fd9fed19` changes stored values
 - [S64](S64-a-failed-upgrade-locks-the-old-build-out.md). A failed upgrade locks the old build out
 - [S65](S65-a-build-would-take-up-a-later-ones-copy.md). A build would take up the unfinished copy of a later one
+- [S220](S220-a-crash-forgets-a-stale-store.md). A crash just after a store is set aside forgets that, and so the salvage
+- [S221](S221-lost-logs-go-unnoticed.md). The loss of three seats' logs goes unnoticed
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`
@@ -354,6 +356,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W50](W50-a-posts-unknown-field-is-dropped.md). A post is accepted without its unknown field
 - [W60](W60-removed-nodes-let-homes-overrule-a-note.md). Once cut-off nodes are removed, homes that lack a leave overrule its note
 - [W280](W280-a-blocked-session-is-paced-anew.md). A session that was found blocked is paced anew, and overflows 10 s late
+- [W222](W222-memberships-of-format-2-are-not-read.md). The chat does not read its memberships of format 2
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`

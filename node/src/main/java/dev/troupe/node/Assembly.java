@@ -100,7 +100,8 @@ final class Assembly {
         lifetime.own(
             new LogService(
                 hosts,
-                LogService.storageIn(folder.resolve("logs")),
+                LogService.storageIn(folder.resolve("logs"), folder.disk),
+                folder.disk,
                 new LogSettings(
                     settings.copies(),
                     settings.logDiskBytes(),
@@ -108,8 +109,7 @@ final class Assembly {
                 remote.codec(),
                 engine,
                 names,
-                () -> membership().useLogs(),
-                () -> membership().renewSeats(),
+                this::membership,
                 System::currentTimeMillis));
     topics =
         lifetime.own(

@@ -45,9 +45,9 @@ final class DataFolder implements AutoCloseable {
   private static final Set<Path> HELD_HERE = ConcurrentHashMap.newKeySet();
 
   final Upgrade upgrade;
+  final Disk disk;
   private final Path path;
   private final boolean temporary;
-  private final Disk disk;
   private final FileChannel lock;
   private String identity = "";
   private volatile @Nullable NodeId member;

@@ -2,6 +2,7 @@ package dev.troupe.node;
 
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.troupe.log.Saved;
 import dev.troupe.names.KeepAlive;
@@ -57,6 +58,17 @@ class SavedStateInAClusterTest {
     startAll(0);
 
     addToAll(1, 4);
+    assertThat(shardsOnRecord()).isEmpty();
+
+    // S221. Two of three is more than a commit on a majority can bear.
+    Theatre.close(nodes);
+    Files.move(folder.resolve("n0/logs"), folder.resolve("lost too"));
+    Files.move(folder.resolve("n1/logs"), folder.resolve("newer"));
+    Files.move(folder.resolve("lost"), folder.resolve("n1/logs"));
+    startAll(0);
+
+    addToAll(0, 5);
+    await().atMost(PATIENCE).untilAsserted(() -> assertThat(shardsOnRecord()).hasSize(8));
   }
 
   @Test
@@ -79,6 +91,10 @@ class SavedStateInAClusterTest {
     startAll(0);
 
     addToAll(2, 2);
+  }
+
+  private List<Integer> shardsOnRecord() {
+    return nodes.getFirst().cluster().view().orElseThrow().logs().unaccepted();
   }
 
   private NodeBuilder builder(int index) {

@@ -3,6 +3,7 @@ package dev.troupe.cluster.membership;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Horizon;
+import dev.troupe.cluster.view.Logs;
 import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
@@ -69,7 +70,7 @@ public record Change(Bytes bytes) {
       writeNumbers(out, base.view().admitted(), next.view().admitted());
       writeHorizon(out, next.view().horizon());
       writeLoss(out, next.view().loss());
-      out.writeLong(next.view().logsSince());
+      writeLogs(out, base.view().logs(), next.view().logs());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -126,7 +127,7 @@ public record Change(Bytes bytes) {
                 admitted,
                 readHorizon(in),
                 readLoss(in),
-                in.readLong());
+                readLogs(in, base.view().logs()));
       }
       return new Agreement(cluster, epoch, voters, outgoing, view, locations, removed);
     } catch (IOException e) {
@@ -211,22 +212,46 @@ public record Change(Bytes bytes) {
   }
 
   private static void writeLoss(DataOutputStream out, Loss loss) throws IOException {
-    writeAll(
-        out,
-        loss.shards().entrySet(),
-        entry -> {
-          out.writeShort(entry.getKey());
-          out.writeLong(entry.getValue());
-        });
+    writeShards(out, Map.of(), loss.shards());
     writeAll(out, loss.homes(), out::writeUTF);
   }
 
   private static Loss readLoss(DataInputStream in) throws IOException {
-    Map<Integer, Long> shards = new HashMap<>();
+    return new Loss(readShards(in, Map.of()), Set.copyOf(readAll(in, in::readUTF)));
+  }
+
+  private static void writeLogs(DataOutputStream out, Logs before, Logs after) throws IOException {
+    out.writeLong(after.since());
+    writeShards(out, before.lostIn(), after.lostIn());
+    out.writeLong(after.acceptedThrough());
+  }
+
+  private static Logs readLogs(DataInputStream in, Logs before) throws IOException {
+    return new Logs(in.readLong(), readShards(in, before.lostIn()), in.readLong());
+  }
+
+  /** Writes the entries that are new or changed. */
+  private static void writeShards(
+      DataOutputStream out, Map<Integer, Long> before, Map<Integer, Long> after)
+      throws IOException {
+    writeAll(
+        out,
+        after.entrySet().stream()
+            .filter(entry -> !entry.getValue().equals(before.get(entry.getKey())))
+            .toList(),
+        entry -> {
+          out.writeShort(entry.getKey());
+          out.writeLong(entry.getValue());
+        });
+  }
+
+  private static Map<Integer, Long> readShards(DataInputStream in, Map<Integer, Long> before)
+      throws IOException {
+    Map<Integer, Long> shards = new HashMap<>(before);
     for (int left = in.readUnsignedShort(); left > 0; left--) {
       shards.put(in.readUnsignedShort(), in.readLong());
     }
-    return new Loss(shards, Set.copyOf(readAll(in, in::readUTF)));
+    return shards;
   }
 
   /**

@@ -19,6 +19,7 @@ import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.protocol.Registrar;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
@@ -26,6 +27,7 @@ import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -49,7 +51,7 @@ import java.util.function.Supplier;
  *
  * <p>The methods that it adds to {@link Protocol} are thread-safe.
  */
-public final class Membership implements Protocol<MembershipMessage> {
+public final class Membership implements Protocol<MembershipMessage>, Registrar {
   /** The name to install it under. */
   public static final String NAME = "membership";
 
@@ -198,37 +200,32 @@ public final class Membership implements Protocol<MembershipMessage> {
     host.execute(() -> host.schedule(Heartbeats.ABSENT_AFTER, () -> confirmedAt = host.nanoTime()));
   }
 
-  /**
-   * Whether this node's data folder is empty, or older than its last start may have left it, as far
-   * as the cluster remembers that start. It is settled when the first view is handed on.
-   */
+  @Override
   public boolean hasOldFolder() {
     return hasOldFolder;
   }
 
-  /**
-   * This start has lost a store. A view after the one that it has now will admit it again, and so
-   * renew its seats in every {@linkplain View#roster roster}.
-   */
+  @Override
   public void renewSeats() {
-    host.execute(
-        () ->
-            requests =
-                new Requests(standing.published(), requests.acceptLossThrough(), requests.logs()));
+    host.execute(() -> requests = requests.readmittingAfter(standing.published()));
   }
 
-  /** Asks for durable logs to be {@linkplain View#logsSince in use}, for good. */
+  @Override
   public void useLogs() {
-    host.execute(
-        () -> requests = new Requests(requests.readmitAfter(), requests.acceptLossThrough(), true));
+    host.execute(() -> requests = requests.usingLogs());
+  }
+
+  @Override
+  public void recordLostLogs(Map<Integer, Long> shards) {
+    host.execute(() -> requests = requests.recording(shards));
   }
 
   /**
    * An operator accepts the {@linkplain View#loss loss} that the view of this number records, and
-   * that of the disks which it has given up.
+   * that of logs and of the disks which it has given up.
    */
   public void acceptLoss(long view) {
-    host.execute(() -> requests = new Requests(requests.readmitAfter(), view, requests.logs()));
+    host.execute(() -> requests = requests.acceptingLossThrough(view));
   }
 
   /** A member has refused this node a stream, since {@code holder} has its name and is running. */

@@ -1,12 +1,17 @@
 package dev.troupe.cluster.membership;
 
 import dev.troupe.cluster.protocol.Custody;
+import dev.troupe.cluster.view.Logs;
 import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * What a node says about itself. It is at once a heartbeat, a request to join or leave, the
@@ -46,9 +51,33 @@ public record Report(
    * @param readmitAfter it has lost a store in the view of this number, or 0
    * @param acceptLossThrough an operator accepts the losses that were recorded up to this view
    * @param logs whether it has a use for durable logs
+   * @param lostLogs shards whose logs may be lost, each with the number of the roster under which
+   *     it has found that
    */
-  public record Requests(long readmitAfter, long acceptLossThrough, boolean logs) {
-    static final Requests NONE = new Requests(0, 0, false);
+  public record Requests(
+      long readmitAfter, long acceptLossThrough, boolean logs, Map<Integer, Long> lostLogs) {
+    static final Requests NONE = new Requests(0, 0, false, Map.of());
+
+    /** Makes the map immutable. */
+    public Requests {
+      lostLogs = Collections.unmodifiableMap(new TreeMap<>(lostLogs));
+    }
+
+    Requests readmittingAfter(long view) {
+      return new Requests(view, acceptLossThrough, logs, lostLogs);
+    }
+
+    Requests acceptingLossThrough(long view) {
+      return new Requests(readmitAfter, view, logs, lostLogs);
+    }
+
+    Requests usingLogs() {
+      return new Requests(readmitAfter, acceptLossThrough, true, lostLogs);
+    }
+
+    Requests recording(Map<Integer, Long> lost) {
+      return new Requests(readmitAfter, acceptLossThrough, logs, lost);
+    }
 
     /** Grants them in the next view. */
     View grant(NodeId member, View next) {
@@ -56,7 +85,21 @@ public record Report(
       if (next.loss().shards().values().stream().allMatch(view -> view <= acceptLossThrough)) {
         granted = granted.with(Loss.NONE);
       }
-      return logs ? granted.withLogs() : granted;
+      return granted.with(grant(next.logs(), next.number()));
+    }
+
+    private Logs grant(Logs before, long view) {
+      var lostIn = new HashMap<>(before.lostIn());
+      lostLogs.forEach(
+          (shard, roster) -> {
+            if (before.lostIn(shard) < roster) {
+              lostIn.put(shard, view);
+            }
+          });
+      return new Logs(
+          logs && before.since() == 0 ? view : before.since(),
+          lostIn,
+          lostIn.isEmpty() ? 0 : Math.max(before.acceptedThrough(), acceptLossThrough));
     }
   }
 }

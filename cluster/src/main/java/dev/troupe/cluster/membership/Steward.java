@@ -213,6 +213,6 @@ final class Steward {
         && one.groups().equals(other.groups())
         && one.horizon().equals(other.horizon())
         && one.loss().equals(other.loss())
-        && one.logsSince() == other.logsSince();
+        && one.logs().equals(other.logs());
   }
 }

@@ -8,11 +8,13 @@ import java.util.Optional;
  * A group's seats, each with the very start that has it. Answers may be counted towards one
  * majority only if they were given under one roster.
  *
- * @param number the view that last changed the group, or admitted one of its seats. It never falls,
- *     and a shard's rosters of one number have the same starts in the same order
+ * @param number the view that last changed the group, admitted one of its seats or recorded a loss
+ *     of its logs. It never falls, and a shard's rosters of one number have the same starts in the
+ *     same order
  * @param formerSize how many seats the group had before its last step
+ * @param lostIn see {@link Logs#lostIn(int)}
  */
-public record Roster(long number, List<Seat> seats, int formerSize) {
+public record Roster(long number, List<Seat> seats, int formerSize, long lostIn) {
   /**
    * One seat.
    *
@@ -40,6 +42,11 @@ public record Roster(long number, List<Seat> seats, int formerSize) {
   /** So many seats overlap every majority, from before the group's last step or after it. */
   public int mergeQuorum() {
     return (Math.max(seats.size(), formerSize) + 1) / 2;
+  }
+
+  /** Whether so many seats can be all that is left of a majority, before the last step or after. */
+  public boolean mayBeAllCopies(int count) {
+    return count > Math.min(seats.size() - mergeQuorum(), formerSize / 2);
   }
 
   /** The seat of this very start of a node. */

@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
  *     again after it had lost a store
  * @param horizon which disks may still be merged
  * @param loss what may be lost of shared state
- * @param logsSince the number of the view from which durable logs are in use, or 0
+ * @param logs whether durable logs are in use, and what may be lost of them
  */
 public record View(
     long number,
@@ -41,7 +41,7 @@ public record View(
     Map<String, Long> admitted,
     Horizon horizon,
     Loss loss,
-    long logsSince) {
+    Logs logs) {
   /** Every view's number fits in so many bits. */
   public static final int NUMBER_BITS = 33;
 
@@ -73,7 +73,7 @@ public record View(
         members.keySet().stream().collect(Collectors.toMap(name -> name, _ -> number)),
         Horizon.NONE,
         Loss.NONE,
-        0);
+        Logs.NONE);
   }
 
   /** A view in which nobody is declared gone or unconfirmed. */
@@ -93,16 +93,7 @@ public record View(
     members.forEach(
         (name, member) -> since.put(name, holds(member.id()) ? admittedIn(name) : next));
     return new View(
-            next,
-            members,
-            leaving,
-            declared,
-            unconfirmed,
-            groups,
-            admitted,
-            horizon,
-            loss,
-            logsSince)
+            next, members, leaving, declared, unconfirmed, groups, admitted, horizon, loss, logs)
         .admitting(since);
   }
 
@@ -127,43 +118,34 @@ public record View(
         since.equals(admitted)
             ? horizon
             : new Horizon(horizon.passed(), horizon.earlier(), number, false, horizon.givenUp());
-    return with(since, due, loss, logsSince);
+    return with(since, due, loss, logs);
   }
 
   /** A copy with that horizon. */
   public View with(Horizon other) {
-    return with(admitted, other, loss, logsSince);
+    return with(admitted, other, loss, logs);
   }
 
   /** A copy with that record of loss. */
   public View with(Loss other) {
-    return with(admitted, horizon, other, logsSince);
+    return with(admitted, horizon, other, logs);
   }
 
-  /** A copy in which durable logs are in use. */
-  public View withLogs() {
-    return with(admitted, horizon, loss, logsSince == 0 ? number : logsSince);
+  /** A copy with that record of the logs. */
+  public View with(Logs other) {
+    return with(admitted, horizon, loss, other);
   }
 
-  private View with(Map<String, Long> admitted, Horizon horizon, Loss loss, long logsSince) {
+  private View with(Map<String, Long> admitted, Horizon horizon, Loss loss, Logs logs) {
     return new View(
-        number,
-        members,
-        leaving,
-        declared,
-        unconfirmed,
-        groups,
-        admitted,
-        horizon,
-        loss,
-        logsSince);
+        number, members, leaving, declared, unconfirmed, groups, admitted, horizon, loss, logs);
   }
 
   /** Which starts answer for a shard, and since when. It is worked out at each call. */
   public Roster roster(int shard) {
     Group group = group(shard);
     var seats = new ArrayList<Roster.Seat>();
-    long newest = group.since();
+    long newest = Math.max(group.since(), logs.lostIn(shard));
     for (String name : group.seats()) {
       long since = Math.max(admittedIn(name), group.taken().get(seats.size()));
       NodeId node = requireNonNull(members.get(name)).id();
@@ -171,7 +153,7 @@ public record View(
           new Roster.Seat(node, since, declared.contains(name), unconfirmed.containsKey(name)));
       newest = Math.max(newest, since);
     }
-    return new Roster(newest, seats, group.formerSize());
+    return new Roster(newest, seats, group.formerSize(), logs.lostIn(shard));
   }
 
   private long admittedIn(String name) {

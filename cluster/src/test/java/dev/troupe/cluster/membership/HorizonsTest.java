@@ -67,8 +67,9 @@ class HorizonsTest {
     start("a", 2);
     assertThat(step().loss()).isEqualTo(loss);
 
-    assertThat(new Requests(0, 1, false).grant(id("b"), view).loss()).isEqualTo(loss);
-    assertThat(new Requests(0, 2, false).grant(id("b"), view).loss()).isEqualTo(Loss.NONE);
+    assertThat(Requests.NONE.acceptingLossThrough(1).grant(id("b"), view).loss()).isEqualTo(loss);
+    assertThat(Requests.NONE.acceptingLossThrough(2).grant(id("b"), view).loss())
+        .isEqualTo(Loss.NONE);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Horizon;
+import dev.troupe.cluster.view.Logs;
 import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
@@ -53,7 +54,7 @@ class SavedViewTest {
         VIEW.followedBy(8, Map.of("a", MEMBER, "b", joiner), Set.of("a"), groups)
             .with(new Horizon(4, 2, 8, true, List.of(new NodeId("c", 3))))
             .with(new Loss(Map.of(0, 8L), Set.of("a")))
-            .withLogs();
+            .with(new Logs(3, Map.of(0, 8L), 5));
     Agreement before = agreement(VIEW, Map.of(NODE, LOCATION));
     Agreement after = agreement(next, Map.of(NODE, LOCATION.with(77)));
 

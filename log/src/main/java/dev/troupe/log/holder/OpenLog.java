@@ -9,6 +9,7 @@ import dev.troupe.log.wire.Operation;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +82,7 @@ public final class OpenLog {
 
   /** See {@link Epoch#era}. Only once a majority has answered. */
   public long era() {
-    return holder.clusterHash;
+    return holder.clusterHash + Objects.requireNonNull(holder.rosterOf(name)).lostIn();
   }
 
   public boolean isClosed() {

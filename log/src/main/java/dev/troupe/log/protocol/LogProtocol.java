@@ -1,8 +1,10 @@
 package dev.troupe.log.protocol;
 
+import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Intake;
 import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.protocol.Registrar;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.log.blocks.Answerer;
@@ -15,6 +17,7 @@ import dev.troupe.log.holder.Holder;
 import dev.troupe.log.holder.OpenLog;
 import dev.troupe.log.seat.Acceptor;
 import dev.troupe.log.seat.FormerSeats;
+import dev.troupe.log.seat.LossMark;
 import dev.troupe.log.seat.Merges;
 import dev.troupe.log.seat.Seats;
 import dev.troupe.log.store.Store;
@@ -30,9 +33,11 @@ import dev.troupe.log.wire.LogMessage.Space;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.disk.Storage;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * One fenced log for each name, on that name's group. There is no leader: the name's holder writes
@@ -55,6 +60,8 @@ public final class LogProtocol implements Protocol<LogMessage> {
   public final Reads reads;
   public final Intake intake;
   private final Host<LogMessage> host;
+  private final Supplier<Registrar> registrar;
+  private final LossMark lossMark;
   private final Store store;
   private final Seats seats;
   private final Acceptor acceptor;
@@ -66,6 +73,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
   private final FullDisks fullDisks;
   private final Upkeep upkeep;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
+  private Map<Integer, Long> lost = Map.of();
   private boolean hasView;
   private volatile long settledView;
   private volatile int members;
@@ -76,17 +84,21 @@ public final class LogProtocol implements Protocol<LogMessage> {
   /**
    * Makes the protocol.
    *
-   * @param renewSeats asks for a view in which this start takes all its seats anew
+   * @param disk for a small file outside the store
+   * @param registrar it is first needed with the first view
    */
   public LogProtocol(
       Host<LogMessage> host,
       Storage storage,
+      Disk disk,
       LogSettings settings,
       LongSupplier wallMillis,
-      Runnable renewSeats) {
+      Supplier<Registrar> registrar) {
+    this.registrar = registrar;
     this.host = host;
     intake = new Intake(host::execute);
-    seats = new Seats(host.self().id(), renewSeats);
+    seats = new Seats(host.self().id(), () -> registrar.get().renewSeats());
+    lossMark = new LossMark(host, disk);
     store = new Store(host, storage, this::onStoreLost);
     questions = new Questions(host);
     repairs = new Repairs(host, seats, store, questions, this::onProgress);
@@ -97,7 +109,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
     LongPredicate isFullAt = bytes -> bytes >= settings.budgetBytes() || storage.isNearlyFull();
     upkeep = new Upkeep(host, store, wallMillis, isFullAt, fullDisks::onOwnSpace);
     acceptor = new Acceptor(host, seats, store, repairs::onCommit);
-    merges = new Merges(host, seats, store, this::onProgress);
+    merges = new Merges(host, seats, store, lossMark, this::onProgress);
     formerSeats = new FormerSeats(host, seats, store);
     holder = new Holder(host, seats, settings.copies(), settings.cluster(), wallMillis);
   }
@@ -186,6 +198,9 @@ public final class LogProtocol implements Protocol<LogMessage> {
   public void onView(View view) {
     if (!hasView) {
       hasView = true;
+      if (registrar.get().hasOldFolder()) {
+        lossMark.set(true);
+      }
       formerSeats.start();
       merges.start();
     }
@@ -201,15 +216,27 @@ public final class LogProtocol implements Protocol<LogMessage> {
     merges.review();
   }
 
-  private void onStoreLost() {
-    seats.onStoreLost();
-    merges.review();
+  /** Damage that is found before this start has used the store is no worse than an empty disk. */
+  private void onStoreLost(boolean wasUsed) {
+    lossMark.set(true);
+    if (wasUsed) {
+      seats.onStoreLost();
+    }
+    merges.onStoreLost();
   }
 
   private void onProgress() {
     shardsInRepair = repairs.shardsInRepair();
     settledView = seats.settledView();
     condition = new Condition(merges.withoutVote(), merges.awaited(), merges.excused());
+    Map<Integer, Long> found = merges.lost();
+    if (!found.equals(lost)) {
+      lost = found;
+      registrar.get().recordLostLogs(found);
+    }
+    if (condition.withoutVote() == 0) {
+      lossMark.set(false);
+    }
     if (condition.withoutVote() == 0 || (merges.hasWaited() && merges.areAllWaiting())) {
       ready.complete(true);
     }

@@ -1,11 +1,14 @@
 package dev.troupe.log.runtime;
 
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Hosts;
+import dev.troupe.cluster.protocol.Registrar;
 import dev.troupe.log.Persistence;
 import dev.troupe.log.Saved;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.protocol.LogSettings;
+import dev.troupe.log.seat.LossMark;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
@@ -14,53 +17,60 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.disk.RocksStorage;
 import dev.troupe.state.disk.Storage;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** The logs on one node, from the installing of their protocol to the closing of their disk. */
 public final class LogService implements Persistence, AutoCloseable {
   private final Storage storage;
   private final Codec codec;
   private final Resources names;
-  private final Runnable useLogs;
+  private final Supplier<Registrar> registrar;
   private final Site site;
 
   /**
    * Installs the protocol.
    *
-   * @param useLogs asks membership for a view in which the cluster uses logs
-   * @param renewSeats asks it for one in which this start takes all its seats anew
+   * @param registrar it is first needed in a step of the protocol
    * @param wallMillis the time of day. Records expire by it
    */
   public LogService(
       Hosts hosts,
       Storage storage,
+      Disk disk,
       LogSettings settings,
       Codec codec,
       Engine engine,
       Resources names,
-      Runnable useLogs,
-      Runnable renewSeats,
+      Supplier<Registrar> registrar,
       LongSupplier wallMillis) {
     this.storage = storage;
     this.codec = codec;
     this.names = names;
-    this.useLogs = useLogs;
+    this.registrar = registrar;
     LogProtocol protocol =
         hosts.install(
             LogProtocol.NAME,
             LogMessage.class,
-            host -> new LogProtocol(host, storage, settings, wallMillis, renewSeats));
+            host -> new LogProtocol(host, storage, disk, settings, wallMillis, registrar));
     site = new Site(engine, protocol, settings.copies());
   }
 
-  /** The disk of a real node. Nothing is written to {@code folder} until the cluster uses logs. */
-  public static Storage storageIn(Path folder) {
-    return new RocksStorage(folder);
+  /**
+   * The store of a real node. Nothing is written to {@code folder} until the cluster uses logs. If
+   * that was emptied or put back, it is noted on {@code disk}.
+   */
+  public static Storage storageIn(Path folder, Disk disk) throws IOException {
+    if (RocksStorage.isBehindItsMark(folder)) {
+      LossMark.write(disk, true);
+    }
+    return RocksStorage.markedOutside(folder);
   }
 
   @Override
@@ -87,7 +97,7 @@ public final class LogService implements Persistence, AutoCloseable {
   public <S> DurableKind<S> durableKind(
       String kind, Class<S> type, S initial, Duration age, long bytes) {
     var saved = new SavedKind<>(site, kind, codec, type, initial, false);
-    useLogs.run();
+    site.post(() -> registrar.get().useLogs());
     return new DurableKind<>(site, kind, saved, age, bytes);
   }
 
@@ -100,7 +110,7 @@ public final class LogService implements Persistence, AutoCloseable {
     KeepAlive<M> declared =
         names.<M, HeldLog>keepAlive(
             kind, saved, log -> factory.apply(new SavedRun<>(saved, log)), options);
-    useLogs.run();
+    site.post(() -> registrar.get().useLogs());
     return declared;
   }
 

@@ -27,6 +27,9 @@ import java.util.stream.Stream;
  * <p>After a power cut, four of five will do: a commit was on three disks, of which one may be
  * absent and another old. It was a power cut only if none of the four has heard of the fifth since
  * it started. Otherwise that one is merely late, and two of the others may be old.
+ *
+ * <p>If so many seats are given up or known to have lost their stores that they may have had all
+ * copies of a commit, it waits until the view records that.
  */
 final class Merge {
   final int shard;
@@ -34,12 +37,14 @@ final class Merge {
   private final Merges merges;
   private final Set<NodeId> answered = new LinkedHashSet<>();
   private final Set<NodeId> voters = new LinkedHashSet<>();
+  private final Set<NodeId> intact = new LinkedHashSet<>();
   private final Deque<NodeId> sources = new ArrayDeque<>();
 
   /** The seats that none of those who have answered has ever heard of. */
   private final Set<String> strangers = new LinkedHashSet<>();
 
   private boolean hasChosen;
+  private boolean hasFoundLoss;
 
   Merge(Merges merges, int shard, Roster roster) {
     this.merges = merges;
@@ -66,6 +71,11 @@ final class Merge {
     return hasChosen;
   }
 
+  /** Whether it waits for the view to record a loss. */
+  boolean awaitsRecord() {
+    return hasFoundLoss && !hasChosen;
+  }
+
   /** The seats that it has not heard from. */
   Stream<NodeId> awaited() {
     return roster.seats().stream()
@@ -83,7 +93,8 @@ final class Merge {
   /** It is this merge's turn to use the disks. */
   void copy() {
     if (sources.isEmpty()) {
-      merges.onDone(this);
+      // A seat that is alone must find damage before it votes, too.
+      merges.onDisk(this, _ -> true, _ -> merges.onDone(this));
     } else {
       copyAbove(Bytes.EMPTY);
     }
@@ -98,11 +109,20 @@ final class Merge {
     if (standing.votes()) {
       voters.add(node);
     }
+    if (standing.hasForgotten()) {
+      intact.remove(node);
+    } else {
+      intact.add(node);
+    }
+    boolean isLoss = roster.mayBeAllCopies(roster.seats().size() - intact.size());
     if (voters.size() >= roster.mergeQuorum()) {
       choose(voters);
     } else if (awaited().findAny().isEmpty()) {
-      choose(answered);
-    } else if (answered.size() >= Math.max(Group.SEATS, roster.seats().size()) - 1) {
+      hasFoundLoss = isLoss && roster.lostIn() < roster.number();
+      if (!hasFoundLoss) {
+        choose(answered);
+      }
+    } else if (!isLoss && answered.size() >= Math.max(Group.SEATS, roster.seats().size()) - 1) {
       String absent = awaited().findAny().orElseThrow().name();
       if (roster.seats().size() >= Group.SEATS
           && strangers.contains(absent)

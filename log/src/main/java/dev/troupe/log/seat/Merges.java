@@ -26,6 +26,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +52,7 @@ public final class Merges {
   final Seats seats;
   private final Host<LogMessage> host;
   private final Store store;
+  private final LossMark lossMark;
   private final Runnable onProgress;
   private final Map<Integer, Merge> running = new TreeMap<>();
   private final Set<Merge> queued = new LinkedHashSet<>();
@@ -70,7 +72,9 @@ public final class Merges {
   private Host.@Nullable Scheduled nextLook;
 
   /** {@code onProgress} runs now and then while any merge is owed, and after the last. */
-  public Merges(Host<LogMessage> host, Seats seats, Store store, Runnable onProgress) {
+  public Merges(
+      Host<LogMessage> host, Seats seats, Store store, LossMark lossMark, Runnable onProgress) {
+    this.lossMark = lossMark;
     this.host = host;
     this.seats = seats;
     this.store = store;
@@ -98,6 +102,12 @@ public final class Merges {
   public void review() {
     pauseMillis = FIRST_PAUSE_MILLIS;
     look();
+  }
+
+  /** All merges begin anew. */
+  public void onStoreLost() {
+    List.copyOf(running.values()).forEach(this::end);
+    review();
   }
 
   private void look() {
@@ -153,6 +163,14 @@ public final class Merges {
         .toList();
   }
 
+  /** The shards that wait for a loss to be recorded, each with the number of its roster. */
+  public Map<Integer, Long> lost() {
+    return running.values().stream()
+        .filter(Merge::awaitsRecord)
+        .collect(
+            Collectors.toUnmodifiableMap(merge -> merge.shard, merge -> merge.roster.number()));
+  }
+
   public void onCompare(NodeId from, Compare request) {
     Runnable decline = () -> host.send(from, Lane.BULK, new Declined(request.id()));
     if (!seats.serves(request.shard(), request.roster())) {
@@ -192,7 +210,9 @@ public final class Merges {
 
   Standing standing(int shard) {
     var names = seats.roster(shard).seats().stream().map(seat -> seat.node().name());
-    return new Standing(seats.votes(shard), names.filter(name -> !met.contains(name)).toList());
+    boolean votes = seats.votes(shard);
+    return new Standing(
+        votes, !votes && lossMark.isSet(), names.filter(name -> !met.contains(name)).toList());
   }
 
   void onExcused(String node) {

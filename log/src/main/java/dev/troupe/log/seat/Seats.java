@@ -52,7 +52,7 @@ public final class Seats {
   public void onView(View next) {
     int shards = next.groups().size();
     view = next;
-    if (next.logsSince() == 0) {
+    if (next.logs().since() == 0) {
       return;
     }
     rosters = IntStream.range(0, shards).mapToObj(next::roster).toList();
@@ -60,7 +60,7 @@ public final class Seats {
     merged = Arrays.copyOf(merged, shards);
     for (int shard = 0; shard < shards; shard++) {
       taken[shard] = rosters.get(shard).seatOf(self).map(Roster.Seat::since).orElse(0L);
-      merged[shard] = Math.max(merged[shard], next.logsSince());
+      merged[shard] = Math.max(merged[shard], next.logs().since());
       lacking.set(shard, lacking.get(shard) && sitsIn(shard));
       homes.set(shard, rosters.get(shard).homes().stream().anyMatch(it -> it.node().equals(self)));
     }

@@ -32,7 +32,7 @@ public final class Store {
 
   private final Host<?> host;
   private final Storage storage;
-  private final Runnable onLost;
+  private final Consumer<Boolean> onLost;
 
   /** Bounded by the askers' windows. */
   private final Deque<Job<?>> waiting = new ArrayDeque<>();
@@ -51,10 +51,10 @@ public final class Store {
   private volatile boolean isFailing;
 
   /**
-   * {@code onLost} runs when contents that this start has used turn out to be damaged, and so are
-   * given up. Damage that is found sooner is no worse than an empty disk.
+   * {@code onLost} runs when the contents turn out to be damaged, and so are given up. It is told
+   * whether this start has used them.
    */
-  public Store(Host<?> host, Storage storage, Runnable onLost) {
+  public Store(Host<?> host, Storage storage, Consumer<Boolean> onLost) {
     this.host = host;
     this.storage = storage;
     this.onLost = onLost;
@@ -149,9 +149,7 @@ public final class Store {
     }
     if (ofDisk.isDamaged()) {
       LOG.error("The logs are damaged, so they are set aside and fetched again", failure);
-      if (hasServed) {
-        onLost.run();
-      }
+      onLost.accept(hasServed);
     } else if (!isFailing) {
       LOG.error("The disk of the logs fails, so other nodes must store what is saved", failure);
     }

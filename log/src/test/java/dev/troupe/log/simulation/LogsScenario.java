@@ -232,9 +232,10 @@ public final class LogsScenario implements Scenario {
                     new LogProtocol(
                         lagging,
                         LogDisk.of(node.machine()),
+                        node.disk(),
                         SavingNode.SETTINGS,
                         () -> simulation.now() / 1_000_000 + clockError,
-                        () -> node.part(Membership.class).renewSeats())));
+                        () -> node.part(Membership.class))));
     membership.boot(node);
     node.part(Membership.class).useLogs();
   }

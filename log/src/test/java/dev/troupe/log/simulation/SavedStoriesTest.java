@@ -171,6 +171,72 @@ class SavedStoriesTest {
     assertThat(add(asker, id, 0)).isEqualTo(new Outcome.Replied<>(7L));
   }
 
+  /** S221. No disk has the save any more, so all that can be done is to say so. */
+  @Test
+  void theLossOfThreeSeatsIsOnRecordBeforeAnEntityStartsAndUntilItIsAccepted() {
+    start(5);
+    saveOnlyOnTheHomes(0, "ada");
+    List<Machine> homes = seats("ada").subList(0, 3);
+    int shard = view(0).shardOf("counter/ada");
+
+    homes.forEach(Machine::crash);
+    homes.forEach(home -> LogDisk.of(home).become(Condition.DAMAGED));
+    homes.forEach(Machine::start);
+    simulation.runUntil(
+        ofMinutes(1),
+        () -> homes.stream().anyMatch(it -> it.node().part(LogService.class).whenReady().isDone()));
+    assertThat(homes).anyMatch(it -> view(it.index()).logs().unaccepted().contains(shard));
+    cluster.awaitReady();
+    assertThat(add(0, "ada", 1)).isEqualTo(new Outcome.Replied<>(1L));
+    long recordedIn = view(0).roster(shard).lostIn();
+
+    restartAll(() -> {});
+    assertThat(view(0).logs().unaccepted()).contains(shard);
+    cluster.machine(0).node().part(Membership.class).acceptLoss(view(0).number());
+    simulation.runFor(ofSeconds(5));
+    assertThat(view(0).logs().unaccepted()).isEmpty();
+    assertThat(view(0).roster(shard).lostIn()).isEqualTo(recordedIn);
+  }
+
+  @Test
+  void aSeatRemembersItsLossThroughARestartUntilItHasMerged() {
+    start(7);
+    Machine third = nonVoter();
+    String id = idWithHome(third);
+    List<Machine> lost = seats(id).subList(0, 3).stream().filter(it -> it != third).toList();
+    int asker = seats(id).getLast().index();
+    saveOnlyOnTheHomes(asker, id);
+
+    third.kill();
+    for (Machine machine : lost) {
+      machine.kill();
+      machine.emptyDisk();
+      machine.start();
+    }
+    simulation.runFor(ofSeconds(30));
+    assertThat(view(asker).logs().lostIn()).isEmpty();
+    lost.forEach(Machine::kill);
+    lost.forEach(Machine::start);
+    simulation.runFor(ofSeconds(30));
+    var _ = cluster.machine(asker).node().part(Membership.class).declareDown(third.name());
+    simulation.runFor(ofSeconds(30));
+
+    assertThat(view(asker).logs().unaccepted()).contains(view(asker).shardOf("counter/" + id));
+  }
+
+  @Test
+  void control_twoLostStoresInEachOfTwoPowerCutsAreNoLoss() {
+    start(5);
+    add(0, "ada", 7);
+    for (List<Integer> lost : List.of(List.of(0, 1), List.of(2, 3))) {
+      restartAll(
+          () -> lost.forEach(it -> LogDisk.of(cluster.machine(it)).become(Condition.DAMAGED)));
+    }
+
+    assertThat(add(0, "ada", 0)).isEqualTo(new Outcome.Replied<>(7L));
+    assertThat(view(0).logs().lostIn()).isEmpty();
+  }
+
   @Test
   void anEmptyStoreIsFilledAPageAtATime() {
     start(3);
@@ -207,6 +273,18 @@ class SavedStoriesTest {
   private void start(int nodes) {
     simulation.start(cluster, nodes);
     cluster.awaitReady();
+  }
+
+  private void restartAll(Runnable meanwhile) {
+    simulation.runFor(ofSeconds(5));
+    simulation.machines().forEach(Machine::crash);
+    meanwhile.run();
+    simulation.machines().forEach(Machine::start);
+    simulation.runFor(ofSeconds(30));
+  }
+
+  private View view(int node) {
+    return cluster.machine(node).node().view().orElseThrow();
   }
 
   private void declare(WholeNode node) {

@@ -28,13 +28,12 @@ public final class SavingNode {
         new LogService(
             node,
             LogDisk.of(node.machine()),
+            node.disk(),
             settings,
             processes.remote().codec(),
             processes.engine(),
             whole.resources(),
-            // Membership is installed after the application.
-            () -> node.execute(() -> node.part(Membership.class).useLogs()),
-            () -> node.part(Membership.class).renewSeats(),
+            () -> node.part(Membership.class),
             () -> simulation.now() / 1_000_000);
     whole.settlesWith(service::settledView);
     return node.attach(service);

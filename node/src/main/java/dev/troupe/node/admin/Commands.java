@@ -191,15 +191,17 @@ public final class Commands implements AutoCloseable {
     View view =
         subject.cluster().view().orElseThrow(() -> Refusal.unavailable("It has no view yet"));
     Loss loss = view.loss();
-    if (loss.equals(Loss.NONE) && !view.horizon().awaitsAcceptance()) {
+    List<Integer> logs = view.logs().unaccepted();
+    if (loss.equals(Loss.NONE) && logs.isEmpty() && !view.horizon().awaitsAcceptance()) {
       throw Refusal.invalid("No loss is on record");
     }
     LOG.warn(
-        "An operator has accepted the loss of writes to the shards {}, and of the disks of {}",
+        "An operator has accepted the loss of writes to the shards {}, of the logs of {}, and of the disks of {}",
         loss.shards().keySet(),
+        logs,
         view.horizon().givenUp());
     subject.membership().acceptLoss(view.number());
-    return Map.of("shards", loss.shards().keySet(), "homes", loss.homes());
+    return Map.of("shards", loss.shards().keySet(), "homes", loss.homes(), "logs", logs);
   }
 
   private Risk risk(Request request) {

@@ -103,7 +103,7 @@ public final class Survey {
                     : last + " of those have no current copy in reach: THEIR DATA MAY BE LOST."));
     int unsaved =
         count(group -> !Collections.disjoint(group.seats(), names) && mayHaveLostSaves(group));
-    if (view.logsSince() > 0 && unsaved > 0) {
+    if (view.logs().since() > 0 && unsaved > 0) {
       warnings.add(
           unsaved + " shards have three seats away or catching up: SAVED STATE MAY BE LOST.");
     }
@@ -278,6 +278,13 @@ public final class Survey {
     var warnings = new ArrayList<String>();
     if (!view.loss().equals(Loss.NONE)) {
       warnings.add(describe(view.loss()));
+    }
+    if (!view.logs().unaccepted().isEmpty()) {
+      warnings.add(
+          ("Most seats of %d shards had old, empty or damaged folders 'logs' at the same time, or"
+                  + " were given up: SAVED STATE AND DURABLE POSTS MAY BE LOST. Keep their newer"
+                  + " folders, if there are any. This warning stays until you run 'accept-loss'")
+              .formatted(view.logs().unaccepted().size()));
     }
     if (view.horizon().awaitsAcceptance()) {
       warnings.add(

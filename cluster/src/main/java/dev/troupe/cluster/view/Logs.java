@@ -1,0 +1,34 @@
+package dev.troupe.cluster.view;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What the cluster has agreed on about its durable logs.
+ *
+ * @param since the number of the view from which they are in use, or 0
+ * @param lostIn the shards that have ever lost more disks at once than their logs can bear, each
+ *     with the number of the view that last recorded that
+ * @param acceptedThrough an operator has accepted the losses up to the view of this number
+ */
+public record Logs(long since, Map<Integer, Long> lostIn, long acceptedThrough) {
+  /** They are not in use. */
+  public static final Logs NONE = new Logs(0, Map.of(), 0);
+
+  /** Makes the map immutable, in an order that is the same on every node. */
+  public Logs {
+    lostIn = Collections.unmodifiableMap(new TreeMap<>(lostIn));
+  }
+
+  /** The number of the view that last recorded a loss of the shard, or 0. */
+  public long lostIn(int shard) {
+    return lostIn.getOrDefault(shard, 0L);
+  }
+
+  /** The shards whose loss no operator has accepted yet. */
+  public List<Integer> unaccepted() {
+    return lostIn.keySet().stream().filter(shard -> lostIn(shard) > acceptedThrough).toList();
+  }
+}
