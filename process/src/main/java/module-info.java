@@ -6,6 +6,8 @@ module dev.troupe.process {
   requires jdk.management;
   requires static org.junit.jupiter.api;
 
+  uses dev.troupe.process.MessageCodec;
+
   exports dev.troupe.process;
   exports dev.troupe.process.supervision;
   exports dev.troupe.process.testing;

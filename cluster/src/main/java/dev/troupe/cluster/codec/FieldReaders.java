@@ -69,17 +69,44 @@ final class FieldReaders {
             Expected.kindOfDefault(type));
     Class<?> read = type.isPrimitive() ? type : Object.class;
     String name = read.getSimpleName().toLowerCase(Locale.ROOT) + "Field";
+    return find(name, read, field).asType(methodType(type, PARAMETERS));
+  }
+
+  /** Looks ahead for one of the {@linkplain Construction#masks masks} of a constructor. */
+  static MethodHandle ofMask(Shape.Composite owner, int mask) {
+    int[] tags =
+        owner.components().stream()
+            .skip((long) mask * Integer.SIZE)
+            .limit(Integer.SIZE)
+            .mapToInt(each -> Kind.tag(each.name()))
+            .toArray();
+    return find("unwritten", int.class, tags);
+  }
+
+  private static MethodHandle find(String name, Class<?> result, Object first) {
     try {
       return MethodHandles.lookup()
           .findStatic(
               FieldReaders.class,
               name,
-              methodType(read, PARAMETERS).insertParameterTypes(0, Field.class))
-          .bindTo(field)
-          .asType(methodType(type, PARAMETERS));
+              methodType(result, PARAMETERS).insertParameterTypes(0, first.getClass()))
+          .bindTo(first);
     } catch (ReflectiveOperationException missing) {
       throw new LinkageError(name, missing);
     }
+  }
+
+  private static int unwritten(int[] tags, Input in, Codec codec, int depth) {
+    int mask = -1;
+    Input ahead = new Input().wrap(in.array(), in.advance(0), in.remaining());
+    while (ahead.peekByte() != Kind.END) {
+      int header = ahead.readInt();
+      Skipper.skip(header & 0xFF, ahead, depth);
+      for (int bit = 0; bit < tags.length; bit++) {
+        mask &= tags[bit] == header >>> Byte.SIZE ? ~(1 << bit) : -1;
+      }
+    }
+    return mask;
   }
 
   private static @Nullable Object objectField(Field field, Input in, Codec codec, int depth) {

@@ -34,13 +34,22 @@ final class FieldWriters {
       Set.of(Collection.class, List.class, Set.class, Map.class);
 
   /** A record, so that the JIT takes its fields for constants. */
-  private record Field(int tag, String step, @Nullable Object absent, int kindOfDefault) {
+  private record Field(
+      int tag, String step, @Nullable Object absent, int kindOfDefault, boolean spellsOutZero) {
     void writeTag(Output out) {
       out.writeInt(tag << Byte.SIZE).resize(out.size() - 1);
     }
 
     void writeDefault(Output out) {
-      if (!out.isBrief) {
+      if (spellsOutZero) {
+        out.writeInt(tag << Byte.SIZE | kindOfDefault);
+        switch (kindOfDefault) {
+          case Kind.NULL, Kind.FALSE -> {}
+          case Kind.FLOAT -> out.writeInt(0);
+          case Kind.DOUBLE -> out.writeLong(0);
+          default -> out.writeVarint(0);
+        }
+      } else if (!out.isBrief) {
         out.writeInt(tag << Byte.SIZE | Kind.DEFAULT).writeByte(kindOfDefault);
       }
     }
@@ -48,14 +57,19 @@ final class FieldWriters {
 
   private FieldWriters() {}
 
-  static MethodHandle of(Component component) {
+  /**
+   * @param spellsOutZero whether a zero or an empty value is written like any other. A default may
+   *     be left out on its way, and a Kotlin class would then read its default argument
+   */
+  static MethodHandle of(Component component, boolean spellsOutZero) {
     Class<?> type = component.type();
     Field field =
         new Field(
             Kind.tag(component.name()),
             "." + component.name(),
             Expected.absent(type),
-            Expected.kindOfDefault(type));
+            Expected.kindOfDefault(type),
+            spellsOutZero);
     MethodHandle write = writerFor(type, field);
     MethodHandle getter =
         component.getter().asType(methodType(write.type().parameterType(1), Object.class));

@@ -1,5 +1,7 @@
 package dev.troupe.cluster.codec;
 
+import dev.troupe.process.message.Shape;
+
 /** The encoding of a class that is known by its name, and so must be registered. */
 abstract sealed class NamedFormat implements Writer permits EnumFormat, RecordFormat {
   final Class<?> type;
@@ -12,7 +14,9 @@ abstract sealed class NamedFormat implements Writer permits EnumFormat, RecordFo
 
   NamedFormat(Class<?> type) {
     this.type = type;
-    ids = TypeNames.of(type).stream().mapToInt(Kind::hash).toArray();
+    // A record that has become a class with a codec must be unreadable, and not read as empty.
+    String mark = Shape.of(type) instanceof Shape.Coded ? " coded" : "";
+    ids = TypeNames.of(type).stream().mapToInt(name -> Kind.hash(name + mark)).toArray();
     id = ids[0];
   }
 

@@ -7,7 +7,7 @@ import dev.troupe.process.message.RecordCode;
 import dev.troupe.process.message.Shape;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.reflect.Constructor;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +28,7 @@ final class RecordFormat extends NamedFormat {
   private final MethodHandle readFields;
   private final Map<Integer, Component> components = new HashMap<>();
 
-  RecordFormat(Shape.Composite shape) {
+  RecordFormat(Shape.Composite shape, Construction construction) {
     super(shape.type());
     List<Component> byTag =
         shape.components().stream().sorted(Comparator.comparingInt(RecordFormat::tag)).toList();
@@ -37,9 +37,9 @@ final class RecordFormat extends NamedFormat {
           "Two fields of " + type.getName() + " have the same tag; rename the newer one");
     }
     byTag.forEach(component -> components.put(tag(component), component));
-    plain = RecordCode.of(type).isPlain() && initialize(type);
-    writeFields = writer(byTag);
-    readFields = reader(shape, byTag);
+    plain = type.isRecord() && RecordCode.of(type).isPlain() && initialize(type);
+    writeFields = writer(byTag, !type.isRecord());
+    readFields = reader(shape, byTag, construction);
   }
 
   @Override
@@ -130,47 +130,37 @@ final class RecordFormat extends NamedFormat {
     return Kind.tag(component.name());
   }
 
-  private static MethodHandle writer(List<Component> byTag) {
+  private static MethodHandle writer(List<Component> byTag, boolean spellsOutZeros) {
     MethodHandle all = MethodHandles.empty(FieldWriters.TYPE);
     for (Component component : byTag) {
-      all = MethodHandles.foldArguments(FieldWriters.of(component), all);
+      all = MethodHandles.foldArguments(FieldWriters.of(component, spellsOutZeros), all);
     }
     return all;
   }
 
   /** Gives the constructor its arguments in the order of their tags, and reads them in turn. */
-  private static MethodHandle reader(Shape.Composite shape, List<Component> byTag) {
+  private static MethodHandle reader(
+      Shape.Composite shape, List<Component> byTag, Construction construction) {
+    int masks = construction.masks();
+    var readers = new ArrayList<MethodHandle>();
+    IntStream.range(0, masks).forEach(mask -> readers.add(FieldReaders.ofMask(shape, mask)));
+    byTag.forEach(component -> readers.add(FieldReaders.of(shape, component)));
+    MethodHandle constructor = construction.handle();
     MethodHandle all =
         MethodHandles.permuteArguments(
-            constructor(shape),
-            methodType(Object.class, types(byTag)).appendParameterTypes(FieldReaders.PARAMETERS),
-            shape.components().stream().mapToInt(byTag::indexOf).toArray());
+            constructor.asType(constructor.type().changeReturnType(Object.class)),
+            methodType(
+                    Object.class,
+                    readers.stream().<Class<?>>map(each -> each.type().returnType()).toList())
+                .appendParameterTypes(FieldReaders.PARAMETERS),
+            IntStream.concat(
+                    shape.components().stream().mapToInt(each -> masks + byTag.indexOf(each)),
+                    IntStream.range(0, masks))
+                .toArray());
     // The fold that is added last runs first.
-    for (int index = byTag.size() - 1; index >= 0; index--) {
-      all = MethodHandles.foldArguments(all, index, FieldReaders.of(shape, byTag.get(index)));
+    for (int index = readers.size() - 1; index >= 0; index--) {
+      all = MethodHandles.foldArguments(all, index, readers.get(index));
     }
     return all;
-  }
-
-  private static MethodHandle constructor(Shape.Composite shape) {
-    Class<?>[] parameters = types(shape.components());
-    try {
-      Constructor<?> canonical = shape.type().getDeclaredConstructor(parameters);
-      MethodHandles.Lookup lookup =
-          canonical.trySetAccessible() ? MethodHandles.lookup() : MethodHandles.publicLookup();
-      return lookup
-          .unreflectConstructor(canonical)
-          .asFixedArity()
-          .asType(methodType(Object.class, parameters));
-    } catch (ReflectiveOperationException denied) {
-      throw new IllegalArgumentException(
-          "%s cannot be constructed; make it public in an exported package, or open %s"
-              .formatted(shape.type().getName(), shape.type().getPackageName()),
-          denied);
-    }
-  }
-
-  private static Class<?>[] types(List<Component> components) {
-    return components.stream().map(Component::type).toArray(Class<?>[]::new);
   }
 }

@@ -2,6 +2,7 @@ package dev.troupe.cluster.codec;
 
 import dev.troupe.process.message.Flaw;
 import dev.troupe.process.message.Shape;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
@@ -35,7 +36,7 @@ final class Registry {
     }
     checkRoot(root);
     Map<Integer, NamedFormat> grown = new HashMap<>(admitted);
-    gather(root, new HashSet<>(), grown);
+    gather(root, root, new HashSet<>(), grown);
     if (grown.size() > admitted.size()) {
       admitted.putAll(grown);
       table = tabulate();
@@ -93,9 +94,13 @@ final class Registry {
     }
   }
 
-  private static void gather(Type type, Set<Type> visited, Map<Integer, NamedFormat> found) {
+  private static void gather(
+      Type type, Class<?> owner, Set<Type> visited, Map<Integer, NamedFormat> found) {
     if (!visited.add(type)) {
       return;
+    }
+    if (type instanceof Class<?> plain) {
+      checkSendable(plain, owner);
     }
     if (type instanceof Class<?> plain && Writers.of(plain) instanceof NamedFormat format) {
       for (int id : format.ids) {
@@ -107,7 +112,20 @@ final class Registry {
         }
       }
     }
-    namedBy(type).forEach(next -> gather(next, visited, found));
+    Class<?> naming = type instanceof Class<?> plain ? plain : owner;
+    namedBy(type).forEach(next -> gather(next, naming, visited, found));
+  }
+
+  /**
+   * An abstract type passes, since it may stand for one that can be sent. So does a {@code
+   * Pid<Void>}.
+   */
+  private static void checkSendable(Class<?> type, Class<?> owner) {
+    boolean isOpen =
+        type == Object.class || (Modifier.isAbstract(type.getModifiers()) && !type.isArray());
+    if (!isOpen && type != Void.class && Shape.of(type) instanceof Shape.Refused(String problem)) {
+      throw new IllegalArgumentException("A part of " + owner.getName() + " " + problem);
+    }
   }
 
   /** The enums that the fields of a record may hold, outside any other record. */

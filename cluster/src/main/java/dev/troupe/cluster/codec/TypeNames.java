@@ -1,6 +1,7 @@
 package dev.troupe.cluster.codec;
 
 import dev.troupe.process.TypeName;
+import dev.troupe.process.message.Shape;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -18,7 +19,10 @@ public final class TypeNames {
   /** All that are read. The first is the one that is written. */
   static List<String> of(Class<?> type) {
     if (!(type.getAnnotation(TypeName.class) instanceof TypeName declared)) {
-      return List.of(type.getName());
+      return List.of(
+          Shape.of(type) instanceof Shape.Coded(var codec)
+              ? parse(type, codec.name()).group()
+              : type.getName());
     }
     return Stream.concat(Arrays.stream(declared.formerly()), Stream.of(declared.value()))
         .map(name -> parse(type, name).group())
@@ -27,7 +31,7 @@ public final class TypeNames {
 
   /** The last part of the name that is written. */
   public static String simpleNameOf(Class<?> type) {
-    return type.isAnnotationPresent(TypeName.class)
+    return type.isAnnotationPresent(TypeName.class) || Shape.of(type) instanceof Shape.Coded
         ? parse(type, of(type).getFirst()).group(1)
         : type.getSimpleName();
   }

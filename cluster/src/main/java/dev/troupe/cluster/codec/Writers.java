@@ -53,7 +53,9 @@ final class Writers {
   private static Writer derive(Class<?> type) {
     return switch (Shape.of(type)) {
       case Scalar scalar -> (out, value, _, _) -> Scalars.write(out, scalar, value);
-      case Shape.Composite composite -> new RecordFormat(composite);
+      case Shape.Composite composite -> new RecordFormat(composite, Construction.of(composite));
+      case Shape.Coded(var codec) ->
+          codec.type() == type ? CodedTypes.formatOf(codec) : of(codec.type());
       case Shape.Constants(Class<?> owner) -> owner == type ? new EnumFormat(type) : of(owner);
       case Shape.Handle.PID -> (out, value, codec, _) -> codec.pids.write(out, (Pid<?>) value);
       case Shape.Handle.LOCAL ->

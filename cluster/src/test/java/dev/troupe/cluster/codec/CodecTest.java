@@ -9,8 +9,10 @@ import dev.troupe.cluster.codec.Samples.Mood;
 import dev.troupe.cluster.codec.Samples.Post;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.InvalidMessageException;
+import dev.troupe.process.Pid;
 import dev.troupe.process.message.Messages;
 import dev.troupe.process.message.Opaque;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -18,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
@@ -63,13 +66,13 @@ class CodecTest {
 
   @Test
   void whatCannotBeEncodedFailsInTheSenderAndLeavesTheOutputAlone() {
-    record Declared(ArrayList<String> names) {}
+    record Declared(AbstractList<String> names, @Nullable Pid<Void> watched) {}
     codec.register(Declared.class);
     assertRefused(new Box<>(List.of(1, new Stranger(1))), "Box.content[1] is a", "not registered");
     assertRefused(new Box<>(new Opaque() {}), "Box.content is a", "cannot leave its node");
     assertRefused(new Box<>(new int[1]), "Box.content is a int[]; use List.copyOf");
     assertRefused(new Box<Object>(Collections.singleton(null)), "Box.content[element] is null");
-    assertRefused(new Declared(new ArrayList<>()), "Declared.names", "declare it as a List");
+    assertRefused(new Declared(new ArrayList<>(), null), "Declared.names", "declare it as a List");
     assertRefused(Collections.nCopies(73, Bytes.copyOf(new byte[1 << 20])), "more than 72 MiB");
   }
 
@@ -98,6 +101,8 @@ class CodecTest {
 
   @Test
   void aTypeThatCanNeverBeEncodedIsRefusedAtOnce() {
+    record Declared(ArrayList<String> names) {}
+    assertThatThrownBy(() -> codec.register(Declared.class)).hasMessageContaining("ArrayList");
     assertThatThrownBy(() -> codec.register(Runnable.class)).hasMessageContaining("is not sealed");
     assertThatThrownBy(() -> codec.register(StringBuilder.class)).hasMessageContaining("a String");
   }

@@ -3,9 +3,7 @@ package dev.troupe.process.message;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.charset.Charset;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +33,7 @@ final class Enums {
   private static Shape check(Class<?> type) {
     Object[] constants = type.getEnumConstants(); // Null while the enum is being initialized.
     for (Object constant : constants == null ? new Object[0] : constants) {
-      for (Field field : fieldsOf(constant.getClass())) {
+      for (Field field : Shapes.fieldsOf(constant.getClass())) {
         if (!Modifier.isFinal(field.getModifiers()) || !holdsAConstant(field, constant)) {
           return new Shape.Refused(
               "is a %s, whose field '%s' can change; make that final and immutable"
@@ -62,7 +60,7 @@ final class Enums {
         || value instanceof Charset
         || (!value.getClass().isArray()
             && !(value instanceof Enum)
-            && fieldsOf(value.getClass()).isEmpty())) {
+            && Shapes.fieldsOf(value.getClass()).isEmpty())) {
       return true;
     }
     try {
@@ -71,18 +69,6 @@ final class Enums {
     } catch (Flaw _) {
       return false;
     }
-  }
-
-  private static List<Field> fieldsOf(Class<?> type) {
-    List<Field> fields = new ArrayList<>();
-    for (Class<?> each = type; each != null && each != Enum.class; each = each.getSuperclass()) {
-      for (Field field : each.getDeclaredFields()) {
-        if (!Modifier.isStatic(field.getModifiers())) {
-          fields.add(field);
-        }
-      }
-    }
-    return fields;
   }
 
   private static boolean isOfTheJdk(Class<?> type) {

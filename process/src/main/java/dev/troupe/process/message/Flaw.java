@@ -24,6 +24,11 @@ public final class Flaw extends RuntimeException {
         "is nested more than " + Messages.MAX_DEPTH + " deep; use a List instead of a chain");
   }
 
+  /** A codec of the application's has thrown. */
+  public static Flaw ofCodec(Exception failure) {
+    return new Flaw("was refused by its codec: " + failure);
+  }
+
   /** Adds the step that led here, such as {@code .tags} or {@code [3]}. */
   public Flaw under(String step) {
     path.addFirst(step);
@@ -33,7 +38,10 @@ public final class Flaw extends RuntimeException {
   /** The error for the sender of {@code message}. */
   public InvalidMessageException in(Object message) {
     StringBuilder text = new StringBuilder();
-    text.append(message instanceof Record ? message.getClass().getSimpleName() : "The message");
+    text.append(
+        Shape.of(message.getClass()) instanceof Shape.Composite
+            ? message.getClass().getSimpleName()
+            : "The message");
     path.stream().limit(MAX_STEPS_SHOWN).forEach(text::append);
     text.append(path.size() > MAX_STEPS_SHOWN ? "... " : " ").append(getMessage());
     return new InvalidMessageException(text.toString());

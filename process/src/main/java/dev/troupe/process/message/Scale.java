@@ -1,6 +1,7 @@
 package dev.troupe.process.message;
 
 import dev.troupe.process.Bytes;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Collection;
@@ -47,7 +48,7 @@ final class Scale {
         switch (shape) {
           case Scalar scalar -> scalar.weight;
           case Shape.Handle _ -> Opaque.USUAL_BYTES;
-          case Shape.Container _ -> 32;
+          case Shape.Container _, Shape.Coded _ -> 32;
           case Shape.Composite _, Shape.Constants _, Shape.Refused _ -> 0;
         };
     this.fixed = isFixed(shape);
@@ -58,7 +59,7 @@ final class Scale {
     return switch (shape) {
       case Scalar.STRING, Scalar.BYTES, Scalar.BIG_INTEGER, Scalar.BIG_DECIMAL -> false;
       case Scalar _, Shape.Handle _, Shape.Constants _ -> true;
-      case Shape.Container _, Shape.Composite _, Shape.Refused _ -> false;
+      case Shape.Container _, Shape.Composite _, Shape.Coded _, Shape.Refused _ -> false;
     };
   }
 
@@ -128,6 +129,13 @@ final class Scale {
   private long addContent(long total, Object value, int depth, @Nullable SeenParts seen) {
     if (shape instanceof Shape.Refused(String problem)) {
       throw new Flaw(problem);
+    }
+    if (shape instanceof Shape.Coded(var codec)) {
+      try {
+        return total + Math.max(0, codec.weigh(value));
+      } catch (IOException | RuntimeException failure) {
+        throw Flaw.ofCodec(failure);
+      }
     }
     return switch (value) {
       case Collection<?> elements -> addElements(total, elements, depth, seen);

@@ -1,10 +1,17 @@
 package dev.troupe.process.message;
 
+import dev.troupe.process.MessageCodec;
 import java.util.List;
 
 /** What instances of one class are, as parts of a message. */
 public sealed interface Shape
-    permits Scalar, Shape.Container, Shape.Handle, Shape.Constants, Shape.Composite, Shape.Refused {
+    permits Scalar,
+        Shape.Container,
+        Shape.Handle,
+        Shape.Constants,
+        Shape.Composite,
+        Shape.Coded,
+        Shape.Refused {
   /** The shape of the values whose class is exactly {@code type}. It is worked out once. */
   static Shape of(Class<?> type) {
     return Shapes.INSTANCE.get(type);
@@ -29,8 +36,13 @@ public sealed interface Shape
   /** An enum. {@code type} is the enum itself, even for a constant with a body. */
   record Constants(Class<?> type) implements Shape {}
 
-  /** A record, with its components in the order of their declaration. */
+  /**
+   * A record or a like class of Kotlin's, with its components in the order of their declaration.
+   */
   record Composite(Class<?> type, List<Component> components) implements Shape {}
+
+  /** A class for which a codec of the application's vouches. */
+  record Coded(MessageCodec<Object> codec) implements Shape {}
 
   /** Not for messages. {@code problem} completes a sentence that begins with the field's name. */
   record Refused(String problem) implements Shape {}

@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,12 +25,21 @@ final class Shapes extends ClassValue<Shape> {
   static final Shapes INSTANCE = new Shapes();
 
   private static final Map<Class<?>, Shape> BUILT_IN = builtIn();
+  private static final Map<String, Shape> EMPTY_IN_KOTLIN =
+      Map.of(
+          "kotlin.collections.EmptyList",
+          Container.LIST,
+          "kotlin.collections.EmptySet",
+          Container.SET,
+          "kotlin.collections.EmptyMap",
+          Container.MAP);
   private static final List<Class<?>> HANDLES =
       List.of(Recipient.class, Monitor.class, Timer.class);
 
   @Override
   protected Shape computeValue(Class<?> type) {
-    Shape builtIn = BUILT_IN.get(type);
+    Shape builtIn =
+        BUILT_IN.containsKey(type) ? BUILT_IN.get(type) : EMPTY_IN_KOTLIN.get(type.getName());
     if (builtIn != null) {
       return builtIn;
     }
@@ -39,7 +49,19 @@ final class Shapes extends ClassValue<Shape> {
     if (Enum.class.isAssignableFrom(type) && type != Enum.class) {
       return Enums.shapeOf(type.isEnum() ? type : type.getSuperclass());
     }
-    return type.isRecord() ? composite(type) : refused(type);
+    try {
+      if (type.isRecord()) {
+        return composite(type);
+      }
+      if (MessageCodecs.shapeOf(type) instanceof Shape coded) {
+        return coded;
+      }
+      return KotlinClasses.shapeOf(type) instanceof Shape shape ? shape : refused(type);
+    } catch (ReflectiveOperationException _) {
+      return new Shape.Refused(
+          "is a %s, which cannot be read; say 'opens %s;' in its module-info.java"
+              .formatted(type.getName(), type.getPackageName()));
+    }
   }
 
   /** Anybody can implement a handle's interface, so only the runtime's own classes count. */
@@ -75,19 +97,12 @@ final class Shapes extends ClassValue<Shape> {
     return Map.copyOf(shapes);
   }
 
-  private static Shape composite(Class<?> type) {
+  private static Shape composite(Class<?> type) throws ReflectiveOperationException {
     List<Component> components = new ArrayList<>();
-    try {
-      for (RecordComponent part : type.getRecordComponents()) {
-        MethodHandle getter =
-            getter(type, part).asType(MethodType.methodType(part.getType(), Object.class));
-        components.add(
-            new Component(part.getName(), part.getType(), part.getGenericType(), getter));
-      }
-    } catch (ReflectiveOperationException _) {
-      return new Shape.Refused(
-          "is a %s, which cannot be read; say 'opens %s;' in its module-info.java"
-              .formatted(type.getName(), type.getPackageName()));
+    for (RecordComponent part : type.getRecordComponents()) {
+      MethodHandle getter =
+          getter(type, part).asType(MethodType.methodType(part.getType(), Object.class));
+      components.add(new Component(part.getName(), part.getType(), part.getGenericType(), getter));
     }
     return new Shape.Composite(type, List.copyOf(components));
   }
@@ -99,6 +114,19 @@ final class Shapes extends ClassValue<Shape> {
     return field.trySetAccessible()
         ? MethodHandles.lookup().unreflectGetter(field)
         : MethodHandles.publicLookup().unreflect(part.getAccessor());
+  }
+
+  /** All that an instance holds, with what it inherits. */
+  static List<Field> fieldsOf(Class<?> type) {
+    List<Field> fields = new ArrayList<>();
+    for (Class<?> each = type; each != null && each != Enum.class; each = each.getSuperclass()) {
+      for (Field field : each.getDeclaredFields()) {
+        if (!Modifier.isStatic(field.getModifiers())) {
+          fields.add(field);
+        }
+      }
+    }
+    return fields;
   }
 
   private static Shape refused(Class<?> type) {
@@ -122,6 +150,8 @@ final class Shapes extends ClassValue<Shape> {
     if (Map.class.isAssignableFrom(type)) {
       return "Map.copyOf";
     }
-    return CharSequence.class.isAssignableFrom(type) ? "a String" : "a record of immutable values";
+    return CharSequence.class.isAssignableFrom(type)
+        ? "a String"
+        : "a record of immutable values, or give it a MessageCodec";
   }
 }

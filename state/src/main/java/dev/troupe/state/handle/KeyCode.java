@@ -96,12 +96,15 @@ record KeyCode(List<Class<?>> types, boolean isClosed) {
           case Class<?> plain
               when plain.isPrimitive() || plain.isEnum() || !Spellings.mayDiffer(plain) ->
               new Type[0];
-          case Class<?> plain when Shape.of(plain) instanceof Shape.Composite record ->
+          case Class<?> plain
+              when plain.isRecord() && Shape.of(plain) instanceof Shape.Composite record ->
               record.components().stream().map(part -> part.genericType()).toArray(Type[]::new);
           case Class<?> plain when plain.isSealed() -> plain.getPermittedSubclasses();
           case ParameterizedType generic
               when generic.getRawType() instanceof Class<?> raw
-                  && (raw.isRecord() || raw.isSealed()) ->
+                  && (Shape.of(raw) instanceof Shape.Composite
+                      || Shape.of(raw) instanceof Shape.Coded
+                      || raw.isSealed()) ->
               new Type[] {raw};
           case ParameterizedType generic -> generic.getActualTypeArguments();
           case WildcardType wildcard -> wildcard.getUpperBounds();

@@ -95,7 +95,12 @@ final class Spellings {
   static boolean mayDiffer(Class<?> type) {
     return switch (Shape.of(type)) {
       case Scalar _, Shape.Handle _ -> false;
-      case Shape.Composite _, Shape.Constants _, Shape.Container _, Shape.Refused _ -> true;
+      case Shape.Composite _,
+          Shape.Coded _,
+          Shape.Constants _,
+          Shape.Container _,
+          Shape.Refused _ ->
+          true;
     };
   }
 
