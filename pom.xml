@@ -32,6 +32,18 @@
     <module>verify</module>
   </modules>
 
+  <profiles>
+    <!-- These fetch much that a node does not need. bin/test, bin/format and bin/install turn them on. -->
+    <profile>
+      <id>integrations</id>
+      <modules>
+        <module>protobuf</module>
+        <module>kotlin</module>
+        <module>spring</module>
+      </modules>
+    </profile>
+  </profiles>
+
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>

@@ -47,6 +47,7 @@ final class Lifetime {
   private byte @Nullable [] reserve = new byte[RESERVE_BYTES];
 
   private volatile boolean brokenDown;
+  private volatile @Nullable Thread hook;
 
   Lifetime(String name) {
     this.name = name;
@@ -92,16 +93,17 @@ final class Lifetime {
     return CompletableFuture.runAsync(OwnThreads.marked(step), closer::start);
   }
 
-  /**
-   * @param beforeExit runs if the JVM is about to exit, as on SIGTERM, while the node is running
-   */
-  void begin(Runnable beforeExit, Consumer<NodeFailedException> onFailure) {
-    var hook = new Thread(() -> stopAfter(beforeExit), "troupe-exit-" + name);
+  /** Has the node stop if the JVM is about to exit, as on SIGTERM, once {@code first} has run. */
+  void stopAtExit(Runnable first) {
+    hook = new Thread(() -> stopAfter(first), "troupe-exit-" + name);
     Runtime.getRuntime().addShutdownHook(hook);
+  }
+
+  void begin(Consumer<NodeFailedException> onFailure) {
     Thread.ofPlatform()
         .name("troupe-node-" + name)
         .daemon(false)
-        .start(OwnThreads.marked(() -> stopWhenAsked(hook, onFailure)));
+        .start(OwnThreads.marked(() -> stopWhenAsked(onFailure)));
   }
 
   void fail(String why, @Nullable Throwable cause) {
@@ -126,7 +128,10 @@ final class Lifetime {
    * has begun to drain, so while the JVM exits it is left to that one to stop the node.
    */
   void close(CompletableFuture<?> drains) {
-    await(isJvmExiting() ? asked : CompletableFuture.anyOf(drains, asked), PATIENCE, "Draining");
+    await(
+        hook != null && isJvmExiting() ? asked : CompletableFuture.anyOf(drains, asked),
+        PATIENCE,
+        "Draining");
     stop();
   }
 
@@ -186,7 +191,7 @@ final class Lifetime {
     }
   }
 
-  private void stopWhenAsked(Thread hook, Consumer<NodeFailedException> onFailure) {
+  private void stopWhenAsked(Consumer<NodeFailedException> onFailure) {
     Optional<NodeFailedException> failure = asked.join();
     // Even with a full heap, the handler must be reached.
     try {
@@ -201,7 +206,9 @@ final class Lifetime {
         } else {
           closeParts();
         }
-        removeHook(hook);
+        if (hook != null) {
+          removeHook(hook);
+        }
       } finally {
         report(failure, onFailure);
       }

@@ -7,7 +7,9 @@ import dev.troupe.node.stall.SideLog;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Gathers a node's settings, which {@code docs/configuration.md} lists. A later call overrides an
@@ -19,6 +21,7 @@ public final class NodeBuilder {
   private final SettingsSheet sheet = new SettingsSheet();
   private final List<Class<?>> messages = new ArrayList<>();
   private int founders;
+  private boolean shutdownHook = true;
   private Consumer<NodeFailedException> onFailure = NodeBuilder::exit;
 
   NodeBuilder() {}
@@ -39,6 +42,21 @@ public final class NodeBuilder {
   public NodeBuilder set(String setting, String value) {
     sheet.set(setting, value);
     return this;
+  }
+
+  /**
+   * Reads settings from a source of your own, such as a framework's, and checks them like a file's.
+   *
+   * @param origin names the source in errors
+   */
+  public NodeBuilder settings(Map<String, String> settings, String origin) {
+    settings.forEach((key, text) -> sheet.set(key, text, origin));
+    return this;
+  }
+
+  /** The names of all settings, as in a file. */
+  public static List<String> settingNames() {
+    return Stream.of(Setting.values()).map(Setting::key).toList();
   }
 
   /** The node's name, which no other node of the cluster has and which outlives restarts. */
@@ -127,6 +145,15 @@ public final class NodeBuilder {
   }
 
   /**
+   * Leaves it to you to {@link Node#drain} and close the node when the JVM exits, so that a
+   * framework can stop it in turn with its other parts. Without those calls, an exit is a crash.
+   */
+  public NodeBuilder withoutShutdownHook() {
+    shutdownHook = false;
+    return this;
+  }
+
+  /**
    * Starts the node, without {@linkplain Node#awaitReady waiting} for the cluster.
    *
    * @throws IllegalArgumentException if a setting is bad or missing, Netty is too old, or the JVM
@@ -141,7 +168,7 @@ public final class NodeBuilder {
       Founding.requireLoopback(settings);
       Founding.requireEnoughSeeds(settings, founders);
     }
-    Node node = RunningNode.start(settings, messages, onFailure);
+    Node node = RunningNode.start(settings, messages, shutdownHook, onFailure);
     if (founders != 0) {
       node.found(founders);
     }

@@ -55,11 +55,17 @@ final class RunningNode implements Node {
   }
 
   static Node start(
-      Settings settings, List<Class<?>> messages, Consumer<NodeFailedException> onFailure) {
+      Settings settings,
+      List<Class<?>> messages,
+      boolean shutdownHook,
+      Consumer<NodeFailedException> onFailure) {
     var lifetime = new Lifetime(settings.name());
     try {
       var node = new RunningNode(new Assembly(settings, messages, lifetime), lifetime);
-      lifetime.begin(() -> Lifetime.await(node.drain(), Departure.TO_DRAIN, "Draining"), onFailure);
+      if (shutdownHook) {
+        lifetime.stopAtExit(() -> Lifetime.await(node.drain(), Departure.TO_DRAIN, "Draining"));
+      }
+      lifetime.begin(onFailure);
       return node;
     } catch (IOException failure) {
       lifetime.closeParts();

@@ -43,7 +43,12 @@ public final class SettingsSheet {
 
   /** Takes one setting from the program itself. */
   public void set(String key, String text) {
-    put(key, Setting::key, new Entry(text, BUILDER, WORKING_FOLDER));
+    set(key, text, BUILDER);
+  }
+
+  /** Takes one that the program has read from somewhere. */
+  public void set(String key, String text, String origin) {
+    put(key, Setting::key, new Entry(text, origin, WORKING_FOLDER));
   }
 
   /** Takes all settings of a properties file. */

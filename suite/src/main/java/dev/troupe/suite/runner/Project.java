@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  */
 record Project(Path folder, List<Path> classPath, int cores) {
   /** The files that Surefire takes for tests. */
-  private static final Pattern TEST = Pattern.compile("(Test.*|.*Tests?|.*TestCase)\\.java");
+  private static final Pattern TEST = Pattern.compile("(Test.*|.*Tests?|.*TestCase)\\.(java|kt)");
 
   static Project read(Path folder) throws IOException {
     var settings = new Properties();
@@ -43,7 +43,8 @@ record Project(Path folder, List<Path> classPath, int cores) {
   }
 
   List<String> testClasses() throws IOException {
-    Path sources = folder.resolve("src/test/java");
+    Path kotlin = folder.resolve("src/test/kotlin");
+    Path sources = Files.exists(kotlin) ? kotlin : folder.resolve("src/test/java");
     if (!Files.exists(sources)) {
       return List.of();
     }
@@ -51,7 +52,7 @@ record Project(Path folder, List<Path> classPath, int cores) {
       return files
           .filter(file -> TEST.matcher(file.getFileName().toString()).matches())
           .map(file -> sources.relativize(file).toString())
-          .map(path -> path.replaceFirst("\\.java$", "").replace(File.separatorChar, '.'))
+          .map(path -> path.replaceFirst("\\.\\w+$", "").replace(File.separatorChar, '.'))
           .sorted()
           .toList();
     }

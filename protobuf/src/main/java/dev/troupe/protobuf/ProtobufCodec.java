@@ -1,0 +1,97 @@
+package dev.troupe.protobuf;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.MessageCodec;
+import java.io.IOException;
+
+/**
+ * The codec of every message that {@code protoc} has generated. Each goes by its full name in the
+ * {@code .proto} file, so its Java class may move.
+ */
+public final class ProtobufCodec<T extends Message> implements MessageCodec<T> {
+  private static final int OBJECT_BYTES = 40;
+  private static final int SLOT_BYTES = 8;
+
+  private final Class<T> type;
+  private final Message prototype;
+
+  /** For the service loader, which then asks it {@link #forClass}. */
+  @SuppressWarnings("unchecked")
+  public ProtobufCodec() {
+    this((Class<T>) Message.class, Empty.getDefaultInstance());
+  }
+
+  private ProtobufCodec(Class<T> type, Message prototype) {
+    this.type = type;
+    this.prototype = prototype;
+  }
+
+  @Override
+  public MessageCodec<? extends T> forClass(Class<? extends T> member) {
+    try {
+      return new ProtobufCodec<>(
+          member, (Message) member.getMethod("getDefaultInstance").invoke(null));
+    } catch (ReflectiveOperationException failure) {
+      throw new IllegalArgumentException("use a class that protoc has generated", failure);
+    }
+  }
+
+  @Override
+  public Class<T> type() {
+    return type;
+  }
+
+  @Override
+  public String name() {
+    return prototype.getDescriptorForType().getFullName();
+  }
+
+  @Override
+  public Bytes encode(T value) throws IOException {
+    byte[] bytes = new byte[value.getSerializedSize()];
+    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    out.useDeterministicSerialization(); // Sorts the entries of maps.
+    value.writeTo(out);
+    return Bytes.copyOf(bytes);
+  }
+
+  @Override
+  public T decode(Bytes bytes) throws IOException {
+    return type.cast(prototype.getParserForType().parsePartialFrom(bytes.toArray()));
+  }
+
+  @Override
+  public int weigh(T value) {
+    return Math.clamp(value.getSerializedSize() + overheadOf(value), 0, Integer.MAX_VALUE);
+  }
+
+  /**
+   * What the objects take beyond their content, which is most of a message of small parts. The
+   * middle element stands for all of a repeated field.
+   */
+  private static long overheadOf(Message message) {
+    long bytes = OBJECT_BYTES;
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      int count = field.isRepeated() ? message.getRepeatedFieldCount(field) : 1;
+      long each =
+          switch (field.getJavaType()) {
+            case STRING, BYTE_STRING -> OBJECT_BYTES;
+            case MESSAGE -> {
+              if (field.isRepeated()) {
+                yield count == 0
+                    ? 0
+                    : overheadOf((Message) message.getRepeatedField(field, count / 2));
+              }
+              yield message.hasField(field) ? overheadOf((Message) message.getField(field)) : 0;
+            }
+            default -> 0;
+          };
+      bytes += count * (SLOT_BYTES + each);
+    }
+    return Math.min(bytes, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.troupe.spring;
+
+import dev.troupe.node.Node;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.springframework.boot.ApplicationArguments;
+import org.springframework.boot.ApplicationRunner;
+import org.springframework.boot.availability.AvailabilityChangeEvent;
+import org.springframework.boot.availability.ReadinessState;
+import org.springframework.context.ApplicationListener;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.SmartLifecycle;
+import org.springframework.context.event.ContextClosedEvent;
+import org.springframework.core.Ordered;
+
+/**
+ * Keeps a node in step with its application. The node drains while the web server still serves, and
+ * closes after that has stopped, but before any bean that its processes may use is destroyed.
+ */
+final class NodeLifecycle
+    implements SmartLifecycle, ApplicationRunner, ApplicationListener<ContextClosedEvent>, Ordered {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration TO_DRAIN = Duration.ofMinutes(1);
+  private static final Duration FOR_EVER = Duration.ofNanos(Long.MAX_VALUE);
+
+  private final Node node;
+  private final ConfigurableApplicationContext context;
+  private volatile boolean draining;
+  private volatile boolean closing;
+
+  NodeLifecycle(Node node, ConfigurableApplicationContext context) {
+    this.node = node;
+    this.context = context;
+    node.onDrain(
+        () -> {
+          setDraining(true);
+          return CompletableFuture.completedFuture(true);
+        },
+        () -> setDraining(false));
+    // As after 'troupe drain'. A node that fails ends the JVM by itself.
+    var _ =
+        node.whenStopped()
+            .thenRunAsync(
+                this::closeContext, Thread.ofPlatform().name("troupe-spring-closer")::start);
+  }
+
+  /**
+   * Boot calls the application live before its runners, and ready after them. The other nodes may
+   * be started hours later, so this waits for as long as the node runs, which logs what it lacks.
+   */
+  @Override
+  public void run(ApplicationArguments arguments) {
+    if (context.getEnvironment().getProperty("troupe.await-ready", Boolean.class, true)) {
+      node.awaitReady(FOR_EVER);
+    }
+  }
+
+  @Override
+  public int getOrder() {
+    return HIGHEST_PRECEDENCE;
+  }
+
+  /** The event of a child context, such as that of the management port, comes here too. */
+  @Override
+  public void onApplicationEvent(ContextClosedEvent event) {
+    if (event.getApplicationContext() == context) {
+      closing = true;
+      try {
+        if (!node.whenStopped().isDone()) {
+          node.drain().orTimeout(TO_DRAIN.toSeconds(), TimeUnit.SECONDS).join();
+        }
+      } catch (CompletionException failure) {
+        LOG.warn("Draining failed: {}", String.valueOf(failure.getCause()));
+      }
+    }
+  }
+
+  @Override
+  public boolean supportsAsyncExecution() {
+    return false;
+  }
+
+  @Override
+  public void start() {}
+
+  /** A context may also be stopped to be started again, as between tests, which a node cannot. */
+  @Override
+  public void stop() {
+    if (closing) {
+      node.close();
+    }
+  }
+
+  @Override
+  public boolean isRunning() {
+    return !node.whenStopped().isDone();
+  }
+
+  @Override
+  public int getPhase() {
+    return Integer.MIN_VALUE;
+  }
+
+  /** The code of a status of Boot's. Like {@code /ready}, it does not depend on other nodes. */
+  String status() {
+    if (!isRunning()) {
+      return "DOWN";
+    }
+    return node.isReady() && !draining ? "UP" : "OUT_OF_SERVICE";
+  }
+
+  Map<String, Object> details() {
+    return Map.of(
+        "node", node.id().name(),
+        "members", node.cluster().view().map(view -> view.members().size()).orElse(0),
+        "peersReachable", node.cluster().reachable().size());
+  }
+
+  private void setDraining(boolean now) {
+    draining = now;
+    AvailabilityChangeEvent.publish(
+        context, now ? ReadinessState.REFUSING_TRAFFIC : ReadinessState.ACCEPTING_TRAFFIC);
+  }
+
+  private void closeContext() {
+    if (!closing) {
+      context.close();
+    }
+  }
+}

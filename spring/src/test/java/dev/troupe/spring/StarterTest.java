@@ -1,0 +1,187 @@
+package dev.troupe.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.cluster.view.Address;
+import dev.troupe.names.KeepAlive;
+import dev.troupe.node.ClusterFolder;
+import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.node.Node;
+import dev.troupe.process.Pid;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.springframework.beans.factory.DisposableBean;
+import org.springframework.boot.SpringApplication;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.availability.ApplicationAvailability;
+import org.springframework.boot.availability.ReadinessState;
+import org.springframework.boot.health.contributor.HealthIndicator;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.SmartLifecycle;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.support.GenericApplicationContext;
+
+@Timeout(180)
+class StarterTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  record Greet(Pid<String> reply) {}
+
+  @EnableAutoConfiguration
+  static class Application {
+    @Bean
+    KeepAlive<Greet> greeters(Node node) {
+      return node.keepAlive("greeter", id -> (_, greet) -> greet.reply().send("Hello, " + id));
+    }
+
+    @Bean
+    Witness witness(Node node) {
+      return new Witness(node);
+    }
+  }
+
+  /** Stands for a web server, and for a pool of connections that processes use. */
+  static final class Witness implements SmartLifecycle, DisposableBean {
+    final List<String> seen = new CopyOnWriteArrayList<>();
+    private final Node node;
+
+    Witness(Node node) {
+      this.node = node;
+      node.onDrain(() -> CompletableFuture.runAsync(() -> seen.add("drained")));
+    }
+
+    @Override
+    public void start() {}
+
+    @Override
+    public boolean isRunning() {
+      return true;
+    }
+
+    @Override
+    public void stop() {
+      seen.add("stopped, with a node: " + node.isReady());
+    }
+
+    @Override
+    public void destroy() {
+      seen.add("destroyed, with a node: " + node.isReady());
+    }
+  }
+
+  @Test
+  void propertiesAreSettingsInAnyOfBootsSpellings() {
+    try (var context =
+        run("--place=b", "--troupe.node.zone=${place}", "--troupe.node.unsafeSingleCopy=true")) {
+      Node node = context.getBean(Node.class);
+
+      assertThat(node.isReady()).isTrue();
+      assertThat(node.cluster().self().zone()).isEqualTo("b");
+      node.state().flag("on").enable().retrying(PATIENCE).join();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--troupe.node.adress=a:1, Unknown setting 'adress'",
+    "--troupe.node.data[0]=a, Unknown setting 'data[0]'",
+    "--troupe.node.data=data # the fast disk, Put a comment on a line of its own",
+    "--troupe.node.seeds[0]=127.0.0.1:1, setting 'address' is missing",
+    "--troupe.config=missing.properties, Cannot read settings"
+  })
+  void aBadPropertyStopsTheStart(String property, String complaint) {
+    assertThatThrownBy(() -> run(property).close()).hasStackTraceContaining(complaint);
+  }
+
+  @Test
+  void theNodeDrainsFirstAndClosesBetweenTheServersStopAndTheBeansEnd() {
+    Witness witness;
+    try (var context = run()) {
+      witness = context.getBean(Witness.class);
+      try (var child = new GenericApplicationContext(context)) {
+        child.refresh();
+      }
+      context.stop();
+      context.start();
+      assertThat(healthOf(context)).isEqualTo("UP");
+      witness.seen.clear();
+    }
+
+    assertThat(witness.seen)
+        .containsExactly("drained", "stopped, with a node: true", "destroyed, with a node: false");
+  }
+
+  @Test
+  void healthReadinessAndMetersFollowTheNodeAndTheApplicationEndsWithIt() {
+    try (var context = run()) {
+      var registry = new SimpleMeterRegistry();
+      context.getBean(MeterBinder.class).bindTo(registry);
+      assertThat(registry.get("troupe.ready").gauge().value()).isEqualTo(1);
+
+      context.getBean(Node.class).drain().join();
+      assertThat(healthOf(context)).isEqualTo("OUT_OF_SERVICE");
+      assertThat(context.getBean(ApplicationAvailability.class).getReadinessState())
+          .isEqualTo(ReadinessState.REFUSING_TRAFFIC);
+
+      context.getBean(Node.class).close();
+      await().atMost(PATIENCE).until(() -> !context.isActive());
+    }
+  }
+
+  @Test
+  @SuppressWarnings("unchecked")
+  void anEntityBeanIsDeclaredAndItsMessagesAreRegisteredEvenIfBeansAreLazy(@TempDir Path folder) {
+    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+    var plans =
+        IntStream.range(0, 3)
+            .mapToObj(
+                i -> new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("data")))
+            .toList();
+    var cluster = ClusterFolder.init(folder, plans);
+    var contexts =
+        plans.stream()
+            .map(
+                plan ->
+                    run(
+                        "--troupe.config=" + cluster.configuration(plan.name()),
+                        "--troupe.await-ready=false",
+                        "--spring.main.lazy-initialization=true"))
+            .toList();
+    try {
+      contexts.forEach(context -> context.getBean(Node.class).awaitReady(PATIENCE));
+      for (var context : contexts) {
+        assertThat(context.getBeanFactory().containsSingleton("greeters")).isTrue();
+        KeepAlive<Greet> greeters = context.getBean(KeepAlive.class);
+        assertThat(greeters.get("ada").<String>call(Greet::new, PATIENCE)).isEqualTo("Hello, ada");
+      }
+    } finally {
+      contexts.forEach(ConfigurableApplicationContext::close);
+    }
+  }
+
+  private static ConfigurableApplicationContext run(String... properties) {
+    return SpringApplication.run(Application.class, properties);
+  }
+
+  private static String healthOf(ConfigurableApplicationContext context) {
+    return Objects.requireNonNull(
+            context.getBean("troupeHealthIndicator", HealthIndicator.class).health())
+        .getStatus()
+        .getCode();
+  }
+}
