@@ -139,12 +139,22 @@ public final class HorizonScenario implements Scenario {
     if (stepsToCome == 0
         && seats.isSteady()
         && simulation.now() - lastStepAt > BEFORE_THE_OPERATOR.toNanos()
-        && !simulation.nodes().stream().map(this::stateOf).allMatch(StateService::vouchesForDisk)) {
+        && (!simulation.nodes().stream().map(this::stateOf).allMatch(StateService::vouchesForDisk)
+            || hasTheThirdLeftInDoubt())) {
       lastStepAt = simulation.now();
       Membership any = simulation.pick(simulation.nodes()).part(Membership.class);
       any.status().removed().forEach(node -> any.declareDown(node.toString()));
       simulation.count("operators who gave disks up");
     }
+  }
+
+  private boolean hasTheThirdLeftInDoubt() {
+    Set<String> names = new HashSet<>();
+    Membership any = simulation.nodes().getFirst().part(Membership.class);
+    any.status().removed().forEach(node -> names.add(node.name()));
+    int listed = names.size();
+    seats.view().horizon().givenUp().forEach(node -> names.add(node.name()));
+    return listed > 0 && listed < Group.HOMES && names.size() >= Group.HOMES;
   }
 
   private void deploy(List<Machine> machines) {
