@@ -54,12 +54,14 @@ class ExamplesTest {
 
   @Test
   void aWalletKeepsItsBalanceAndItsLastOrder() {
-    assertThat(run(Wallets.class, 4))
+    assertThat(run(Wallets.class, 6))
         .containsExactly(
             "Order 1: paid; 70 left",
             "Order 2: paid; 20 left",
             "Order 2: paid already; 20 left",
-            "Order 3: refused; 20 left");
+            "Order 3: refused; 20 left",
+            "Lent 15; 5 left",
+            "Repaid; 20 left");
   }
 
   @Test

@@ -1,6 +1,10 @@
 package dev.troupe.log;
 
+import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -23,6 +27,11 @@ import java.util.concurrent.CompletableFuture;
 public interface Saved<S> {
   /** The most bytes that an encoded state may take. */
   int MAX_BYTES = 1 << 20;
+
+  /**
+   * The most bytes that a process's reminders may take together: 24 each, their names and messages.
+   */
+  int MAX_REMINDER_BYTES = 64 << 10;
 
   /** The id of the process. */
   String id();
@@ -47,7 +56,41 @@ public interface Saved<S> {
   CompletableFuture<S> overwrite(S next);
 
   /**
-   * Deletes the state, so that it is the kind's initial one again. Otherwise like {@link #save}.
+   * Deletes the state, so that it is the kind's initial one again. Reminders stay. Otherwise like
+   * {@link #save}.
    */
   CompletableFuture<S> clear();
+
+  /**
+   * Has the process get a message after a delay, at least once, wherever it runs by then. If it
+   * does not run, it is started for that, also after a stop. This replaces any reminder of that
+   * name.
+   *
+   * <p>It is saved together with whatever else the handler saves. It goes with the save of the
+   * handler that gets it, so what that saves counts once. If that throws, it comes again.
+   *
+   * @param self the process's own context, which fixes the type of the message
+   * @param message of a type that is registered with the node
+   * @return as from {@link #save}
+   * @throws SavedStateException if the reminders would be too large, or the cluster has fewer than
+   *     three members. Nothing has changed then
+   */
+  <M> CompletableFuture<S> remind(Context<M> self, String name, Duration delay, M message);
+
+  /** Like {@link #remind}, for a time of day. If that has passed, it is due at once. */
+  <M> CompletableFuture<S> remindAt(Context<M> self, String name, Instant time, M message);
+
+  /**
+   * Like {@link #remind}, after each period from now on, until it is cancelled. Those that could
+   * not be delivered in their time come as one.
+   *
+   * @throws IllegalArgumentException if the period is below a millisecond
+   */
+  <M> CompletableFuture<S> remindEvery(Context<M> self, String name, Duration period, M message);
+
+  /** Takes away the reminder of that name, if there is one. Otherwise like {@link #save}. */
+  CompletableFuture<S> cancelReminder(String name);
+
+  /** When each reminder is next due, by name. One is listed until its handler has ended. */
+  Map<String, Instant> reminders();
 }

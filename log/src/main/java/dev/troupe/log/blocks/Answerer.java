@@ -13,6 +13,7 @@ import dev.troupe.log.wire.LogMessage.Asked;
 import dev.troupe.log.wire.LogMessage.Replied;
 import dev.troupe.log.wire.Question;
 import dev.troupe.log.wire.Reply;
+import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
@@ -58,6 +59,14 @@ public final class Answerer {
       }
       case Question.Names names when serves && seats.votes(shard) ->
           answer(from, asked, entries -> list(entries, shard, names));
+      case Question.Newer(Bytes name, Version than) when serves ->
+          answer(
+              from,
+              asked,
+              entries ->
+                  new Reply.Latest(
+                      Optional.of(entries.get(shard, name))
+                          .filter(it -> it.head().version().isAbove(than))));
       default -> reply(from, asked, Questions.NONE);
     }
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Puts one question to a shard's seats, one after another and the homes first, until their replies
  * are enough. A seat that is slow is passed over, and its reply still counts.
  */
-final class Canvass<R extends Reply> {
+public final class Canvass<R extends Reply> {
   private static final Duration PATIENCE = Duration.ofMillis(250);
 
   private final Host<?> host;
@@ -40,12 +40,12 @@ final class Canvass<R extends Reply> {
    * @param isMet no other seat need be asked
    * @param willDo no slow seat need be waited for
    */
-  record Goal<R>(
+  public record Goal<R>(
       Predicate<Map<NodeId, R>> isMet,
       Predicate<Map<NodeId, R>> willDo,
       Consumer<Map<NodeId, R>> then) {}
 
-  Canvass(
+  public Canvass(
       Host<?> host,
       Questions questions,
       int shard,
@@ -69,7 +69,7 @@ final class Canvass<R extends Reply> {
     }
   }
 
-  void start() {
+  public void start() {
     goOn();
   }
 

@@ -70,7 +70,7 @@ public final class Repairs {
     }
   }
 
-  void lookAt(int shard, Bytes name) {
+  public void lookAt(int shard, Bytes name) {
     shard(shard).later.add(name);
   }
 

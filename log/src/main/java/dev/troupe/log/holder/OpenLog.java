@@ -130,7 +130,7 @@ public final class OpenLog {
   void onAgreed(Operation operation, Head highest, boolean headsDiffer) {
     round = null;
     switch (operation) {
-      case Operation.Read _ when headsDiffer || highest.state().length() > 0 -> bid();
+      case Operation.Read _ when headsDiffer || !highest.isEmpty() -> bid();
       case Operation.Read _ -> onStored(highest);
       case Operation.Promise _ -> onPromised(highest);
       case Operation.Commit commit -> onStored(commit.head());
@@ -140,7 +140,7 @@ public final class OpenLog {
   private void onPromised(Head found) {
     if (deferred == null) {
       start(new Operation.Commit(key(), owner.adopt(found).with(version)), 1);
-    } else if (found.state().length() == 0 && owner.holdsName()) {
+    } else if (found.isEmpty() && owner.holdsName()) {
       isOpen = true;
       start(new Operation.Commit(key(), deferred.with(version)), 1);
       deferred = null;
@@ -153,7 +153,7 @@ public final class OpenLog {
     // The seats file the newest block once the next commit comes, so it need not travel again.
     head = stored.chain() instanceof Chain chain ? stored.with(chain.acknowledged()) : stored;
     Bytes state = stored.state();
-    isOpen = !holdsNotes || state.length() > 0;
+    isOpen = !holdsNotes || !stored.isEmpty();
     if (isLoaded) {
       owner.onCommitted();
     } else {

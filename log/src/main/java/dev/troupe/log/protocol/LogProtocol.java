@@ -21,6 +21,7 @@ import dev.troupe.log.seat.LossMark;
 import dev.troupe.log.seat.Merges;
 import dev.troupe.log.seat.Seats;
 import dev.troupe.log.store.Store;
+import dev.troupe.log.wake.Waker;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Answers;
 import dev.troupe.log.wire.LogMessage.Asked;
@@ -58,6 +59,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
 
   public final Holder holder;
   public final Reads reads;
+  public final Waker waker;
   public final Intake intake;
   private final Host<LogMessage> host;
   private final Supplier<Registrar> registrar;
@@ -105,6 +107,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
     seats.afterEachMerge(repairs::onMerged);
     answerer = new Answerer(host, seats, store, repairs, wallMillis);
     reads = new Reads(host, seats, questions);
+    waker = new Waker(host, seats, store, questions, repairs, wallMillis);
     fullDisks = new FullDisks(host, seats);
     LongPredicate isFullAt = bytes -> bytes >= settings.budgetBytes() || storage.isNearlyFull();
     upkeep = new Upkeep(host, store, wallMillis, isFullAt, fullDisks::onOwnSpace);

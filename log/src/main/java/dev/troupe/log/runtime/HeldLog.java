@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.troupe.log.holder.OpenLog;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.Reminder;
 import dev.troupe.names.resource.Ownership;
 import dev.troupe.names.resource.Release;
 import dev.troupe.names.resource.Resource;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.schedule.Wait;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,11 @@ public final class HeldLog implements Resource {
 
   /** That of the last save, be it acknowledged or not. */
   private volatile Bytes state = Bytes.EMPTY;
+
+  private volatile List<Reminder> reminders = List.of();
+
+  /** The names of the reminders that a run was given and has not got through, the newest last. */
+  volatile List<Bytes> unfinishedReminders = List.of();
 
   private volatile @Nullable CompletableFuture<Boolean> unconfirmedSave;
 
@@ -135,10 +142,20 @@ public final class HeldLog implements Resource {
     return state;
   }
 
-  /** The result completes on the protocol's thread, and only if the commit is acknowledged. */
-  synchronized CompletableFuture<Boolean> commit(Bytes next) {
+  /** Those of the last save. */
+  List<Reminder> reminders() {
+    return reminders;
+  }
+
+  /**
+   * A state of null stays as it is. The result completes on the protocol's thread, and only if the
+   * commit is acknowledged.
+   */
+  synchronized CompletableFuture<Boolean> commit(
+      @Nullable Bytes next, List<Reminder> nextReminders) {
     var acknowledged = new CompletableFuture<Boolean>();
-    state = next;
+    state = next == null ? state : next;
+    reminders = nextReminders;
     unconfirmedSave = acknowledged;
     isSaveStaged = false;
     isSaveWaiting = true;
@@ -198,7 +215,7 @@ public final class HeldLog implements Resource {
         isSaving = isSaveWaiting;
         isSaveWaiting = false;
         if (isSaving) {
-          next = next.withState(state);
+          next = next.withState(state).withReminders(reminders);
         }
         if (tail != null) {
           next =
@@ -240,6 +257,7 @@ public final class HeldLog implements Resource {
     @Override
     public void onOpened(Bytes loaded) {
       state = loaded;
+      reminders = log.head().reminders();
       if (tail != null && log.head().chain() instanceof Chain chain) {
         synchronized (HeldLog.this) {
           tail.onOpened(chain);

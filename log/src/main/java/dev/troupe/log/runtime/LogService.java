@@ -60,6 +60,7 @@ public final class LogService implements Persistence, AutoCloseable {
             LogMessage.class,
             host -> new LogProtocol(host, storage, disk, settings, wallMillis, registrar));
     site = new Site(engine, protocol, settings.copies());
+    site.post(() -> protocol.waker.start(names::wake));
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.log.Saved;
 import dev.troupe.log.SavedStateException;
+import dev.troupe.log.wire.Reminder;
 import dev.troupe.names.resource.Ownership;
 import dev.troupe.names.resource.Resource;
 import dev.troupe.process.Bytes;
@@ -11,9 +12,13 @@ import dev.troupe.process.NodeId;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One kind of process with a saved state: it opens their logs, and encodes what they save. */
 final class SavedKind<S> implements Resource.Factory<HeldLog> {
+  private static final Logger LOG = LoggerFactory.getLogger(LogService.class);
+
   final S initial;
   private final Site site;
   private final String kind;
@@ -94,6 +99,40 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
               .formatted(state.length(), Saved.MAX_BYTES),
           null);
     }
+  }
+
+  void checkFit(String id, List<Reminder> reminders) {
+    long bytes = reminders.stream().mapToLong(Reminder::weight).sum();
+    if (bytes > Saved.MAX_REMINDER_BYTES) {
+      throw problem(
+          id,
+          "would have %d bytes of reminders, and may have %d. It is left as it is; spread them over more ids"
+              .formatted(bytes, Saved.MAX_REMINDER_BYTES),
+          null);
+    }
+  }
+
+  Bytes encodeReminder(Object message) {
+    return Bytes.copyOf(codec.encode(Objects.requireNonNull(message, "message")));
+  }
+
+  /** Null if this version cannot read it. */
+  @Nullable Object decodeReminder(String id, String name, Bytes message) {
+    try {
+      return codec.decode(message.toArray(), Object.class);
+    } catch (DecodeException unreadable) {
+      LOG.error(
+          "The reminder '{}' of {} '{}' is due, but cannot be read. It stays until it is cancelled, or a version runs that can read it ({})",
+          name,
+          kind,
+          id,
+          unreadable.getMessage());
+      return null;
+    }
+  }
+
+  long nowMillis() {
+    return site.protocol.holder.wallMillis();
   }
 
   SavedStateException problem(String id, String what, @Nullable Throwable cause) {

@@ -1,10 +1,17 @@
 package dev.troupe.log.runtime;
 
 import dev.troupe.log.Saved;
+import dev.troupe.log.wire.Reminder;
 import dev.troupe.process.Bytes;
+import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.Pause;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The saved state as one run of a process sees it. Only that process changes it. */
 final class SavedRun<S> extends Pause implements Saved<S> {
+  /** Later than that is never, and sums of it do not overflow. */
+  private static final long NEVER_MILLIS = 1L << 56;
+
   /**
    * A state.
    *
@@ -30,7 +40,9 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   private static final class Staged<S> {
     final Value<S> before;
     final Queue<Save<S>> saves = new ConcurrentLinkedQueue<>();
-    Bytes bytes = Bytes.EMPTY;
+
+    /** Null if only reminders have changed. */
+    @Nullable Bytes bytes;
 
     Staged(Value<S> before) {
       this.before = before;
@@ -43,6 +55,9 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   private volatile Value<S> value;
   private @Nullable Staged<S> staged;
 
+  /** Null until it has had one. */
+  private volatile @Nullable Reminders reminders;
+
   /** Inside the new process. */
   SavedRun(SavedKind<S> kind, HeldLog log) {
     this.kind = kind;
@@ -51,6 +66,9 @@ final class SavedRun<S> extends Pause implements Saved<S> {
     S state = kind.decode(log.id(), stored);
     boolean isOwn = stored.length() == 0 || kind.encode(state).equals(stored);
     value = new Value<>(state, isOwn ? null : stored);
+    if (!log.reminders().isEmpty()) {
+      reminders = new Reminders(kind, log, this::batch);
+    }
   }
 
   @Override
@@ -81,8 +99,39 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   }
 
   @Override
+  public <M> CompletableFuture<S> remind(Context<M> self, String name, Duration delay, M message) {
+    return schedule(name, kind.nowMillis() + millisOf(delay), 0, message);
+  }
+
+  @Override
+  public <M> CompletableFuture<S> remindAt(Context<M> self, String name, Instant time, M message) {
+    return schedule(name, millisOf(Duration.between(Instant.EPOCH, time)), 0, message);
+  }
+
+  @Override
+  public <M> CompletableFuture<S> remindEvery(
+      Context<M> self, String name, Duration period, M message) {
+    long millis = millisOf(period);
+    if (millis == 0) {
+      throw new IllegalArgumentException("A period must be 1 ms or more, not " + period);
+    }
+    return schedule(name, kind.nowMillis() + millis, millis, message);
+  }
+
+  @Override
+  public CompletableFuture<S> cancelReminder(String name) {
+    return stageReminder(bytesOf(name), null);
+  }
+
+  @Override
+  public Map<String, Instant> reminders() {
+    return reminders instanceof Reminders some ? some.times() : Map.of();
+  }
+
+  @Override
   protected CompletionStage<?> begin() {
-    return log.commit(Objects.requireNonNull(staged).bytes);
+    List<Reminder> next = reminders instanceof Reminders some ? some.toCommit() : List.of();
+    return log.commit(Objects.requireNonNull(staged).bytes, next);
   }
 
   @Override
@@ -98,24 +147,64 @@ final class SavedRun<S> extends Pause implements Saved<S> {
     Staged<S> over = Objects.requireNonNull(staged);
     staged = null;
     value = over.before;
+    if (reminders instanceof Reminders some) {
+      some.rollBack();
+    }
     log.ifRunDies(null);
     fail(over);
   }
 
   private CompletableFuture<S> stage(Value<S> next, Bytes bytes) {
+    checkCaller();
+    kind.checkSavable(id(), bytes);
+    batch().bytes = bytes;
+    value = next;
+    return confirmation();
+  }
+
+  private CompletableFuture<S> schedule(
+      String name, long dueMillis, long periodMillis, Object message) {
+    var reminder =
+        new Reminder(
+            bytesOf(name), Math.max(0, dueMillis), periodMillis, kind.encodeReminder(message));
+    return stageReminder(reminder.name(), reminder);
+  }
+
+  private CompletableFuture<S> stageReminder(Bytes name, @Nullable Reminder next) {
+    checkCaller();
+    kind.checkSavable(id(), Bytes.EMPTY);
+    Reminders own =
+        reminders instanceof Reminders some ? some : new Reminders(kind, log, this::batch);
+    reminders = own;
+    own.put(name, next);
+    return confirmation();
+  }
+
+  private static Bytes bytesOf(String name) {
+    return Bytes.copyOf(name.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static long millisOf(Duration span) {
+    return Math.clamp(TimeUnit.MILLISECONDS.convert(span), 0, NEVER_MILLIS);
+  }
+
+  private void checkCaller() {
     if (Engine.currentProcess() != process) {
       throw new IllegalStateException(
           "Only the process '%s' itself may save its state, in one of its handlers"
               .formatted(id()));
     }
-    kind.checkSavable(id(), bytes);
-    // As an effect, so that a run which is dead cannot touch what it shares with its successor.
-    Staged<S> batch = Engine.act(this::openBatch);
+  }
+
+  private CompletableFuture<S> confirmation() {
     var future = new Confirmation<S>();
-    batch.saves.add(new Save<>(future, next.state()));
-    batch.bytes = bytes;
-    value = next;
+    Objects.requireNonNull(staged).saves.add(new Save<>(future, value.state()));
     return future;
+  }
+
+  /** As an effect, so that a run which is dead cannot touch what it shares with its successor. */
+  private Staged<S> batch() {
+    return Engine.act(this::openBatch);
   }
 
   private Staged<S> openBatch() {

@@ -38,6 +38,7 @@ public final class Entries {
   private final Draft draft;
   private final Journal journal;
   private final Blocks blocks;
+  private final Calendar calendar;
   private final long memoryBytes;
 
   /** The slots that are ahead of their rows, by shard and in the order of their first change. */
@@ -54,6 +55,7 @@ public final class Entries {
     draft = new Draft(table);
     journal = new Journal(draft);
     blocks = new Blocks(this, draft);
+    calendar = new Calendar(draft);
     journal.replay(
         (number, shard, entry) -> {
           Slot slot = slot(shard, entry.name());
@@ -68,6 +70,10 @@ public final class Entries {
     return blocks;
   }
 
+  public Calendar calendar() {
+    return calendar;
+  }
+
   /** A name that is unknown here has no promise and no head. */
   public Entry get(int shard, Bytes name) {
     return slot(shard, name).entry;
@@ -75,6 +81,7 @@ public final class Entries {
 
   public void put(int shard, Entry entry) {
     Slot slot = slot(shard, entry.name());
+    calendar.onChange(shard, entry.name(), slot.entry.head(), entry.head());
     hold(slot, journal.add(shard, entry));
     blocks.onChange(slot, entry);
   }

@@ -7,11 +7,13 @@ import dev.troupe.log.wire.Entry;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.Mark;
+import dev.troupe.log.wire.Reminder;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.StorageException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The layout on disk. A key's first byte tells the kind of row.
@@ -21,6 +23,7 @@ import java.util.Arrays;
  * 'e' time shard name          some of the name's blocks have expired by then
  * 'h' shard name               a format byte, a {@link Slot}'s figures, and its entry
  * 'p' number                   a format byte and a page of the {@link Journal}
+ * 'r' time shard name          the name's first reminder is due then
  * 's' shard name last author   a stray: a block that may or may not be in the log
  * 'u'                          how many bytes all runs take
  * </pre>
@@ -30,7 +33,7 @@ final class Rows {
   static final int HEAD_PREFIX_BYTES = 1 + Short.BYTES;
   static final int EXPIRY_PREFIX_BYTES = 1 + Long.BYTES;
 
-  private static final int ENTRY_BYTES = 5 * Long.BYTES + Integer.BYTES + 1;
+  private static final int ENTRY_BYTES = 5 * Long.BYTES + Integer.BYTES + Short.BYTES + 1;
   private static final int CHAIN_BYTES = 7 * Long.BYTES + Integer.BYTES;
 
   private Rows() {}
@@ -50,8 +53,16 @@ final class Rows {
   }
 
   static byte[] expiryKey(long millis, int shard, Bytes name) {
+    return timedKey('e', millis, shard, name);
+  }
+
+  static byte[] reminderKey(long millis, int shard, Bytes name) {
+    return timedKey('r', millis, shard, name);
+  }
+
+  private static byte[] timedKey(char kind, long millis, int shard, Bytes name) {
     var key = ByteBuffer.allocate(EXPIRY_PREFIX_BYTES + Short.BYTES + sizeOf(name));
-    return put(key.put((byte) 'e').putLong(millis).putShort((short) shard), name).array();
+    return put(key.put((byte) kind).putLong(millis).putShort((short) shard), name).array();
   }
 
   static byte[] usageKey() {
@@ -92,6 +103,11 @@ final class Rows {
     out.putLong(entry.promise().round()).putLong(entry.promise().proposer());
     out.putLong(version.ballot().round()).putLong(version.ballot().proposer());
     put(out.putLong(version.number()), head.state());
+    out.putShort((short) head.reminders().size());
+    for (Reminder reminder : head.reminders()) {
+      put(out, reminder.name()).putLong(reminder.dueMillis()).putLong(reminder.periodMillis());
+      put(out, reminder.message());
+    }
     out.put((byte) (head.chain() == null ? 0 : 1));
     if (head.chain() instanceof Chain chain) {
       Epoch epoch = chain.epoch();
@@ -116,7 +132,11 @@ final class Rows {
   static Entry entry(Bytes name, ByteBuffer in) {
     var promise = new Ballot(in.getLong(), in.getLong());
     var version = new Version(new Ballot(in.getLong(), in.getLong()), in.getLong());
-    return new Entry(name, promise, new Head(version, bytes(in), in.get() == 0 ? null : chain(in)));
+    Bytes state = bytes(in);
+    var reminders = new Reminder[in.getShort()];
+    Arrays.setAll(reminders, _ -> new Reminder(bytes(in), in.getLong(), in.getLong(), bytes(in)));
+    Chain chain = in.get() == 0 ? null : chain(in);
+    return new Entry(name, promise, new Head(version, state, chain, List.of(reminders)));
   }
 
   private static Chain chain(ByteBuffer in) {

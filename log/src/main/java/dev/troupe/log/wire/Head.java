@@ -1,6 +1,7 @@
 package dev.troupe.log.wire;
 
 import dev.troupe.process.Bytes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,26 +9,41 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state empty if none is saved
  * @param chain null unless the name has been that of a durable topic
+ * @param reminders the earliest first
  */
-public record Head(Version version, Bytes state, @Nullable Chain chain) {
+public record Head(Version version, Bytes state, @Nullable Chain chain, List<Reminder> reminders) {
   /** That of a log that was never opened. */
   public static final Head NONE = new Head(Version.NONE, Bytes.EMPTY);
 
   /** One that has nothing but a state. */
   public Head(Version version, Bytes state) {
-    this(version, state, null);
+    this(version, state, null, List.of());
   }
 
   public Head with(Version next) {
-    return new Head(next, state, chain);
+    return new Head(next, state, chain, reminders);
   }
 
   public Head with(Chain next) {
-    return new Head(version, state, next);
+    return new Head(version, state, next, reminders);
   }
 
   public Head withState(Bytes next) {
-    return new Head(version, next, chain);
+    return new Head(version, next, chain, reminders);
+  }
+
+  public Head withReminders(List<Reminder> next) {
+    return new Head(version, state, chain, next);
+  }
+
+  /** Whether it has neither a state nor a reminder. */
+  public boolean isEmpty() {
+    return state.length() == 0 && reminders.isEmpty();
+  }
+
+  /** When its first reminder is due, or {@link Long#MAX_VALUE}. */
+  public long dueMillis() {
+    return reminders.isEmpty() ? Long.MAX_VALUE : reminders.getFirst().dueMillis();
   }
 
   public Head max(Head other) {
@@ -36,6 +52,10 @@ public record Head(Version version, Bytes state, @Nullable Chain chain) {
 
   /** The bytes of those parts whose size varies. */
   public int weight() {
-    return state.length() + (chain == null ? 0 : chain.newest().weight());
+    int weight = state.length() + (chain == null ? 0 : chain.newest().weight());
+    for (Reminder reminder : reminders) {
+      weight += reminder.weight();
+    }
+    return weight;
   }
 }

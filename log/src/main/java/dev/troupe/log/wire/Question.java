@@ -2,7 +2,7 @@ package dev.troupe.log.wire;
 
 import dev.troupe.process.Bytes;
 
-/** What a reader, or a seat that repairs, asks one seat about records. See {@link Reply}. */
+/** What a reader, or a seat that repairs, asks one seat. See {@link Reply}. */
 public sealed interface Question {
   /**
    * Return consecutive blocks with records above {@code after} and up to {@code through}, from the
@@ -26,6 +26,9 @@ public sealed interface Question {
 
   /** From a spare to a home: merge this, and fetch what you then lack. */
   record Offer(Entry entry) implements Question {}
+
+  /** Return your entry, if its head is above this version. */
+  record Newer(Bytes name, Version than) implements Question {}
 
   /** Return the next names that have this prefix and a chain. Only a seat that votes answers. */
   record Names(Bytes prefix, Bytes after) implements Question {}

@@ -26,6 +26,9 @@ public sealed interface Reply {
    */
   record Named(List<Entry> entries, Optional<Bytes> through) implements Reply {}
 
+  /** The entry that was asked for, if it is newer. */
+  record Latest(Optional<Entry> entry) implements Reply {}
+
   /** The seat has another roster, cannot use its disk, or does not answer. */
   record None() implements Reply {}
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedStore;
 import dev.troupe.cluster.view.Shards;
+import dev.troupe.log.store.Calendar;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.wire.Entry;
 import dev.troupe.process.Bytes;
@@ -60,7 +61,13 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
     return all;
   }
 
-  /** The same for one name. */
+  List<Calendar.Due> reminders() {
+    return recovered()
+        .calendar()
+        .between(Calendar.Due.before(0), Long.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  /** The entry of one name that a start would find. */
   Entry entry(String name, int shards) {
     return recovered().get(Shards.of(name, shards), Bytes.copyOf(name.getBytes(UTF_8)));
   }

@@ -40,6 +40,15 @@ public interface Resources {
   CompletableFuture<Optional<NodeId>> locateFirst(String kind, String id, @Nullable NodeId likely);
 
   /**
+   * Has a kept process started unless it runs or rests, also if this node has not declared its
+   * kind. Such starts are paced like those of a recovery.
+   *
+   * @param name its kind, a slash and its id
+   * @return whether it ran a moment ago, after about a minute at most
+   */
+  CompletableFuture<Boolean> wake(String name);
+
+  /**
    * Whether kept processes may be waiting to be started again, as after the loss of a node or a
    * restart of the whole cluster. It knows only of its own shards, and of the starts on this node
    * that have taken over half a second.

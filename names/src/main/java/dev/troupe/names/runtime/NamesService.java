@@ -182,6 +182,21 @@ public final class NamesService implements Names, Resources, AutoCloseable {
     return holder;
   }
 
+  @Override
+  public CompletableFuture<Boolean> wake(String name) {
+    Placement placement =
+        declared.getOrDefault(Keys.kind(name), KeepAliveOptions.DEFAULT).placement();
+    return desk.request(
+        false,
+        request ->
+            protocol.seeker.reach(
+                name,
+                placement,
+                Urgency.RECOVERY,
+                () -> false,
+                sighting -> request.succeed(sighting instanceof Sighting.Found)));
+  }
+
   private <M> KeepAlive<M> declare(
       String kind,
       KeptRun.Behaviors<M> factory,

@@ -357,6 +357,7 @@ final class Process<M> extends Mortal<M> {
           ring(timer, self);
         }
       }
+      case Summons postponed -> answer(postponed, self);
       case PendingStop request -> request.onReached();
       default -> {
         onActivity();
@@ -369,9 +370,26 @@ final class Process<M> extends Mortal<M> {
   private void ring(ProcessTimer timer, ProcessContext<M> self) throws Exception {
     if (timer.content instanceof Errand errand) {
       errand.run();
+    } else if (timer.content instanceof Summons summons) {
+      answer(summons, self);
     } else {
       onActivity();
       behavior.onMessage(self, (M) timer.content);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // Whoever has sent it vouches for the type.
+  private void answer(Summons summons, ProcessContext<M> self) throws Exception {
+    if (summons.message() instanceof Object message) {
+      boolean isHandled = false;
+      onActivity();
+      summons.onTaken();
+      try {
+        behavior.onMessage(self, (M) message);
+        isHandled = Turn.ofCaller().handling != null;
+      } finally {
+        summons.onEnded(isHandled);
+      }
     }
   }
 

@@ -181,7 +181,10 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
     if (message == null) {
       throw new IllegalStateException("Only onMessage can postpone, and only once");
     }
-    var letter = Letter.message(message, turn.weigh(message));
+    Letter letter =
+        Summons.in(Objects.requireNonNull(turn.handling)) instanceof Summons summons
+            ? Letter.notice(summons)
+            : Letter.message(message, turn.weigh(message));
     turn.handling = null;
     turn.act(() -> process.agenda().postpone(letter));
   }
@@ -198,7 +201,12 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
     if (letter != null && letter.content instanceof ProcessTimer timer && !letter.isMessage()) {
       timer.takeUp();
     }
-    return Optional.ofNullable(letter == null ? null : messageIn(letter));
+    M message = letter == null ? null : messageIn(letter);
+    if (letter != null && Summons.in(letter) instanceof Summons summons) {
+      summons.onTaken();
+      summons.onEnded(true);
+    }
+    return Optional.ofNullable(message);
   }
 
   @Override
@@ -279,6 +287,8 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   private @Nullable M messageIn(Letter letter) {
     if (letter.isMessage()) {
       return letter.content instanceof CountedNotice ? null : (M) letter.open();
+    } else if (Summons.in(letter) instanceof Summons summons) {
+      return (M) summons.message();
     }
     return letter.content instanceof ProcessTimer timer && !(timer.content instanceof Errand)
         ? (M) timer.content

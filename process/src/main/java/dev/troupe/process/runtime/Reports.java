@@ -164,7 +164,11 @@ final class Reports {
   private static String typeOf(Letter letter) {
     Object content = letter.content instanceof ProcessTimer timer ? timer.content : letter.content;
     content = content instanceof CountedNotice counted ? counted.notice() : content;
-    return content instanceof Errand ? "a callback" : content.getClass().getName();
+    return switch (content) {
+      case Errand _ -> "a callback";
+      case Summons summons -> summons.toString();
+      default -> content.getClass().getName();
+    };
   }
 
   /** A stack overflow strikes at a different place each time, so its place tells nothing. */

@@ -7,6 +7,7 @@ import dev.troupe.cluster.simulation.membership.MembershipScenario;
 import dev.troupe.cluster.simulation.processes.ProcessScenario;
 import dev.troupe.cluster.simulation.streams.StreamScenario;
 import dev.troupe.log.simulation.LogsScenario;
+import dev.troupe.log.simulation.RemindersScenario;
 import dev.troupe.log.simulation.SavedScenario;
 import dev.troupe.names.simulation.Cycles;
 import dev.troupe.names.simulation.Handovers;
@@ -67,6 +68,7 @@ final class Scenarios {
     all.put("records", LogsScenario::withRecords);
     all.put("saved", SavedScenario::new);
     all.put("notes", SavedScenario::withNotes);
+    all.put("reminders", RemindersScenario::new);
     all.put("topics", TopicsScenario::new);
     return all;
   }

@@ -1,0 +1,188 @@
+package dev.troupe.log.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.troupe.log.wire.Reminder;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.Timer;
+import dev.troupe.process.runtime.Summons;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reminders of one run of a process, each with a timer. Only that process changes them.
+ *
+ * <p><b>Invariant: a reminder goes in the first commit of the handler that gets it, and in no other
+ * unless it is cancelled or replaced.</b> A handler that throws ends the run, so only the list is
+ * ever rolled back, and no timer.
+ */
+final class Reminders {
+  /** One whose handler always throws must leave the process room for its other messages. */
+  private static final long AFTER_A_CRASH_MILLIS = 5000;
+
+  private final SavedKind<?> kind;
+  private final HeldLog log;
+  private final Runnable beforeChange;
+  private final Map<Bytes, Alarm> alarms = new HashMap<>(2);
+  private volatile List<Reminder> all;
+  private @Nullable Alarm ringing;
+
+  /** The name of the one that was handled since the last commit. */
+  private @Nullable Bytes handled;
+
+  /** {@code beforeChange} has a commit follow the running handler. */
+  Reminders(SavedKind<?> kind, HeldLog log, Runnable beforeChange) {
+    this.kind = kind;
+    this.log = log;
+    this.beforeChange = beforeChange;
+    all = log.reminders();
+    List<Bytes> suspects = log.unfinishedReminders;
+    all.forEach(it -> arm(it, (suspects.indexOf(it.name()) + 1) * AFTER_A_CRASH_MILLIS));
+  }
+
+  Map<String, Instant> times() {
+    return all.stream()
+        .collect(
+            Collectors.toUnmodifiableMap(
+                Reminders::nameOf, it -> Instant.ofEpochMilli(it.dueMillis())));
+  }
+
+  /** Null cancels the one of that name. */
+  void put(Bytes name, @Nullable Reminder next) {
+    var changed = new ArrayList<>(all);
+    changed.removeIf(it -> it.name().equals(name));
+    if (next != null) {
+      changed.add(next);
+      changed.sort(Comparator.comparingLong(Reminder::dueMillis));
+      kind.checkFit(log.id(), changed);
+    }
+    beforeChange.run();
+    all = List.copyOf(changed);
+    if (alarms.remove(name) instanceof Alarm replaced) {
+      replaced.cancel();
+    }
+    if (next != null) {
+      arm(next, 0);
+    }
+  }
+
+  /** What the commit that begins now must hold. */
+  List<Reminder> toCommit() {
+    takeAwayRinging();
+    if (handled != null) {
+      noteUnfinished(handled, false);
+      handled = null;
+    }
+    return all;
+  }
+
+  /** The handler has thrown. */
+  void rollBack() {
+    all = log.reminders();
+  }
+
+  private void takeAwayRinging() {
+    Alarm rung = ringing;
+    ringing = null;
+    if (rung != null && alarms.remove(rung.reminder.name(), rung)) {
+      put(rung.reminder.name(), successorOf(rung.reminder));
+    }
+  }
+
+  private @Nullable Reminder successorOf(Reminder last) {
+    long period = last.periodMillis();
+    if (period == 0) {
+      return null;
+    }
+    long missed = Math.max(0, kind.nowMillis() - last.dueMillis()) / period;
+    return new Reminder(
+        last.name(), last.dueMillis() + (missed + 1) * period, period, last.message());
+  }
+
+  private void arm(Reminder reminder, long leastMillis) {
+    var alarm = new Alarm(reminder);
+    alarms.put(reminder.name(), alarm);
+    alarm.set(Math.max(leastMillis, reminder.dueMillis() - kind.nowMillis()));
+  }
+
+  /** The newest comes last, so that it cannot keep the others from being tried. */
+  private void noteUnfinished(Bytes name, boolean isSo) {
+    var names = new ArrayList<>(log.unfinishedReminders);
+    names.removeIf(it -> it.equals(name) || !alarms.containsKey(it));
+    if (isSo) {
+      names.add(name);
+    }
+    log.unfinishedReminders = List.copyOf(names);
+  }
+
+  private static String nameOf(Reminder reminder) {
+    return new String(reminder.name().toArray(), UTF_8);
+  }
+
+  private final class Alarm extends Summons {
+    private final Reminder reminder;
+
+    /** Null once it is cancelled. */
+    private @Nullable Timer timer;
+
+    private boolean isDue;
+
+    Alarm(Reminder reminder) {
+      this.reminder = reminder;
+    }
+
+    void set(long millis) {
+      timer = deliverIn(Duration.ofMillis(millis));
+    }
+
+    void cancel() {
+      if (timer != null) {
+        timer.cancel();
+        timer = null;
+      }
+    }
+
+    @Override
+    protected @Nullable Object message() {
+      long early = reminder.dueMillis() - kind.nowMillis();
+      if (timer != null && !isDue && early > 0) {
+        // Timers do not go by the time of day.
+        timer.cancel();
+        set(early);
+        return null;
+      }
+      isDue = true;
+      return timer == null
+          ? null
+          : kind.decodeReminder(log.id(), nameOf(reminder), reminder.message());
+    }
+
+    @Override
+    protected void onTaken() {
+      ringing = this;
+      noteUnfinished(reminder.name(), true);
+    }
+
+    @Override
+    protected void onEnded(boolean isHandled) {
+      if (isHandled) {
+        handled = reminder.name();
+        ringing = this; // Its handler may have received another.
+        takeAwayRinging();
+      }
+      ringing = null;
+    }
+
+    @Override
+    public String toString() {
+      return "the reminder '" + nameOf(reminder) + "'";
+    }
+  }
+}
