@@ -357,6 +357,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W60](W60-removed-nodes-let-homes-overrule-a-note.md). Once cut-off nodes are removed, homes that lack a leave overrule its note
 - [W280](W280-a-blocked-session-is-paced-anew.md). A session that was found blocked is paced anew, and overflows 10 s late
 - [W222](W222-memberships-of-format-2-are-not-read.md). The chat does not read its memberships of format 2
+- [W260](W260-ordinary-http-and-json-are-turned-away.md). Ordinary HTTP and JSON are turned away
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`

@@ -326,7 +326,7 @@ final class Audience {
 
   private static int units(FromUser message) {
     return message instanceof Forwarded(Event.Published<Post> post)
-        ? units(post.message().text())
+        ? units(post.message())
         : countOf(message);
   }
 
@@ -341,13 +341,11 @@ final class Audience {
   }
 
   private static int characters(FromUser message) {
-    return message instanceof Forwarded(Event.Published<Post> post)
-        ? post.message().text().length()
-        : 0;
+    return message instanceof Forwarded(Event.Published<Post> post) ? post.message().length() : 0;
   }
 
-  /** What a post with this text counts for. A short one is one unit. */
-  static int units(String text) {
-    return 1 + text.length() / CHARACTERS_OF_A_UNIT;
+  /** What a post counts for. A short one is one unit. */
+  static int units(Post post) {
+    return 1 + post.length() / CHARACTERS_OF_A_UNIT;
   }
 }

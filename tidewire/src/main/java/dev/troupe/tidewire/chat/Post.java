@@ -1,8 +1,22 @@
 package dev.troupe.tidewire.chat;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a room publishes.
  *
+ * @param text may be empty if there is data
+ * @param data one JSON value that the application has attached. Clients get it as it is here
  * @param tag that of the request which made it
  */
-public record Post(String author, String text, long tag) {}
+public record Post(String author, String text, @Nullable String data, long tag) {
+  /** A post without data. */
+  public Post(String author, String text, long tag) {
+    this(author, text, null, tag);
+  }
+
+  /** The length of its text and its data together. */
+  int length() {
+    return text.length() + (data == null ? 0 : data.length());
+  }
+}

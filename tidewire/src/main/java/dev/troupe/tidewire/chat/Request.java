@@ -11,18 +11,29 @@ public sealed interface Request extends SessionMessage {
   /**
    * Posts to a room that is live.
    *
+   * @param data see {@link Post#data}
    * @param key if not null, the user's posts with this key are published once, for as long as the
    *     room retains the first
    * @param madeAt by {@link dev.troupe.process.Processes#nanoTime}. A post that has waited a second
    *     for its session is refused.
    */
-  record Say(long tag, String room, String text, @Nullable String key, long madeAt)
+  record Say(
+      long tag, String room, String text, @Nullable String data, @Nullable String key, long madeAt)
       implements Request {
     /** Refuses a key that is too long. */
     public Say {
       if (key != null && key.length() > Key.MAX_LENGTH) {
         throw new IllegalArgumentException("A key has at most " + Key.MAX_LENGTH + " characters");
       }
+    }
+
+    /** A post without data. */
+    public Say(long tag, String room, String text, @Nullable String key, long madeAt) {
+      this(tag, room, text, null, key, madeAt);
+    }
+
+    Post by(String author) {
+      return new Post(author, text, data, tag);
     }
   }
 

@@ -29,7 +29,7 @@ final class Submitter {
   private static final int MOST_RECEIPTS_BY_MAIL = 64;
 
   /**
-   * So many {@linkplain Audience#units(String) units} may be on their way, or go in one round. It
+   * So many {@linkplain Audience#units(Post) units} may be on their way, or go in one round. It
    * widens in the last two seconds of the pacing, so that this does not end in a burst.
    */
   private static final int WINDOW = 8;
@@ -85,7 +85,7 @@ final class Submitter {
       client.onNotice(new Refused(say.tag(), Refusal.OVERLOADED));
     } else {
       waiting.add(new Paced(say, now));
-      waitingUnits += Audience.units(say.text());
+      waitingUnits += units(say);
       submitWhatFits();
     }
   }
@@ -150,7 +150,7 @@ final class Submitter {
       } else if (now - client.notHeldUpSince(since) >= LONGEST_WAIT) {
         client.onNotice(new Refused(takeNext().tag(), Refusal.OVERLOADED));
       } else if (unitsInRound < window && unitsOnTheirWay() < window) {
-        unitsInRound += Audience.units(say.text());
+        unitsInRound += units(say);
         onTheirWay.add(new Paced(say, now));
         submitAtOnce(takeNext());
       } else {
@@ -173,7 +173,7 @@ final class Submitter {
   }
 
   private int unitsOnTheirWay() {
-    return onTheirWay.stream().mapToInt(post -> Audience.units(post.say().text())).sum();
+    return onTheirWay.stream().mapToInt(post -> units(post.say())).sum();
   }
 
   private void onArrived(long tag) throws Exception {
@@ -184,8 +184,12 @@ final class Submitter {
 
   private Request.Say takeNext() {
     Request.Say next = waiting.remove().say();
-    waitingUnits -= Audience.units(next.text());
+    waitingUnits -= units(next);
     return next;
+  }
+
+  private int units(Request.Say say) {
+    return Audience.units(say.by(client.user()));
   }
 
   private @Nullable Key keyOf(Request.Say say) {
@@ -193,7 +197,7 @@ final class Submitter {
   }
 
   private Function<Ticket, Room.Publish> request(Request.Say say) {
-    var post = new Post(client.user(), say.text(), say.tag());
+    Post post = say.by(client.user());
     return ticket -> new Room.Publish(post, ticket);
   }
 

@@ -9,7 +9,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
  * bytes may be a pong. A client that sends many is closed at once.
  */
 final class Discarder extends SimpleChannelInboundHandler<ByteBuf> {
-  private static final int MOST_BYTES = 64 << 10;
+  private static final int MOST_BYTES = 2 * Limits.MAX_MESSAGE_BYTES;
 
   private final Runnable onBytes;
   private long discarded;

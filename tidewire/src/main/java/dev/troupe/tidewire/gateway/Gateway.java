@@ -18,7 +18,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
@@ -143,7 +142,7 @@ public final class Gateway implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            new HttpServerCodec(),
+            HttpRequests.codec(),
             new Handshake.OneRequest(),
             new Handshake(service::takesClients, this::speakFrames));
   }

@@ -12,13 +12,13 @@ import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the one HTTP request that a connection may make. */
@@ -28,6 +28,11 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
           .maxFramePayloadLength(Limits.MAX_MESSAGE_BYTES)
           .closeOnProtocolViolation(false)
           .build();
+
+  private static final String VERSION = "13";
+
+  /** 16 bytes in Base64. */
+  private static final Pattern KEY = Pattern.compile("[A-Za-z0-9+/]{22}==");
 
   /**
    * Passes on a request only if it has no body. Netty would answer any other by itself and keep the
@@ -61,9 +66,9 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    String path = new QueryStringDecoder(request.uri()).rawPath();
-    if (request.decoderResult().isFailure()) {
-      answer(context, HttpResponseStatus.BAD_REQUEST, "That is not HTTP.");
+    String path = HttpRequests.target(request).rawPath();
+    if (HttpRequests.faultOf(request) instanceof HttpRequests.Fault fault) {
+      answer(context, fault.status(), fault.message());
     } else if (path.equals(Gateway.PATH)) {
       upgrade(context, request);
     } else if (!path.equals("/ready")) {
@@ -89,6 +94,17 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   /** Any origin may connect: it is the token that signs in, and no browser adds that by itself. */
   private void upgrade(ChannelHandlerContext context, FullHttpRequest request) {
+    if (!KEY.matcher(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_KEY, "")).matches()) {
+      answer(
+          context,
+          HttpResponseStatus.BAD_REQUEST,
+          "This path takes only WebSockets, whose Sec-WebSocket-Key has 16 bytes.");
+      return;
+    }
+    if (!VERSION.equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
+      answer(context, HttpResponseStatus.UPGRADE_REQUIRED, "Use version 13 of WebSocket.");
+      return;
+    }
     try {
       var handshaker = new WebSocketServerHandshaker13(Gateway.PATH, null, FRAMES);
       // Frames bypass Netty, so the response must be out. A new socket has room for it.
@@ -115,6 +131,12 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
         .set(HttpHeaderNames.CONTENT_TYPE, "text/plain")
         .set(HttpHeaderNames.CONNECTION, "close")
         .setInt(HttpHeaderNames.CONTENT_LENGTH, length);
+    if (status.equals(HttpResponseStatus.UPGRADE_REQUIRED)) {
+      response
+          .headers()
+          .set(HttpHeaderNames.UPGRADE, "websocket")
+          .set(HttpHeaderNames.SEC_WEBSOCKET_VERSION, VERSION);
+    }
     context.writeAndFlush(response);
     context.close();
   }

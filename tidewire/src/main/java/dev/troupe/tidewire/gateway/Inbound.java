@@ -19,13 +19,16 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** One message from a client. Fields that it does not know are ignored, except in a post. */
 final class Inbound {
   static final int MAX_TEXT_LENGTH = 4000;
+  static final int MAX_DATA_BYTES = 5000;
 
-  private static final Set<String> POST_FIELDS = Set.of("type", "id", "room", "text", "key");
+  private static final Set<String> POST_FIELDS =
+      Set.of("type", "id", "room", "text", "data", "key");
 
   private static final Pattern SHAPE_OF_A_POSITION = Pattern.compile("([0-9a-f]{16}-)[0-9]+");
 
@@ -42,6 +45,7 @@ final class Inbound {
                   .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
                   .build())
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS) // No number in data is rounded.
           .build();
 
   /** The client's mistake, in words for it. */
@@ -63,7 +67,7 @@ final class Inbound {
       if (json.isObject()) {
         return new Inbound(json);
       }
-    } catch (JacksonException | CharacterCodingException _) {
+    } catch (JacksonException | CharacterCodingException | NumberFormatException _) {
       // The parser's own words would tell of our classes and settings.
     }
     throw new Invalid("A message is one JSON object");
@@ -169,21 +173,34 @@ final class Inbound {
   /** To accept a post without one of its fields would lose that in silence. */
   private Request.Say post(long now) throws Invalid {
     if (!POST_FIELDS.containsAll(json.propertyNames())) {
-      throw new Invalid("A post has only 'type', 'id', 'room', 'text' and 'key'");
+      throw new Invalid("A post has only 'type', 'id', 'room', 'text', 'data' and 'key'");
     }
-    return new Request.Say(tag(), name("room"), text(), key(), now);
+    return new Request.Say(tag(), name("room"), text(), data(), key(), now);
   }
 
   long tag() throws Invalid {
     return id().orElseThrow(() -> new Invalid("'id' must be a whole number"));
   }
 
-  private String text() throws Invalid {
-    String text = string("text");
-    if (text.isEmpty() || text.codePointCount(0, text.length()) > MAX_TEXT_LENGTH) {
+  String text() throws Invalid {
+    boolean hasData = json.hasNonNull("data");
+    String text = hasData && !json.hasNonNull("text") ? "" : string("text");
+    if ((text.isEmpty() && !hasData) || text.codePointCount(0, text.length()) > MAX_TEXT_LENGTH) {
       throw new Invalid("'text' must have 1 to " + MAX_TEXT_LENGTH + " characters");
     }
     return text;
+  }
+
+  /** As JSON without spaces or needless escapes. */
+  @Nullable String data() throws Invalid {
+    if (!json.hasNonNull("data")) {
+      return null;
+    }
+    String data = JSON.writeValueAsString(json.path("data"));
+    if (!isUnicode(data) || data.getBytes(UTF_8).length > MAX_DATA_BYTES) {
+      throw new Invalid("'data' must be Unicode, and at most " + MAX_DATA_BYTES + " bytes of JSON");
+    }
+    return data;
   }
 
   private @Nullable String key() throws Invalid {

@@ -30,7 +30,9 @@ public record Limits(
           1 << 20,
           Runtime.getRuntime().maxMemory() / 8);
 
-  static final int MAX_MESSAGE_BYTES = 16 << 10;
+  /** The longest post fits even if all that is not ASCII is escaped, at 12 bytes for an emoji. */
+  static final int MAX_MESSAGE_BYTES = 64 << 10;
+
   static final int MAX_STRANGERS = 2000;
   static final int SOCKETS_FOR_REFUSALS = 256;
   static final int MAX_CONNECTIONS = 250_000;

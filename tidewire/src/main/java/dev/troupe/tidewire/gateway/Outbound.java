@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.OptionalLong;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** The messages for a client, as JSON. */
 final class Outbound {
@@ -41,6 +42,9 @@ final class Outbound {
                     .put("position", position.toString())
                     .put("author", post.author())
                     .put("text", post.text());
+            if (post.data() != null) {
+              frame.putRawValue("data", new RawValue(post.data()));
+            }
             yield key == null ? frame : frame.put("key", key.id());
           }
           case Event.Live<Post>(var room, var position) ->

@@ -254,7 +254,7 @@ class ProtocolTest {
             post.formatted("7"),
             post.formatted("''"),
             post.formatted("'a','key':7"),
-            post.formatted("'a','data':{'file':'cat.png'}"),
+            post.formatted("'a','file':'cat.png'"),
             post.formatted("'a','key':'" + "x".repeat(65) + "'"),
             post.formatted("'a','text':'b'"),
             post.formatted("'\\ud800'"),
@@ -283,8 +283,8 @@ class ProtocolTest {
     var inPieces = servers.signIn(1, "giant");
     var binary = servers.signIn(1, "giant");
     var unused = whole.socket().sendText("x".repeat(5 << 20), true);
-    inPieces.socket().sendText("x".repeat(10_000), false).join();
-    inPieces.socket().sendText("x".repeat(10_000), false).join();
+    inPieces.socket().sendText("x".repeat(40_000), false).join();
+    inPieces.socket().sendText("x".repeat(40_000), false).join();
     binary.socket().sendBinary(ByteBuffer.allocate(8), true).join();
 
     assertThat(whole.closeCode()).isEqualTo(1009);

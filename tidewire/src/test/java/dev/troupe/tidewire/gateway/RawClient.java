@@ -16,7 +16,7 @@ final class RawClient {
   /** The two bytes of an empty ping. */
   static final String PING = new String(new byte[] {(byte) 0x89, 0}, ISO_8859_1);
 
-  private static final String HANDSHAKE =
+  static final String HANDSHAKE =
       """
       GET /chat HTTP/1.1\r
       Host: here\r
@@ -31,6 +31,7 @@ final class RawClient {
   private static final int FINAL_PONG = 0x8a;
   private static final int MASKED = 0x80;
   private static final int TWO_BYTE_LENGTH = 126;
+  private static final int EIGHT_BYTE_LENGTH = 127;
 
   private RawClient() {}
 
@@ -61,9 +62,14 @@ final class RawClient {
   private static void send(Socket socket, int kind, byte[] content) throws IOException {
     var out = new DataOutputStream(socket.getOutputStream());
     out.write(kind);
-    out.write(MASKED | Math.min(content.length, TWO_BYTE_LENGTH));
-    if (content.length >= TWO_BYTE_LENGTH) {
+    if (content.length < TWO_BYTE_LENGTH) {
+      out.write(MASKED | content.length);
+    } else if (content.length <= Character.MAX_VALUE) {
+      out.write(MASKED | TWO_BYTE_LENGTH);
       out.writeShort(content.length);
+    } else {
+      out.write(MASKED | EIGHT_BYTE_LENGTH);
+      out.writeLong(content.length);
     }
     out.writeInt(0); // This mask changes nothing.
     out.write(content);

@@ -106,6 +106,13 @@ final class Talker implements WebSocket.Listener, AutoCloseable {
     return answerTo(id);
   }
 
+  /** Sends a request that has these fields, in JSON with single quotes, and returns the answer. */
+  JsonNode request(String fields) {
+    long id = requests.incrementAndGet();
+    send(("{'id':" + id + "," + fields + "}").replace('\'', '"'));
+    return answerTo(id);
+  }
+
   /** Returns the request's id, without waiting. */
   long post(String room, String text) {
     long id = requests.incrementAndGet();

@@ -1,0 +1,88 @@
+package dev.troupe.tidewire.gateway;
+
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** How the head of an HTTP request is read, and its limits. They are the same on every port. */
+final class HttpRequests {
+  private static final int MAX_LINE_BYTES = 8 << 10;
+
+  /** A browser sends all the cookies of the domain, also those of other applications. */
+  private static final int MAX_HEADER_BYTES = 64 << 10;
+
+  /** A header takes some 150 bytes of heap, however short it is. */
+  private static final int MAX_HEADERS = 200;
+
+  private static final Pattern SCHEME_AND_HOST = Pattern.compile("^[a-zA-Z]+://[^/?]*");
+
+  /** Why a request could not be read. */
+  record Fault(HttpResponseStatus status, String message) {}
+
+  private static final class FewHeaders extends DefaultHttpHeaders {
+    @Override
+    public HttpHeaders add(CharSequence name, Object value) {
+      if (size() >= MAX_HEADERS) {
+        throw new TooLongHttpHeaderException();
+      }
+      return super.add(name, value);
+    }
+  }
+
+  private static final HttpHeadersFactory FEW_HEADERS =
+      new HttpHeadersFactory() {
+        @Override
+        public HttpHeaders newHeaders() {
+          return new FewHeaders();
+        }
+
+        @Override
+        public HttpHeaders newEmptyHeaders() {
+          return new FewHeaders();
+        }
+      };
+
+  private HttpRequests() {}
+
+  static HttpServerCodec codec() {
+    return new HttpServerCodec(
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setHeadersFactory(FEW_HEADERS)
+            .setTrailersFactory(FEW_HEADERS));
+  }
+
+  static @Nullable Fault faultOf(HttpRequest request) {
+    return switch (request.decoderResult().cause()) {
+      case null -> null;
+      case TooLongHttpLineException _ ->
+          new Fault(
+              HttpResponseStatus.REQUEST_URI_TOO_LONG,
+              "The request's first line may have " + MAX_LINE_BYTES + " bytes.");
+      case TooLongHttpHeaderException _ ->
+          new Fault(
+              HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+              "A request may have "
+                  + MAX_HEADERS
+                  + " headers of "
+                  + MAX_HEADER_BYTES
+                  + " bytes in all.");
+      default -> new Fault(HttpResponseStatus.BAD_REQUEST, "That is not HTTP.");
+    };
+  }
+
+  /** The path and the query. A proxy may put the scheme and the host before them. */
+  static QueryStringDecoder target(HttpRequest request) {
+    return new QueryStringDecoder(SCHEME_AND_HOST.matcher(request.uri()).replaceFirst(""));
+  }
+}
