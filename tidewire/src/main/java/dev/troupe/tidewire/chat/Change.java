@@ -15,10 +15,7 @@ import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A join or a leave, from its request until its answer. It runs inside its session.
@@ -28,8 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Change {
   static final Duration ANSWER_WITHIN = Duration.ofSeconds(3);
-
-  private static final Logger LOG = LoggerFactory.getLogger(Change.class);
 
   /** The session's timer for its change of this room. */
   record Expired(String room) implements SessionMessage {}
@@ -77,7 +72,7 @@ final class Change {
   void join(Chat chat, String name) {
     Context.Callback<Throwable> unavailable = _ -> answer(new Refused(tag, Refusal.UNAVAILABLE));
     self.onComplete(
-        mayJoin(chat.hooks(), name),
+        Verdicts.of(() -> chat.hooks().mayJoin(name, room)),
         allowed -> {
           if (allowed) {
             var ready =
@@ -135,22 +130,6 @@ final class Change {
         stage == Stage.PREPARING
             ? new Refused(tag, Refusal.UNAVAILABLE)
             : new Notice.Unconfirmed(tag, Reason.TIMEOUT));
-  }
-
-  /**
-   * Clients choose the names that the hook is given. So however it fails, by throwing or with a
-   * null, that is a failed future, and makes no noise in the log.
-   */
-  private CompletableFuture<Boolean> mayJoin(Hooks hooks, String name) {
-    return CompletableFuture.completedFuture(room)
-        .thenCompose(_ -> hooks.mayJoin(name, room))
-        .thenApply(allowed -> Objects.requireNonNull(allowed, "The hook has answered null"))
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                LOG.debug("mayJoin has failed for '{}' and '{}'", name, room, failure);
-              }
-            });
   }
 
   private void save(@Nullable Position joinAt) {

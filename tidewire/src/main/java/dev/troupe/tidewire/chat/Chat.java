@@ -30,12 +30,12 @@ import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Subscribers;
+import dev.troupe.topics.Topics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -55,6 +55,9 @@ public final class Chat {
 
   /** The most users that one session may watch. Further watches are ignored. */
   public static final int MAX_WATCHED = 1000;
+
+  /** The most rooms to whose signals one session may listen. */
+  public static final int MAX_LISTENED = 32;
 
   /** A user in so many rooms is refused another. */
   public static final int MAX_ROOMS_OF_USER = 1000;
@@ -98,6 +101,8 @@ public final class Chat {
   private final Blockages blockages;
   private final Predicate<NodeId> congestion;
   private final EntityTopics<Room.Publish, Post> rooms;
+  private final Topics<Signals.Signal> signals;
+  private final Backend backend;
   private final KeepAlive<UserMessage> users;
   private final Colocator<UserMessage> colocator;
   private final DynamicSupervisor<Client, SessionMessage> sessions;
@@ -136,6 +141,8 @@ public final class Chat {
             topic -> new Room(topic, hooks),
             options.withIdleTimeout(PASSIVATE_ROOMS_AFTER),
             Numbering.FROM_TIME_OF_DAY);
+    signals = node.topics("signals", Signals.Signal.class);
+    backend = new Backend(node, this);
     // A user belongs with its sessions, so a new node gets users as it gets clients.
     users =
         node.keepWithNotes(
@@ -228,13 +235,12 @@ public final class Chat {
    * @throws IllegalArgumentException unless both {@linkplain #isName are names}
    */
   public CompletableFuture<Void> enroll(String user, String room) {
-    if (!isName(user) || !isName(room)) {
-      throw new IllegalArgumentException(
-          "A name has 1 to " + MAX_NAME_LENGTH + " characters and no control characters");
-    }
-    var done = new CompletableFuture<Void>();
-    node.spawn(new Enrolment(this, user, room, done));
-    return done.orTimeout(TO_ENROLL.toSeconds(), TimeUnit.SECONDS);
+    return backend.change(user, room, Enrolment.Kind.IMPORT, TO_ENROLL);
+  }
+
+  /** What a deployment's own servers can do, without a session. */
+  public Backend backend() {
+    return backend;
   }
 
   /**
@@ -355,6 +361,10 @@ public final class Chat {
 
   EntityTopics<Room.Publish, Post> rooms() {
     return rooms;
+  }
+
+  Topics<Signals.Signal> signals() {
+    return signals;
   }
 
   KeepAlive<UserMessage> users() {

@@ -11,29 +11,41 @@ import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.UserMessage.Follows;
 import dev.troupe.tidewire.chat.UserMessage.Propose;
 import dev.troupe.tidewire.chat.UserMessage.Save;
+import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Imports one membership, in the role of a session that joins. The user is started first, since a
- * room's members are listed by their feeds, and a user that has been started is kept running.
+ * Changes one membership for the deployment, in the role of a session. The user is started first,
+ * since a room's members are listed by their feeds, and a user that has been started is kept
+ * running.
  */
 final class Enrolment implements Behavior<SessionMessage> {
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
 
+  enum Kind {
+    /** A join from which all that the room retains may be read. */
+    IMPORT,
+    JOIN,
+    LEAVE
+  }
+
   private final Chat chat;
   private final String user;
   private final String room;
+  private final Kind kind;
 
   /** It ends as soon as this has, also by a timeout. */
   private final CompletableFuture<Void> done;
 
   private boolean isSaved;
 
-  Enrolment(Chat chat, String user, String room, CompletableFuture<Void> done) {
+  Enrolment(Chat chat, String user, String room, Kind kind, CompletableFuture<Void> done) {
     this.chat = chat;
     this.user = user;
     this.room = room;
+    this.kind = kind;
     this.done = done;
   }
 
@@ -53,8 +65,13 @@ final class Enrolment implements Behavior<SessionMessage> {
           found -> {
             if (isSaved) {
               awaitFeed(self, found);
+            } else if (kind == Kind.JOIN) {
+              self.onComplete(
+                  chat.rooms().get(room).head(),
+                  head -> save(self, found, head),
+                  _ -> tryAgain(self));
             } else {
-              save(self, found);
+              save(self, found, kind == Kind.IMPORT ? Joins.LONG_AGO : null);
             }
           },
           _ -> tryAgain(self));
@@ -63,26 +80,25 @@ final class Enrolment implements Behavior<SessionMessage> {
 
   @Override
   public void onStop(Context<SessionMessage> self, Reason reason) {
-    done.completeExceptionally(new IllegalStateException("The import was cut short: " + reason));
+    done.completeExceptionally(new IllegalStateException("The change was cut short: " + reason));
   }
 
-  private void save(Context<SessionMessage> self, Pid<UserMessage> found) {
+  private void save(Context<SessionMessage> self, Pid<UserMessage> found, @Nullable Position head) {
     self.<UserMessage, Answer>ask(
         found,
-        reply -> new Propose(new Save(self.pid(), 0, room, Joins.LONG_AGO, reply)),
+        reply -> new Propose(new Save(self.pid(), 0, room, head, reply)),
         Change.ANSWER_WITHIN,
         outcome -> {
           switch (outcome) {
+            case Outcome.Replied<Answer>(Notice.Done _) when kind == Kind.LEAVE ->
+                done.complete(null);
             case Outcome.Replied<Answer>(Notice.Done _) -> {
               isSaved = true;
               awaitFeed(self, found);
             }
             case Outcome.Replied<Answer>(Refused(var _, var why, var _))
                 when why == Refusal.TOO_MANY_ROOMS ->
-                done.completeExceptionally(
-                    new IllegalStateException(
-                        "'%s' is in %d rooms already, and must leave one first"
-                            .formatted(user, Chat.MAX_ROOMS_OF_USER)));
+                done.completeExceptionally(new TooManyRoomsException(user));
             default -> tryAgain(self);
           }
         });

@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A deployment's own rules and storage. Every node has one, which many processes call at once. */
 public interface Hooks {
-  /** Anybody may join and post, and nothing is stored. */
+  /** Anybody may join and watch, members may post and list, and nothing is stored. */
   static Hooks none() {
     return new Hooks() {};
   }
@@ -16,6 +16,30 @@ public interface Hooks {
    */
   default CompletableFuture<Boolean> mayJoin(String user, String room) {
     return CompletableFuture.completedFuture(true);
+  }
+
+  /**
+   * Whether a user may list a room's members. By default only they may. It must not block. If it
+   * fails, the list is unavailable.
+   */
+  default CompletableFuture<Boolean> mayList(String user, String room, boolean isMember) {
+    return CompletableFuture.completedFuture(isMember);
+  }
+
+  /**
+   * Whether a user may watch another's presence. It is asked when the watch begins, and must not
+   * block. If it fails, the watch is refused as unavailable.
+   */
+  default CompletableFuture<Boolean> mayWatch(String user, String other) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /**
+   * Whether a member may send this {@linkplain Request.Signal signal}. By default it may if it
+   * could post that data. It runs in the member's session. If it throws, the signal is unavailable.
+   */
+  default boolean maySignal(String user, String room, String data) {
+    return mayPost(room, new Post(user, "", data, 0));
   }
 
   /** Whether a member may make this post. It runs in the room, whose other posts wait meanwhile. */

@@ -19,8 +19,16 @@ public sealed interface Notice {
   /** A watched user has so many sessions. */
   record Online(String user, int sessions) implements Notice {}
 
-  /** The node has no room for this watch, so nothing is told of the user. Ask again later. */
-  record WatchRefused(String user) implements Notice {}
+  /** Nothing is told of this user. Unless that is forbidden, ask again later. */
+  record WatchRefused(String user, Refusal why) implements Notice {
+    /** The node has no room for the watch. */
+    public WatchRefused(String user) {
+      this(user, Refusal.OVERLOADED);
+    }
+  }
+
+  /** A {@link Request.Signal} in a room to which the session listens. */
+  record Signalled(String room, String author, String data) implements Notice {}
 
   /** How a request ended. */
   sealed interface Answer extends Notice {
@@ -71,7 +79,10 @@ public sealed interface Notice {
     UNAVAILABLE,
     /** The room's name is empty, too long or holds control characters. */
     BAD_NAME,
-    /** The user is in {@link Chat#MAX_ROOMS_OF_USER} rooms. */
+    /**
+     * The user is in {@link Chat#MAX_ROOMS_OF_USER} rooms, or the session listens to {@link
+     * Chat#MAX_LISTENED}.
+     */
     TOO_MANY_ROOMS,
     /** The service's {@link Hooks} do not allow it. */
     FORBIDDEN

@@ -52,6 +52,22 @@ public sealed interface Request extends SessionMessage {
   /** Ends a {@link Watch}. */
   record Unwatch(String user) implements Request {}
 
+  /**
+   * Tells those who listen to a room something passing, such as that the user is typing. It is
+   * never stored or replayed, and may be lost without notice.
+   *
+   * @param data one JSON value
+   */
+  record Signal(long tag, String room, String data) implements Request {}
+
+  /**
+   * Asks for a room's {@link Notice.Signalled}, until the session ends or its user leaves the room.
+   */
+  record Listen(long tag, String room) implements Request {}
+
+  /** Ends a {@link Listen}. */
+  record Unlisten(String room) implements Request {}
+
   /** Ends the session. Open requests are no longer answered. */
   record Close() implements Request {}
 }

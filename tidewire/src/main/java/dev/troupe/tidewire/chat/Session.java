@@ -81,6 +81,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private @Nullable Submitter submitter;
   private @Nullable Timer grace;
   private @Nullable Watches watches;
+  private @Nullable Signals signals;
   private @Nullable SignIn signIn;
   private @Nullable Omitted omitted;
 
@@ -130,9 +131,21 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       }
       case Change.Expired(var room) -> Objects.requireNonNull(changes.get(room)).expire();
       case Request.ListMembers(long tag, var room) -> listMembers(self, tag, room);
-      case Request.Watch(var other) -> watches().add(self.pid(), other, client);
+      case Request.Watch(var other) -> watches().add(self, other, client);
       case Request.Unwatch(var other) -> watches().remove(other);
       case Watches.Changed changed -> watches().report(changed, client);
+      case Request.Signal signal -> {
+        if (admitsMember(self, signal.tag(), signal.room())) {
+          signals(self).send(signal);
+        }
+      }
+      case Request.Listen(long tag, var room) -> {
+        if (admitsMember(self, tag, room)) {
+          signals(self).listen(tag, room);
+        }
+      }
+      case Request.Unlisten(var room) -> unlisten(room);
+      case Signals.Heard heard -> signals(self).onHeard(heard);
       case Local.FindUser _ -> findUser(self);
       case Local.GraceOver over -> onGraceOver(self, over);
       case SignIn.Look look -> {
@@ -294,7 +307,10 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
         joinedAt,
         (room, unread) ->
             fromNow ? From.now() : From.after(known.getOrDefault(room, left.laterOf(room, unread))),
-        room -> client.onNotice(new Notice.Left(room)));
+        room -> {
+          unlisten(room);
+          client.onNotice(new Notice.Left(room));
+        });
     if (stage == Stage.NEW) {
       onFirstRooms(self, joinedAt.keySet(), known.keySet());
     } else if (omitted != null) {
@@ -329,20 +345,10 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private void say(Context<SessionMessage> self, Request.Say say) throws Exception {
     long tag = say.tag();
-    if (!admits(tag, say.room())) {
+    if (!admitsMember(self, tag, say.room())) {
       return;
     }
-    if (!reader.contains(say.room())) { // A join may be stored that has yet to get here.
-      self.onComplete(
-          chat.roomsOf(client.user()).at(say.room()).readAgreed(),
-          joins ->
-              refuse(
-                  tag,
-                  joins.byAllHomes() && joins.value().isEmpty()
-                      ? Refusal.NOT_IN_ROOM
-                      : Refusal.UNAVAILABLE),
-          _ -> refuse(tag, Refusal.UNAVAILABLE));
-    } else if (!reader.isLive(say.room())) {
+    if (!reader.isLive(say.room())) {
       refuse(tag, Refusal.UNAVAILABLE);
     } else if (isTooLate(say)) {
       refuse(tag, Refusal.OVERLOADED);
@@ -394,12 +400,52 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   }
 
   private void listMembers(Context<SessionMessage> self, long tag, String room) throws Exception {
-    if (admits(tag, room)) {
-      self.onComplete(
-          chat.members(room),
-          found -> client.onNotice(Chat.toNotice(tag, found)),
-          _ -> refuse(tag, Refusal.UNAVAILABLE));
+    if (!admits(tag, room)) {
+      return;
     }
+    boolean isMember = reader.contains(room);
+    Context.Callback<Throwable> unavailable = _ -> refuse(tag, Refusal.UNAVAILABLE);
+    self.onComplete(
+        Verdicts.inTime(() -> chat.hooks().mayList(client.user(), room, isMember)),
+        allowed -> {
+          if (allowed) {
+            self.onComplete(
+                chat.members(room),
+                found -> client.onNotice(Chat.toNotice(tag, found)),
+                unavailable);
+          } else if (isMember) {
+            refuse(tag, Refusal.FORBIDDEN);
+          } else {
+            refuseAStranger(self, tag, room);
+          }
+        },
+        unavailable);
+  }
+
+  /** Whether a request that only members may make can go ahead. If not, it gets its refusal. */
+  private boolean admitsMember(Context<SessionMessage> self, long tag, String room)
+      throws Exception {
+    if (!admits(tag, room)) {
+      return false;
+    }
+    boolean isMember = reader.contains(room);
+    if (!isMember) {
+      refuseAStranger(self, tag, room);
+    }
+    return isMember;
+  }
+
+  /** A join may be stored that has yet to get here. */
+  private void refuseAStranger(Context<SessionMessage> self, long tag, String room) {
+    self.onComplete(
+        chat.roomsOf(client.user()).at(room).readAgreed(),
+        joins ->
+            refuse(
+                tag,
+                joins.byAllHomes() && joins.value().isEmpty()
+                    ? Refusal.NOT_IN_ROOM
+                    : Refusal.UNAVAILABLE),
+        _ -> refuse(tag, Refusal.UNAVAILABLE));
   }
 
   /** Whether a request may go ahead. If not, it has been refused. */
@@ -413,6 +459,19 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private void refuse(long tag, Refusal why) throws Exception {
     client.onNotice(new Refused(tag, why));
+  }
+
+  private Signals signals(Context<SessionMessage> self) {
+    if (signals == null) {
+      signals = new Signals(self, chat, client, reader);
+    }
+    return signals;
+  }
+
+  private void unlisten(String room) {
+    if (signals != null) {
+      signals.unlisten(room);
+    }
   }
 
   private Watches watches() {

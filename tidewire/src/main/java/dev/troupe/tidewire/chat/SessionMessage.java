@@ -10,4 +10,5 @@ public sealed interface SessionMessage
         Attendance,
         Omitted.Check,
         SignIn.Look,
+        Signals.Heard,
         Submitter.Look {}

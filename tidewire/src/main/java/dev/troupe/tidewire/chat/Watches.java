@@ -1,33 +1,54 @@
 package dev.troupe.tidewire.chat;
 
+import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.state.Subscription;
+import dev.troupe.tidewire.chat.Notice.Refusal;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The users whose presence one session watches. Its subscriptions end when the session does. */
 final class Watches {
   /** {@code watch} tells the news of this watch from that of an earlier one of the same user. */
   record Changed(String user, int watch, int difference) implements SessionMessage {}
 
-  private record Watch(int number, Subscription subscription, int sessions) {}
+  /** It has no subscription while the hook is being asked. */
+  private record Watch(int number, @Nullable Subscription subscription, int sessions) {}
 
   private final Chat chat;
   private final Map<String, Watch> watches = HashMap.newHashMap(1);
   private int made;
+  private int subscribed;
 
   Watches(Chat chat) {
     this.chat = chat;
   }
 
-  void add(Pid<SessionMessage> session, String user, Client client) throws Exception {
-    boolean isRenewal = watches.containsKey(user);
+  void add(Context<SessionMessage> self, String user, Client client) {
+    boolean isRenewal = watches.get(user) instanceof Watch old && old.subscription() != null;
     remove(user);
     if (Chat.isName(user) && watches.size() < Chat.MAX_WATCHED) {
-      boolean hasRoom = isRenewal || chat.watchBudget().hasRoom(watches.size());
-      if (!hasRoom || !subscribe(session, user)) {
-        client.onNotice(new Notice.WatchRefused(user));
-      }
+      var asked = new Watch(++made, null, 0);
+      watches.put(user, asked);
+      self.onComplete(
+          Verdicts.inTime(() -> chat.hooks().mayWatch(client.user(), user)),
+          allowed -> {
+            if (!watches.remove(user, asked)) {
+              return;
+            }
+            boolean hasRoom = isRenewal || chat.watchBudget().hasRoom(subscribed);
+            if (!allowed) {
+              client.onNotice(new Notice.WatchRefused(user, Refusal.FORBIDDEN));
+            } else if (!hasRoom || !subscribe(self.pid(), user)) {
+              client.onNotice(new Notice.WatchRefused(user));
+            }
+          },
+          _ -> {
+            if (watches.remove(user, asked)) {
+              client.onNotice(new Notice.WatchRefused(user, Refusal.UNAVAILABLE));
+            }
+          });
     }
   }
 
@@ -46,12 +67,14 @@ final class Watches {
     }
     chat.watchBudget().countUntil(subscription.ended());
     watches.put(user, new Watch(number, subscription, 0));
+    subscribed++;
     return true;
   }
 
   void remove(String user) {
     Watch watch = watches.remove(user);
-    if (watch != null) {
+    if (watch != null && watch.subscription() != null) {
+      subscribed--;
       watch.subscription().close();
     }
   }

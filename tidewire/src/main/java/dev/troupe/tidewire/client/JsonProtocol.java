@@ -81,6 +81,8 @@ public record JsonProtocol(UnaryOperator<String> tokens) implements Protocol {
       case Request.ListMembers(long tag, var room) -> typed("members", tag, room);
       case Request.Watch(var user) -> typed("watch").put("user", user);
       case Request.Unwatch(var user) -> typed("unwatch").put("user", user);
+      case Request.Signal _, Request.Listen _, Request.Unlisten _ ->
+          throw new IllegalArgumentException("No workload has signals");
       case Request.Close _ -> throw new IllegalArgumentException("Close the socket instead");
     };
   }

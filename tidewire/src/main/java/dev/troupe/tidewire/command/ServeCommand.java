@@ -6,7 +6,7 @@ import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.gateway.Limits;
 import dev.troupe.tidewire.gateway.Server;
-import dev.troupe.tidewire.gateway.Tokens;
+import dev.troupe.tidewire.gateway.ServerApi;
 import java.net.InetSocketAddress;
 import java.net.MalformedURLException;
 import java.net.URL;
@@ -18,6 +18,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,12 +29,13 @@ import picocli.CommandLine.Parameters;
     name = "serve",
     description = "Runs one node of the chat, and prints its URL once it is ready for clients.")
 final class ServeCommand implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(ServeCommand.class);
   private static final int NODE_FAILED = 70;
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration TO_STOP = Duration.ofMinutes(3);
 
   @Mixin final Console console = new Console();
-  @Mixin final SecretOption secret = new SecretOption();
+  @Mixin final TokenOptions tokens = new TokenOptions();
 
   @Parameters(paramLabel = "FILE", description = "The node's settings, from 'bin/troupe init'.")
   Path settings = Path.of("");
@@ -50,28 +53,33 @@ final class ServeCommand implements Callable<Integer> {
   int framesPerSecond = Limits.DEFAULT.framesPerSecond();
 
   @Option(
-      names = "--audience",
-      paramLabel = "NAME",
-      description = "A token that has an 'aud' must name this one. Default: ${DEFAULT-VALUE}.")
-  String audience = Tokens.DEFAULT_AUDIENCE;
+      names = "--api",
+      paramLabel = "HOST:PORT",
+      description = "Where your own servers reach the server API. Default: it is not served.")
+  @Nullable String api;
+
+  @Option(
+      names = "--api-key",
+      paramLabel = "FILE",
+      description = "The key that the server API demands. Default: ${DEFAULT-VALUE}.")
+  Path apiKey = Path.of("tidewire.api-key");
 
   @Option(
       names = "--hooks",
       paramLabel = "JAR",
-      description = "A jar that provides Hooks as a service: who may join or post, and storage.")
+      description = "A jar that provides Hooks as a service: who may do what, and storage.")
   @Nullable Path hooksJar;
 
   @Override
   public Integer call() throws InterruptedException, MalformedURLException {
-    Address address = Address.parse(listen);
     Hooks hooks = hooks();
     Server server =
         Server.start(
             Node.fromFile(settings).onFailure(_ -> {}),
-            secret.tokens().withAudience(audience),
-            new InetSocketAddress(address.host(), address.port()),
+            tokens.tokens(),
+            socket(listen),
             Limits.DEFAULT.withFramesPerSecond(framesPerSecond),
-            node -> new Chat(node, Server.RESTARTS, hooks));
+            node -> withApi(new Chat(node, Server.RESTARTS, hooks)));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> closeGatewayLast(server)));
     CompletableFuture<Integer> status =
         server.node().whenStopped().handle((_, failure) -> failure == null ? 0 : NODE_FAILED);
@@ -83,6 +91,19 @@ final class ServeCommand implements Callable<Integer> {
       console.result(server.gateway().uri().toString());
     }
     return status.join();
+  }
+
+  /** The API ends with the JVM. If it cannot start, the server does not. */
+  private Chat withApi(Chat chat) {
+    if (api != null) {
+      LOG.info("The server API is at {}", new ServerApi(chat, apiKey, socket(api)).uri());
+    }
+    return chat;
+  }
+
+  private static InetSocketAddress socket(String hostAndPort) {
+    Address address = Address.parse(hostAndPort);
+    return new InetSocketAddress(address.host(), address.port());
   }
 
   private Hooks hooks() throws MalformedURLException {

@@ -2,6 +2,7 @@ package dev.troupe.tidewire.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.topics.Position;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -16,9 +17,15 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +36,9 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   /** The positions of a user's 1,000 rooms fit, however their names are spelled in JSON. */
   private static final int FREE_BYTES_OF_PARTS = 1 << 20;
+
+  /** No token fits into fewer bytes. */
+  private static final int SHORTEST_PART = 100;
 
   private final Service service;
   private final Outbox outbox;
@@ -43,6 +53,12 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   private Optional<Map<String, Position>> leftSoFar = Optional.empty();
   private long bytesOfParts;
 
+  /** What has come while the token of a sign-in is being checked. It counts as its parts. */
+  private @Nullable List<byte[]> heldBack;
+
+  /** That of a sign-in's last part, which the next one need not have checked again. */
+  private @Nullable String tokenOfParts;
+
   Connection(Service service, Outbox outbox, Allowance allowance) {
     this.service = service;
     this.outbox = outbox;
@@ -56,24 +72,35 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
     } else if (!ByteBufUtil.isText(frame.content(), UTF_8)) {
       outbox.close(Farewell.BAD_FRAME);
     }
+    onMessage(context.channel(), ByteBufUtil.getBytes(frame.content()));
+    if (tokenOfParts != null || heldBack != null) {
+      refundAsAPart(frame.content().readableBytes());
+    }
+  }
+
+  private void onMessage(Channel channel, byte[] bytes) {
     closeIfExpired();
     if (outbox.isClosing()) {
+      return;
+    }
+    if (heldBack != null) {
+      heldBack.add(bytes);
       return;
     }
     OptionalLong id = OptionalLong.empty();
     boolean mayBeAPart = positionsSoFar.isPresent() || leftSoFar.isPresent();
     try {
-      Inbound message = Inbound.parse(ByteBufUtil.getBytes(frame.content()));
+      Inbound message = Inbound.parse(bytes);
       id = message.id();
       if (client == null) {
         mayBeAPart = message.hasMore();
-        signIn(context.channel(), message, frame.content().readableBytes());
+        signIn(channel, message);
       } else if (allowance.isOverdrawn()) {
         outbox.send(Outbound.error(id, "too_fast", "Slow down, or the connection will be closed"));
       } else if (message.isPing()) {
         outbox.send(Outbound.done(message.tag()));
       } else if (message.isRefresh()) {
-        refresh(client.user(), message);
+        refresh(channel, client.user(), message);
       } else if (!client.pass(message.request(service.node().nanoTime()))) {
         outbox.send(Outbound.error(id, "too_early", "Wait for signed_in"));
       }
@@ -95,7 +122,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     if (client != null) {
-      service.roster().freePlace(client.user());
+      service.roster().freePlace(client.user(), outbox);
     }
     signOut();
   }
@@ -121,29 +148,53 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
     context.close();
   }
 
-  private void signIn(Channel channel, Inbound message, int bytes) throws Inbound.Invalid {
+  private void signIn(Channel channel, Inbound message) throws Inbound.Invalid {
     String token = message.firstToken();
     Optional<Map<String, Position>> positions = message.positions(positionsSoFar);
     Optional<Map<String, Position>> left = message.left(leftSoFar);
-    positionsSoFar = Optional.empty();
-    leftSoFar = Optional.empty();
-    try {
-      grant = service.tokens().check(token);
-    } catch (Tokens.Refused _) {
-      outbox.close(Farewell.BAD_TOKEN);
+    boolean hasMore = message.hasMore();
+    positionsSoFar = hasMore ? positions : Optional.empty();
+    leftSoFar = hasMore ? left : Optional.empty();
+    Consumer<Tokens.Grant> onGranted =
+        granted -> {
+          grant = granted;
+          tokenOfParts = hasMore ? token : null;
+          if (!hasMore) {
+            admit(channel, granted.user(), positions, left);
+          }
+        };
+    if (token.equals(tokenOfParts)) {
+      onGranted.accept(Objects.requireNonNull(grant));
       return;
     }
-    String user = grant.user();
-    if (message.hasMore()) {
-      positionsSoFar = positions;
-      leftSoFar = left;
-      bytesOfParts += bytes;
-      if (bytesOfParts <= FREE_BYTES_OF_PARTS) {
-        allowance.refund(bytes);
-      }
-    } else if (!service.chat().takesClients()) {
+    var later = new ArrayList<byte[]>();
+    heldBack = later;
+    check(
+        channel,
+        token,
+        onGranted.andThen(
+            _ -> {
+              heldBack = null;
+              later.forEach(next -> onMessage(channel, next));
+            }),
+        refusal -> outbox.close(refusal.isUndecided ? Farewell.TRY_ELSEWHERE : Farewell.BAD_TOKEN));
+  }
+
+  private void refundAsAPart(int bytes) {
+    bytesOfParts += Math.max(bytes, SHORTEST_PART);
+    if (bytesOfParts <= FREE_BYTES_OF_PARTS) {
+      allowance.refund(bytes);
+    }
+  }
+
+  private void admit(
+      Channel channel,
+      String user,
+      Optional<Map<String, Position>> positions,
+      Optional<Map<String, Position>> left) {
+    if (!service.chat().takesClients()) {
       outbox.close(Farewell.TRY_ELSEWHERE);
-    } else if (service.roster().signIn(channel, user) instanceof Farewell refusal) {
+    } else if (service.roster().signIn(channel, user, outbox) instanceof Farewell refusal) {
       outbox.close(refusal);
     } else {
       client = new SocketClient(user, positions, left, service, outbox);
@@ -160,18 +211,60 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
     }
   }
 
-  private void refresh(String user, Inbound message) throws Inbound.Invalid {
+  private void refresh(Channel channel, String user, Inbound message) throws Inbound.Invalid {
     long tag = message.tag();
-    try {
-      Tokens.Grant fresh = service.tokens().check(message.token());
-      if (!fresh.user().equals(user)) {
-        throw new Inbound.Invalid("The token is another user's");
-      }
-      grant = fresh;
-    } catch (Tokens.Refused refusal) {
-      throw new Inbound.Invalid("The token is refused, since " + refusal.getMessage());
+    Consumer<String> reject =
+        why -> outbox.send(Outbound.error(OptionalLong.of(tag), "invalid", why));
+    check(
+        channel,
+        message.token(),
+        fresh -> {
+          if (fresh.user().equals(user)) {
+            grant = fresh;
+            outbox.send(Outbound.done(tag));
+          } else {
+            reject.accept("The token is another user's");
+          }
+        },
+        refusal -> {
+          if (refusal.isUndecided) {
+            Objects.requireNonNull(client)
+                .onNotice(new Notice.Refused(tag, Notice.Refusal.UNAVAILABLE));
+          } else {
+            reject.accept("The token is refused, since " + refusal.getMessage());
+          }
+        });
+  }
+
+  /** Calls one of the two on the event loop, unless the connection has ended by then. */
+  private void check(
+      Channel channel,
+      String token,
+      Consumer<Tokens.Grant> onGranted,
+      Consumer<Tokens.Refused> onRefused) {
+    Tokens tokens = service.tokens();
+    Supplier<Runnable> judge =
+        () -> {
+          try {
+            Tokens.Grant granted = tokens.check(token);
+            return () -> onGranted.accept(granted);
+          } catch (Tokens.Refused refusal) {
+            return () -> onRefused.accept(refusal);
+          }
+        };
+    if (!tokens.mayBlock()) {
+      judge.get().run();
+      return;
     }
-    outbox.send(Outbound.done(tag));
+    var _ =
+        CompletableFuture.supplyAsync(judge, Thread::startVirtualThread)
+            .thenAcceptAsync(
+                outcome -> {
+                  if (channel.isActive() && !outbox.isClosing()) {
+                    outcome.run();
+                  }
+                },
+                channel.eventLoop());
   }
 
   private void signOut() {

@@ -18,7 +18,8 @@ enum Farewell {
   FLOOD(4003),
   TOO_SLOW(4004),
   SILENT(4005),
-  TOO_MANY_CONNECTIONS(4006);
+  TOO_MANY_CONNECTIONS(4006),
+  DISCONNECTED(4007);
 
   private final int code;
 

@@ -8,7 +8,6 @@ import dev.troupe.tidewire.chat.Chat;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
@@ -50,7 +49,7 @@ public final class Gateway implements AutoCloseable {
           Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
           new DefaultThreadFactory("gateway", true),
           NioIoHandler.newFactory());
-  private final Channel listener;
+  private final Listener listener;
   private final URI uri;
 
   /**
@@ -70,11 +69,12 @@ public final class Gateway implements AutoCloseable {
           files.limit());
     }
     service = new Service(node, chat, tokens, limits, roster, new RecentPosts(), new AtomicLong());
+    chat.backend()
+        .onDisconnect(
+            user -> roster.connectionsOf(user).forEach(it -> it.close(Farewell.DISCONNECTED)));
     loops.forEach(loop -> sweeps.put(loop, new Sweep(loop)));
     listener = listen(address, new Acceptor(roster));
-    String host = address.getHostString();
-    int port = ((InetSocketAddress) listener.localAddress()).getPort();
-    uri = URI.create("ws://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + port + PATH);
+    uri = listener.uri("ws", PATH);
   }
 
   /** Where it listens. */
@@ -96,7 +96,7 @@ public final class Gateway implements AutoCloseable {
     if (loops.isShuttingDown()) {
       return;
     }
-    listener.close().awaitUninterruptibly(CLOSING_MILLIS);
+    listener.channel().close().awaitUninterruptibly(CLOSING_MILLIS);
     service
         .roster()
         .strangers()
@@ -111,8 +111,8 @@ public final class Gateway implements AutoCloseable {
     loops.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly(CLOSING_MILLIS);
   }
 
-  private Channel listen(InetSocketAddress address, Acceptor acceptor) {
-    ChannelFuture bound =
+  private Listener listen(InetSocketAddress address, Acceptor acceptor) {
+    var bootstrap =
         new ServerBootstrap()
             .group(loops)
             .channelFactory((ChannelFactory<ServerChannel>) DirectChannel.Listener::new)
@@ -125,16 +125,13 @@ public final class Gateway implements AutoCloseable {
                   protected void initChannel(Channel channel) {
                     greet(channel);
                   }
-                })
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
+                });
+    try {
+      return Listener.bind(bootstrap, address);
+    } catch (IllegalStateException failure) {
       loops.shutdownGracefully(0, 0, MILLISECONDS);
-      throw new IllegalStateException(
-          "Cannot listen for clients on %s:%d: %s"
-              .formatted(address.getHostString(), address.getPort(), bound.cause()));
+      throw failure;
     }
-    return bound.channel();
   }
 
   private void greet(Channel channel) {

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.TooLongHttpContentException;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.util.regex.Pattern;
@@ -22,6 +23,9 @@ final class HttpRequests {
 
   /** A header takes some 150 bytes of heap, however short it is. */
   private static final int MAX_HEADERS = 200;
+
+  /** A connection with more unanswered requests is closed. */
+  private static final int MAX_PIPELINED = 128;
 
   private static final Pattern SCHEME_AND_HOST = Pattern.compile("^[a-zA-Z]+://[^/?]*");
 
@@ -59,7 +63,8 @@ final class HttpRequests {
             .setMaxInitialLineLength(MAX_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setHeadersFactory(FEW_HEADERS)
-            .setTrailersFactory(FEW_HEADERS));
+            .setTrailersFactory(FEW_HEADERS),
+        MAX_PIPELINED);
   }
 
   static @Nullable Fault faultOf(HttpRequest request) {
@@ -77,6 +82,10 @@ final class HttpRequests {
                   + " headers of "
                   + MAX_HEADER_BYTES
                   + " bytes in all.");
+      case TooLongHttpContentException _ ->
+          new Fault(
+              HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+              "A body may have " + Limits.MAX_MESSAGE_BYTES + " bytes.");
       default -> new Fault(HttpResponseStatus.BAD_REQUEST, "That is not HTTP.");
     };
   }

@@ -8,10 +8,10 @@ import dev.troupe.topics.Position;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +27,8 @@ final class Inbound {
   static final int MAX_TEXT_LENGTH = 4000;
   static final int MAX_DATA_BYTES = 5000;
 
-  private static final Set<String> POST_FIELDS =
-      Set.of("type", "id", "room", "text", "data", "key");
+  private static final List<String> POST_FIELDS =
+      List.of("type", "id", "room", "text", "data", "key");
 
   private static final Pattern SHAPE_OF_A_POSITION = Pattern.compile("([0-9a-f]{16}-)[0-9]+");
 
@@ -164,17 +164,24 @@ final class Inbound {
       case "members" -> new Request.ListMembers(tag(), name("room"));
       case "watch" -> new Request.Watch(name("user"));
       case "unwatch" -> new Request.Unwatch(name("user"));
+      case "signal" -> new Request.Signal(tag(), name("room"), requiredData());
+      case "listen" -> new Request.Listen(tag(), name("room"));
+      case "unlisten" -> new Request.Unlisten(name("room"));
       default ->
           throw new Invalid(
-              "'type' must be join, leave, post, members, watch, unwatch, refresh or ping");
+              "'type' must be join, leave, post, members, watch, unwatch, signal, listen, unlisten, refresh or ping");
     };
   }
 
-  /** To accept a post without one of its fields would lose that in silence. */
-  private Request.Say post(long now) throws Invalid {
-    if (!POST_FIELDS.containsAll(json.propertyNames())) {
-      throw new Invalid("A post has only 'type', 'id', 'room', 'text', 'data' and 'key'");
+  /** To accept a message without one of its fields would lose that in silence. */
+  void allowOnly(List<String> fields) throws Invalid {
+    if (!fields.containsAll(json.propertyNames())) {
+      throw new Invalid("This message may have only these fields: " + String.join(", ", fields));
     }
+  }
+
+  private Request.Say post(long now) throws Invalid {
+    allowOnly(POST_FIELDS);
     return new Request.Say(tag(), name("room"), text(), data(), key(), now);
   }
 
@@ -203,12 +210,19 @@ final class Inbound {
     return data;
   }
 
-  private @Nullable String key() throws Invalid {
+  String requiredData() throws Invalid {
+    return Optional.ofNullable(data()).orElseThrow(() -> new Invalid("'data' is missing"));
+  }
+
+  @Nullable String key() throws Invalid {
     return json.hasNonNull("key") ? name("key") : null;
   }
 
-  private String name(String field) throws Invalid {
-    String name = string(field);
+  String name(String field) throws Invalid {
+    return checkName(field, string(field));
+  }
+
+  static String checkName(String field, String name) throws Invalid {
     if (!Chat.isName(name)) {
       throw new Invalid(
           "'%s' must have 1 to %d characters and no control characters"

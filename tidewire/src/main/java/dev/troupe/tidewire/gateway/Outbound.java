@@ -25,7 +25,13 @@ final class Outbound {
           case Notice.Left(var room) -> typed("left").put("room", room);
           case Notice.Online(var user, int sessions) ->
               typed("presence").put("user", user).put("sessions", sessions);
-          case Notice.WatchRefused(var user) -> typed("watch_refused").put("user", user);
+          case Notice.WatchRefused(var user, var why) ->
+              typed("watch_refused").put("user", user).put("reason", lowerCase(why));
+          case Notice.Signalled(var room, var author, var data) ->
+              typed("signal")
+                  .put("room", room)
+                  .put("author", author)
+                  .putRawValue("data", new RawValue(data));
           case Notice.Answer answer -> answer(answer).put("id", answer.tag());
         });
   }

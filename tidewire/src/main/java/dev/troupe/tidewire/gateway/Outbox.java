@@ -234,6 +234,11 @@ final class Outbox {
     return isClosing;
   }
 
+  /** Whether the kernel has had no room for all that was sent. */
+  boolean isBehind() {
+    return unread > 0;
+  }
+
   long madeRoomAt() {
     return madeRoomAt;
   }

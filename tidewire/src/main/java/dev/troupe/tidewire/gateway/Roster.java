@@ -2,6 +2,7 @@ package dev.troupe.tidewire.gateway;
 
 import io.netty.channel.Channel;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,7 +33,7 @@ final class Roster {
   private final long maxSockets;
   private final long maxSignedIn;
   private final SequencedMap<Channel, Long> strangersSince = new LinkedHashMap<>();
-  private final Map<String, Integer> connectionsOfUser = new HashMap<>();
+  private final Map<String, List<Outbox>> connectionsOfUser = new HashMap<>();
   private final Map<Channel, Future<?>> deadlines = new HashMap<>();
   private final Set<Channel> halfClosed = new HashSet<>();
   private int sockets;
@@ -117,15 +118,17 @@ final class Roster {
   }
 
   /** Returns why the user cannot sign in, or null if it has. */
-  synchronized @Nullable Farewell signIn(Channel channel, String user) {
+  synchronized @Nullable Farewell signIn(Channel channel, String user, Outbox outbox) {
     if (isFull()) {
       return Farewell.TRY_ELSEWHERE;
     }
-    if (connectionsOfUser.getOrDefault(user, 0) >= Limits.MAX_CONNECTIONS_OF_USER) {
+    if (connectionsOf(user).size() >= Limits.MAX_CONNECTIONS_OF_USER) {
       return Farewell.TOO_MANY_CONNECTIONS;
     }
     forgetStranger(channel);
-    connectionsOfUser.merge(user, 1, Integer::sum);
+    var all = new ArrayList<>(connectionsOf(user));
+    all.add(outbox);
+    connectionsOfUser.put(user, List.copyOf(all));
     socketsOfUsers++;
     signedIn++;
     return null;
@@ -137,9 +140,15 @@ final class Roster {
   }
 
   /** A socket on which the user had signed in has closed. */
-  synchronized void freePlace(String user) {
-    connectionsOfUser.computeIfPresent(user, (_, count) -> count == 1 ? null : count - 1);
+  synchronized void freePlace(String user, Outbox outbox) {
+    connectionsOfUser.computeIfPresent(
+        user,
+        (_, all) -> all.size() == 1 ? null : all.stream().filter(it -> it != outbox).toList());
     socketsOfUsers--;
+  }
+
+  synchronized List<Outbox> connectionsOf(String user) {
+    return connectionsOfUser.getOrDefault(user, List.of());
   }
 
   synchronized int signedIn() {

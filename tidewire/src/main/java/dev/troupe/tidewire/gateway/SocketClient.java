@@ -85,6 +85,8 @@ final class SocketClient implements Client {
       forget(List.of(room));
     } else if (notice instanceof Notice.Refused refusal && refusal.retryAfterMillis() > 0) {
       outbox.onToldToWait(refusal.retryAfterMillis());
+    } else if (notice instanceof Notice.Signalled && outbox.isBehind()) {
+      return; // It would come late, and must not cost a slow client its connection.
     }
     outbox.send(Outbound.notice(notice, user, service.node().id().name()));
   }
@@ -136,6 +138,9 @@ final class SocketClient implements Client {
     }
     if (request instanceof Request.Say post
         && service.chat().refusalOfAPost(post.tag()).orElse(null) instanceof Notice refusal) {
+      onNotice(refusal);
+    } else if (request instanceof Request.Signal signal
+        && service.chat().refusalOfAPost(signal.tag()).orElse(null) instanceof Notice refusal) {
       onNotice(refusal);
     } else {
       started.send(request);

@@ -1,41 +1,41 @@
 package dev.troupe.tidewire.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.crypto.MACSigner;
-import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
-import dev.troupe.cluster.text.TextFile;
+import com.nimbusds.jwt.proc.BadJWTException;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.troupe.tidewire.chat.Chat;
-import java.io.IOException;
-import java.nio.file.Files;
+import java.net.URI;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Signs and checks the tokens that clients sign in with: JWTs under HS256 and a shared secret. */
+/**
+ * Checks the JWTs that clients sign in with. They are signed with a shared secret, which this can
+ * do too, or by an identity provider.
+ */
 public final class Tokens {
   /** The {@code aud} that a token must have, if it has any. */
   public static final String DEFAULT_AUDIENCE = "tidewire";
 
+  /** The claim that names the user. */
+  public static final String DEFAULT_USER_CLAIM = "sub";
+
   private static final Logger LOG = LoggerFactory.getLogger(Tokens.class);
-  private static final int MIN_SECRET_BYTES = 32;
-  private static final String ADVICE =
-      "Make one with: umask 077; head -c 32 /dev/urandom | base64 > ";
 
   /** The signer's clock may be so far ahead, and a token is often used as soon as it is made. */
   private static final int LEEWAY_SECONDS = 60;
@@ -53,69 +53,78 @@ public final class Tokens {
     }
   }
 
-  /** Why a token is not accepted. It quotes nothing from the token. */
+  /** Why a token is not accepted. It quotes nothing that a stranger can choose. */
   static final class Refused extends Exception {
+    /** Whether the token could not be judged, and may be good. */
+    final boolean isUndecided;
+
     private Refused(String why) {
+      this(why, false);
+    }
+
+    private Refused(String why, boolean isUndecided) {
       super(why, null, false, false);
+      this.isUndecided = isUndecided;
     }
   }
 
-  private final byte[] secret;
+  private final Issuer issuer;
   private final String audience;
+  private final String userClaim;
+  private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
   private final AtomicLong loggedAt = new AtomicLong(System.nanoTime() - LOG_EVERY.toNanos());
 
-  private Tokens(byte[] secret, String audience) {
-    this.secret = secret;
+  private Tokens(Issuer issuer, String audience, String userClaim) {
+    this.issuer = issuer;
     this.audience = audience;
-  }
-
-  /** The same secret, for a server that tokens know by another {@code aud}. */
-  public Tokens withAudience(String audience) {
-    return new Tokens(secret, audience);
+    this.userClaim = userClaim;
+    issuer.configure(processor, audience);
   }
 
   /**
-   * The secret is the file's text, without the white space around it.
+   * Tokens under HS256. The secret is the file's text, without the white space around it.
    *
    * @throws IllegalArgumentException if it cannot be read, or is too short
    */
   public static Tokens fromFile(Path file) {
-    byte[] secret;
-    try {
-      secret = TextFile.read(file).strip().getBytes(UTF_8);
-    } catch (IOException failure) {
-      throw new IllegalArgumentException(
-          "Cannot read a secret (" + failure + "). " + ADVICE + file, failure);
-    }
-    if (secret.length < MIN_SECRET_BYTES) {
-      throw new IllegalArgumentException(
-          "A secret has at least " + MIN_SECRET_BYTES + " characters. " + ADVICE + file);
-    }
-    keepFromOthers(file);
-    return new Tokens(secret, DEFAULT_AUDIENCE);
+    return new Tokens(
+        new Issuer.Secret(SecretFile.read(file)), DEFAULT_AUDIENCE, DEFAULT_USER_CLAIM);
   }
 
-  /** Whoever reads the secret can sign in as anybody. Sharing it with a group may be intended. */
-  private static void keepFromOthers(Path file) {
-    try {
-      var permissions = Files.getPosixFilePermissions(file);
-      if (permissions.contains(PosixFilePermission.OTHERS_READ)) {
-        LOG.warn("Every user of this machine could read {}, so it is made its owner's alone", file);
-        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
-      }
-    } catch (IOException denied) {
-      LOG.warn("That has failed ({}). Run: chmod 600 {}", denied.toString(), file);
-    } catch (UnsupportedOperationException _) {
-      // This file system has no such permissions.
-    }
+  /**
+   * Tokens of an identity provider, whose keys are fetched when they are needed.
+   *
+   * @param keySet where it publishes them: its {@code jwks_uri}
+   * @param name the {@code iss} of its tokens
+   * @throws IllegalArgumentException unless the address is HTTPS, or HTTP on this machine
+   */
+  public static Tokens fromProvider(URI keySet, String name) {
+    return new Tokens(
+        new Issuer.Provider(name, ProviderKeys.at(keySet)), DEFAULT_AUDIENCE, DEFAULT_USER_CLAIM);
+  }
+
+  /** The same, for a server that tokens know by another {@code aud}. */
+  public Tokens withAudience(String audience) {
+    return new Tokens(issuer, audience, userClaim);
+  }
+
+  /**
+   * The same, with the user's name in another claim. Users must not be able to choose its value.
+   */
+  public Tokens withUserClaim(String userClaim) {
+    return new Tokens(issuer, audience, userClaim);
   }
 
   /**
    * A token with which to sign in as {@code user}, for so long.
    *
    * @throws IllegalArgumentException unless the user {@link Chat#isName is a name}
+   * @throws IllegalStateException if tokens come from an identity provider
    */
   public String sign(String user, Duration life) {
+    if (!(issuer instanceof Issuer.Secret(byte[] secret))) {
+      throw new IllegalStateException("Only the identity provider can sign these tokens");
+    }
     if (!isName(user)) {
       throw new IllegalArgumentException(
           "A name has 1 to " + Chat.MAX_NAME_LENGTH + " characters and no control characters");
@@ -132,9 +141,16 @@ public final class Tokens {
   }
 
   /**
+   * Whether a check can take long: a provider's keys may have to be fetched, and are slow to use.
+   */
+  boolean mayBlock() {
+    return issuer instanceof Issuer.Provider;
+  }
+
+  /**
    * What a token allows.
    *
-   * @throws Refused unless it is signed with the secret, meant for this audience, and valid now
+   * @throws Refused unless it is signed by the issuer, meant for this audience, and valid now
    */
   Grant check(String text) throws Refused {
     try {
@@ -148,29 +164,28 @@ public final class Tokens {
   private Map<String, Object> verifiedClaims(String text) throws Refused {
     try {
       SignedJWT token = SignedJWT.parse(text);
-      if (!token.verify(new MACVerifier(secret))) {
-        throw new Refused("it is not signed with the secret");
-      }
+      processor.process(token, null);
       return Objects.requireNonNull(token.getPayload().toJSONObject());
-    } catch (ParseException | JOSEException | RuntimeException _) {
-      // The parser has more than one way to say so.
-      throw new Refused("it is not a JWT under HS256");
+    } catch (BadJWTException wrongClaim) { // Claims are looked at after the signature.
+      throw new Refused(
+          "it is not for this server's --audience and --issuer: " + wrongClaim.getMessage());
+    } catch (KeySourceException _) {
+      throw new Refused("the identity provider's keys cannot be fetched just now", true);
+    } catch (BadJOSEException | JOSEException _) {
+      throw new Refused("its type, algorithm, key or signature is not one that this server trusts");
+    } catch (ParseException | RuntimeException _) { // The parser has more than one way to say so.
+      throw new Refused("it is not a well-formed, signed JWT");
     }
   }
 
   /**
-   * Checks the claims of RFC 7519, section 4.1. The library's own getters would spell a large
-   * number as a rounded text, and overflow with a time that is far off.
+   * Reads the user and the times. The library would spell a large number as a rounded text, and
+   * overflow with a time that is far off.
    */
   private Grant grant(Map<String, Object> claims) throws Refused {
-    Object subject = claims.get("sub");
+    Object subject = claims.get(userClaim);
     if (!(subject instanceof String || subject instanceof Long) || !isName(subject.toString())) {
-      throw new Refused("its 'sub' is not a user's name, as a string");
-    }
-    Object intended = claims.get("aud");
-    if (intended != null
-        && !(intended instanceof List<?> all ? all : List.of(intended)).contains(audience)) {
-      throw new Refused("its 'aud' is not '" + audience + "', which 'serve --audience' sets");
+      throw new Refused("its '" + userClaim + "' is not a user's name, as a string");
     }
     if (claims.get("nbf") instanceof Object from
         && !(from instanceof Number time && time.doubleValue() <= now() + LEEWAY_SECONDS)) {

@@ -85,6 +85,7 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
       case Notice.Answer answer -> crowd.onAnswer(answer);
       case Notice.Online(var _, int sessions) -> watchedSessions = (short) sessions;
       case Notice.WatchRefused _ -> watchedSessions = -1;
+      case Notice.Signalled _ -> {} // No workload listens.
       case Notice.Left(var room) -> ifRecording(() -> left(Ids.number(room)));
       case Notice.Interrupted(var reason) -> ifRecording(() -> interrupted(Causes.of(reason)));
       case Notice.SignedIn(var rooms) -> ifRecording(() -> onSignedIn(rooms));

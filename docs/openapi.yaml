@@ -1,0 +1,208 @@
+openapi: 3.1.0
+info:
+  title: Tidewire server API
+  version: "1"
+  description: |
+    What your own servers can do to the chat, through any node. Every error but a 504 means that the request had no effect.
+    After a 504, send the same request again; give a post a key for that.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers:
+  - url: http://127.0.0.1:8181
+    description: The address given to `serve --api`
+security:
+  - key: []
+
+paths:
+  /v1/rooms/{room}/posts:
+    parameters:
+      - $ref: "#/components/parameters/room"
+    post:
+      operationId: publish
+      summary: Post to a room
+      description: The author need not be a member. The hook `mayPost` is asked, as for any post.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/NewPost" }
+      responses:
+        "200":
+          description: The room has published it.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Accepted" }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/BadKey" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "504": { $ref: "#/components/responses/Unconfirmed" }
+
+  /v1/rooms/{room}/signals:
+    parameters:
+      - $ref: "#/components/parameters/room"
+    post:
+      operationId: signal
+      summary: Send a signal to those who listen to a room
+      description: It is never stored or replayed, and may be lost without notice.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Signal" }
+      responses:
+        "204": { description: It has been sent. }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/BadKey" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "504": { $ref: "#/components/responses/Unconfirmed" }
+
+  /v1/rooms/{room}/members:
+    parameters:
+      - $ref: "#/components/parameters/room"
+    get:
+      operationId: listMembers
+      summary: List a room's members
+      responses:
+        "200":
+          description: Up to 1,000 of them.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Members" }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/BadKey" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/rooms/{room}/members/{user}:
+    parameters:
+      - $ref: "#/components/parameters/room"
+      - $ref: "#/components/parameters/user"
+    put:
+      operationId: addMember
+      summary: Make a user a member
+      description: The hooks are not asked. A new member gets what is posted from now on, and one who is a member keeps its start.
+      responses:
+        "204": { description: It is on three disks. }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/BadKey" }
+        "409": { $ref: "#/components/responses/TooManyRooms" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "504": { $ref: "#/components/responses/Unconfirmed" }
+    delete:
+      operationId: removeMember
+      summary: Remove a user from a room
+      description: Its connections are told `left`. It can join again unless the hook `mayJoin` forbids that.
+      responses:
+        "204": { description: "It is on three disks, also if the user was no member." }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/BadKey" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "504": { $ref: "#/components/responses/Unconfirmed" }
+
+  /v1/users/{user}/connections:
+    parameters:
+      - $ref: "#/components/parameters/user"
+    delete:
+      operationId: disconnect
+      summary: Close a user's connections to all nodes
+      description: They are closed with 4007. The user's tokens stay valid. A 504 names the nodes that have not confirmed it.
+      responses:
+        "204": { description: Every node has closed them. }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/BadKey" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "504": { $ref: "#/components/responses/Unconfirmed" }
+
+components:
+  securitySchemes:
+    key:
+      type: http
+      scheme: bearer
+      description: The text of the file given to `serve --api-key`.
+
+  parameters:
+    room: { name: room, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
+    user: { name: user, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
+
+  schemas:
+    Name:
+      type: string
+      minLength: 1
+      maxLength: 64
+      description: Any Unicode without control characters.
+    Data:
+      description: Any JSON value but null, of up to 5,000 bytes without spaces or needless escapes.
+    Position:
+      type: string
+      pattern: "^[0-9a-f]{16}-[0-9]+$"
+    NewPost:
+      type: object
+      description: It needs a text that is not empty, or data, or both.
+      required: [author]
+      additionalProperties: false
+      properties:
+        author: { $ref: "#/components/schemas/Name" }
+        text: { type: string, maxLength: 4000 }
+        data: { $ref: "#/components/schemas/Data" }
+        key:
+          $ref: "#/components/schemas/Name"
+          description: A room publishes one post for each author and key.
+    Accepted:
+      type: object
+      required: [number, position, repeat]
+      properties:
+        number: { type: integer, format: int64 }
+        position: { $ref: "#/components/schemas/Position" }
+        repeat: { type: boolean, description: Whether its key had been published already. }
+    Signal:
+      type: object
+      required: [author, data]
+      additionalProperties: false
+      properties:
+        author: { $ref: "#/components/schemas/Name" }
+        data: { $ref: "#/components/schemas/Data" }
+    Members:
+      type: object
+      required: [users, total, complete]
+      properties:
+        users: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Name" } }
+        total: { type: integer }
+        complete: { type: boolean, description: "False during and just after a fault, when some may be missing." }
+    Error:
+      type: object
+      required: [reason, message]
+      properties:
+        reason:
+          type: string
+          enum: [invalid, bad_key, forbidden, too_many_rooms, overloaded, unavailable, unconfirmed]
+        message: { type: string }
+        retry_after_ms: { type: integer, description: Comes with `overloaded`. }
+
+  responses:
+    Invalid:
+      description: The message says what to mend.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    BadKey:
+      description: The key is missing or wrong.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Forbidden:
+      description: A hook has refused it.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    TooManyRooms:
+      description: The user is in 1,000 rooms already.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    TooLarge:
+      description: The body has more than 64 KiB.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Overloaded:
+      description: Send it again after `retry_after_ms`, which `Retry-After` rounds up to seconds.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Unavailable:
+      description: The node is not ready or is being drained, or the room is out of reach.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Unconfirmed:
+      description: It may take effect, or not.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }

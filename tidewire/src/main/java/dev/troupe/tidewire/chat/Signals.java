@@ -1,0 +1,120 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.process.Context;
+import dev.troupe.process.Reason;
+import dev.troupe.tidewire.chat.Notice.Answer;
+import dev.troupe.tidewire.chat.Notice.Done;
+import dev.troupe.tidewire.chat.Notice.Refusal;
+import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Feed;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Reader;
+import dev.troupe.topics.Update;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one session's signals, and passes on those of the rooms to which it listens. It runs inside
+ * the session.
+ *
+ * <p>A room's signals have a topic of their own, so they take none of its numbers and cost nothing
+ * where nobody listens. The session takes a feed of that with no reader behind it, so what it has
+ * missed is never fetched.
+ */
+final class Signals {
+  /** What the topic carries. */
+  record Signal(String author, String data) {}
+
+  record Heard(Update<Signal> update) implements SessionMessage {}
+
+  /** One object, so that a node's listeners share each message. */
+  private static final Function<Update<Signal>, Heard> HEARD = Heard::new;
+
+  private static final class Listening {
+    final Feed feed;
+    @Nullable Position last;
+
+    Listening(Feed feed) {
+      this.feed = feed;
+    }
+
+    /** A feed may repeat itself. */
+    boolean advanceTo(Position next) {
+      if (last != null && last.epoch() == next.epoch() && next.offset() <= last.offset()) {
+        return false;
+      }
+      last = next;
+      return true;
+    }
+  }
+
+  private final Context<SessionMessage> self;
+  private final Chat chat;
+  private final Client client;
+  private final Reader<Post> reader;
+  private final Map<String, Listening> rooms = HashMap.newHashMap(1);
+
+  Signals(Context<SessionMessage> self, Chat chat, Client client, Reader<Post> reader) {
+    this.self = self;
+    this.chat = chat;
+    this.client = client;
+    this.reader = reader;
+  }
+
+  /** The user must be a member. */
+  void send(Request.Signal request) throws Exception {
+    long tag = request.tag();
+    String room = request.room();
+    var verdict =
+        Verdicts.of(
+            () ->
+                CompletableFuture.completedFuture(
+                    chat.hooks().maySignal(client.user(), room, request.data())));
+    if (!reader.isLive(room) || verdict.isCompletedExceptionally()) {
+      client.onNotice(new Refused(tag, Refusal.UNAVAILABLE));
+    } else if (!verdict.resultNow()) {
+      client.onNotice(new Refused(tag, Refusal.FORBIDDEN));
+    } else {
+      self.onComplete(
+          chat.backend().signal(room, client.user(), request.data()),
+          receipt -> {
+            Answer answer = Room.answer(tag, receipt);
+            client.onNotice(answer instanceof Notice.Accepted ? new Done(tag) : answer);
+          });
+    }
+  }
+
+  /** The user must be a member. The head comes by way of this node's attachment to the topic. */
+  void listen(long tag, String room) throws Exception {
+    if (!rooms.containsKey(room) && rooms.size() >= Chat.MAX_LISTENED) {
+      client.onNotice(new Refused(tag, Refusal.TOO_MANY_ROOMS));
+      return;
+    }
+    var topic = chat.signals().get(room);
+    rooms.computeIfAbsent(room, _ -> new Listening(topic.feed(self.pid(), HEARD)));
+    self.onComplete(
+        topic.head(),
+        _ -> client.onNotice(new Done(tag)),
+        _ -> client.onNotice(new Notice.Unconfirmed(tag, Reason.TIMEOUT)));
+  }
+
+  void unlisten(String room) {
+    if (rooms.remove(room) instanceof Listening listening) {
+      listening.feed.cancel();
+    }
+  }
+
+  /** While the room is not live, the user may have been removed from it. */
+  void onHeard(Heard heard) throws Exception {
+    if (heard.update() instanceof Event.Published<Signal>(var room, var position, _, var signal)
+        && reader.isLive(room)
+        && rooms.get(room) instanceof Listening listening
+        && listening.advanceTo(position)) {
+      client.onNotice(new Notice.Signalled(room, signal.author(), signal.data()));
+    }
+  }
+}

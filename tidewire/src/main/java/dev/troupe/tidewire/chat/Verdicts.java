@@ -1,0 +1,36 @@
+package dev.troupe.tidewire.chat;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks the {@link Hooks} from a session, which must survive them. */
+final class Verdicts {
+  private static final Logger LOG = LoggerFactory.getLogger(Verdicts.class);
+
+  private Verdicts() {}
+
+  /**
+   * Clients choose the names that a hook is given. So however it fails, by throwing or with a null,
+   * that is a failed future, and makes no noise in the log.
+   */
+  static CompletableFuture<Boolean> of(Supplier<CompletableFuture<Boolean>> hook) {
+    return CompletableFuture.completedFuture(hook)
+        .thenCompose(Supplier::get)
+        .thenApply(allowed -> Objects.requireNonNull(allowed, "The hook has answered null"))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                LOG.debug("A hook has failed", failure);
+              }
+            });
+  }
+
+  /** The same, and it also fails if the hook takes too long. */
+  static CompletableFuture<Boolean> inTime(Supplier<CompletableFuture<Boolean>> hook) {
+    return of(hook).orTimeout(Change.ANSWER_WITHIN.toMillis(), TimeUnit.MILLISECONDS);
+  }
+}

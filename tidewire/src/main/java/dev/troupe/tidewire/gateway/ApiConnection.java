@@ -1,0 +1,123 @@
+package dev.troupe.tidewire.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderResult;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.TooLongHttpContentException;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.security.MessageDigest;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One connection to the {@link ServerApi}. It takes up a request only when the last response has
+ * been written, so responses keep their order and never pile up.
+ */
+final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+  private static final String BEARER = "Bearer ";
+
+  /** Passes on an oversized request as a faulty one, which Netty would answer out of turn. */
+  static final class Bodies extends HttpObjectAggregator {
+    Bodies() {
+      super(Limits.MAX_MESSAGE_BYTES, true);
+    }
+
+    @Override
+    protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
+      var head = (HttpRequest) oversized;
+      var request = new DefaultFullHttpRequest(head.protocolVersion(), head.method(), head.uri());
+      request.setDecoderResult(DecoderResult.failure(new TooLongHttpContentException()));
+      context.fireChannelRead(request);
+    }
+  }
+
+  private final byte[] key;
+  private final ApiRoutes routes;
+  private boolean hasShownKey;
+  private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
+
+  ApiConnection(byte[] key, ApiRoutes routes) {
+    this.key = key;
+    this.routes = routes;
+  }
+
+  boolean hasShownKey() {
+    return hasShownKey;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest pooled) {
+    FullHttpRequest request = pooled.replace(Unpooled.copiedBuffer(pooled.content()));
+    lastWrite =
+        lastWrite
+            .thenCompose(_ -> answer(request))
+            .thenComposeAsync(response -> write(context, response), context.executor());
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    context.close();
+  }
+
+  private CompletableFuture<FullHttpResponse> answer(FullHttpRequest request) {
+    if (HttpRequests.faultOf(request) instanceof HttpRequests.Fault fault) {
+      return last(ApiResponses.error(fault.status(), "invalid", fault.message()));
+    }
+    if (!hasKey(request)) {
+      FullHttpResponse refusal =
+          ApiResponses.error(
+              HttpResponseStatus.UNAUTHORIZED,
+              "bad_key",
+              "Send the text of the --api-key file as 'Authorization: Bearer KEY'");
+      refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+      return last(refusal);
+    }
+    hasShownKey = true;
+    return routes.answer(request);
+  }
+
+  private boolean hasKey(HttpRequest request) {
+    String given = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    return given.regionMatches(true, 0, BEARER, 0, BEARER.length())
+        && MessageDigest.isEqual(
+            given.substring(BEARER.length()).strip().getBytes(ISO_8859_1), key);
+  }
+
+  /** It never completes if the connection has ended, so no later request is carried out. */
+  private static CompletableFuture<Boolean> write(
+      ChannelHandlerContext context, FullHttpResponse response) {
+    var written = new CompletableFuture<Boolean>();
+    context
+        .writeAndFlush(response)
+        .addListener(
+            _ -> {
+              if (context.channel().isActive()) {
+                written.complete(true);
+              }
+            });
+    return written;
+  }
+
+  private static CompletableFuture<FullHttpResponse> last(FullHttpResponse response) {
+    HttpUtil.setKeepAlive(response, false);
+    return CompletableFuture.completedFuture(response);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.troupe.tidewire.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.troupe.tidewire.gateway.Inbound.Invalid;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.charset.CharacterCodingException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to the {@link ServerApi} whose path fits an operation's.
+ *
+ * @param segments what stands for each of that path's variables, still percent-encoded
+ */
+record ApiRequest(FullHttpRequest http, Map<String, String> segments) {
+  static @Nullable ApiRequest matching(String template, FullHttpRequest http) {
+    String[] wanted = template.split("/");
+    String[] given = HttpRequests.target(http).rawPath().split("/", -1);
+    if (wanted.length != given.length) {
+      return null;
+    }
+    var segments = new HashMap<String, String>();
+    for (int i = 0; i < wanted.length; i++) {
+      if (wanted[i].startsWith("{")) {
+        segments.put(wanted[i], given[i]);
+      } else if (!wanted[i].equals(given[i])) {
+        return null;
+      }
+    }
+    return new ApiRequest(http, segments);
+  }
+
+  /** It is decoded to bytes first, since Netty would turn all that is not UTF-8 into one name. */
+  String name(String variable) throws Invalid {
+    String segment = segments.getOrDefault("{" + variable + "}", "");
+    try {
+      String bytes = new QueryStringDecoder(segment, ISO_8859_1).path();
+      return Inbound.checkName(
+          variable, UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString());
+    } catch (IllegalArgumentException | CharacterCodingException _) {
+      throw new Invalid("'" + variable + "' must be percent-encoded UTF-8");
+    }
+  }
+
+  Inbound body(String... fields) throws Invalid {
+    Inbound body = Inbound.parse(ByteBufUtil.getBytes(http.content()));
+    body.allowOnly(List.of(fields));
+    return body;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.troupe.tidewire.gateway;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
+import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
+import static io.netty.handler.codec.http.HttpResponseStatus.FORBIDDEN;
+import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
+import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+import static io.netty.handler.codec.http.HttpResponseStatus.TOO_MANY_REQUESTS;
+
+import dev.troupe.tidewire.chat.TooManyRoomsException;
+import dev.troupe.topics.Receipt;
+import dev.troupe.topics.TopicUnavailableException;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The responses of the {@link ServerApi}. Only a 504 leaves open whether a request took effect. */
+final class ApiResponses {
+  private static final Logger LOG = LoggerFactory.getLogger(ApiResponses.class);
+  private static final JsonMapper JSON = JsonMapper.shared();
+
+  private ApiResponses() {}
+
+  static ObjectNode object() {
+    return JSON.createObjectNode();
+  }
+
+  static FullHttpResponse ok(ObjectNode body) {
+    return json(OK, body);
+  }
+
+  static FullHttpResponse done() {
+    return new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, NO_CONTENT);
+  }
+
+  static FullHttpResponse error(HttpResponseStatus status, String reason, String message) {
+    return json(status, object().put("reason", reason).put("message", message));
+  }
+
+  static FullHttpResponse unavailable(String message) {
+    return error(SERVICE_UNAVAILABLE, "unavailable", message);
+  }
+
+  static FullHttpResponse unconfirmed(String message) {
+    return error(GATEWAY_TIMEOUT, "unconfirmed", message);
+  }
+
+  static FullHttpResponse overloaded(long millis) {
+    FullHttpResponse response =
+        json(
+            TOO_MANY_REQUESTS,
+            object()
+                .put("reason", "overloaded")
+                .put("message", "The node or the room is too busy")
+                .put("retry_after_ms", millis));
+    response.headers().set(HttpHeaderNames.RETRY_AFTER, Math.ceilDiv(millis, 1000));
+    return response;
+  }
+
+  static FullHttpResponse of(
+      Receipt receipt, Function<Receipt.Accepted, FullHttpResponse> success) {
+    return switch (receipt) {
+      case Receipt.Accepted accepted -> success.apply(accepted);
+      case Receipt.Overloaded(long millis) -> overloaded(millis);
+      case Receipt.Rejected _ -> error(FORBIDDEN, "forbidden", "The hook mayPost has refused it");
+      case Receipt.Unconfirmed _ -> unconfirmed("The room has not answered in time");
+    };
+  }
+
+  static FullHttpResponse ofFailure(Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    return switch (failure) {
+      case CompletionException _ when failure.getCause() instanceof Throwable cause ->
+          ofFailure(cause);
+      case Inbound.Invalid _ -> error(BAD_REQUEST, "invalid", message);
+      case TooManyRoomsException _ -> error(CONFLICT, "too_many_rooms", message);
+      case TopicUnavailableException _ ->
+          unavailable("The room, or a node with its members, is out of reach");
+      case TimeoutException _ -> unconfirmed("The user or the room has not answered in time");
+      default -> {
+        LOG.warn("A request to the server API has failed", failure);
+        yield unconfirmed("It has failed on its way. The node's log says why");
+      }
+    };
+  }
+
+  private static FullHttpResponse json(HttpResponseStatus status, ObjectNode body) {
+    byte[] bytes = JSON.writeValueAsBytes(body);
+    var response =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(bytes));
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, "application/json")
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, bytes.length);
+    return response;
+  }
+}

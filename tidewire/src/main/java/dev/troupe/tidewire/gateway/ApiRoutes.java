@@ -1,0 +1,149 @@
+package dev.troupe.tidewire.gateway;
+
+import static dev.troupe.tidewire.gateway.ApiResponses.object;
+import static dev.troupe.tidewire.gateway.ApiResponses.ok;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.troupe.tidewire.chat.Backend;
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.gateway.Inbound.Invalid;
+import dev.troupe.topics.Receipt;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The operations of the {@link ServerApi}, which {@code docs/openapi.yaml} describes. */
+final class ApiRoutes {
+  private static final Duration TO_CHANGE_A_MEMBER = Duration.ofSeconds(10);
+
+  interface Operation {
+    CompletableFuture<FullHttpResponse> run(ApiRoutes routes, ApiRequest request) throws Invalid;
+  }
+
+  /** By path, and then by method. */
+  static final Map<String, Map<String, Operation>> OPERATIONS =
+      Map.of(
+          "/v1/rooms/{room}/posts", Map.of("POST", ApiRoutes::publish),
+          "/v1/rooms/{room}/signals", Map.of("POST", ApiRoutes::signal),
+          "/v1/rooms/{room}/members", Map.of("GET", ApiRoutes::listMembers),
+          "/v1/rooms/{room}/members/{user}",
+              Map.of("PUT", ApiRoutes::addMember, "DELETE", ApiRoutes::removeMember),
+          "/v1/users/{user}/connections", Map.of("DELETE", ApiRoutes::disconnect));
+
+  private final Chat chat;
+  private final Backend backend;
+
+  ApiRoutes(Chat chat) {
+    this.chat = chat;
+    backend = chat.backend();
+  }
+
+  /** It never fails, and has read the request when it returns. */
+  CompletableFuture<FullHttpResponse> answer(FullHttpRequest http) {
+    try {
+      return route(http).exceptionally(ApiResponses::ofFailure);
+    } catch (Invalid | RuntimeException failure) {
+      return completedFuture(ApiResponses.ofFailure(failure));
+    }
+  }
+
+  private CompletableFuture<FullHttpResponse> route(FullHttpRequest http) throws Invalid {
+    for (var path : OPERATIONS.entrySet()) {
+      if (ApiRequest.matching(path.getKey(), http) instanceof ApiRequest request) {
+        Operation operation = path.getValue().get(http.method().name());
+        if (operation == null) {
+          String allowed = String.join(", ", new TreeSet<>(path.getValue().keySet()));
+          FullHttpResponse refusal =
+              ApiResponses.error(
+                  HttpResponseStatus.METHOD_NOT_ALLOWED, "invalid", "This path takes " + allowed);
+          refusal.headers().set(HttpHeaderNames.ALLOW, allowed);
+          return completedFuture(refusal);
+        }
+        return chat.takesClients()
+            ? operation.run(this, request)
+            : completedFuture(
+                ApiResponses.unavailable(
+                    "This node is not ready, or is being drained. Try another"));
+      }
+    }
+    return completedFuture(
+        ApiResponses.error(
+            HttpResponseStatus.NOT_FOUND,
+            "invalid",
+            "The paths are " + new TreeSet<>(OPERATIONS.keySet())));
+  }
+
+  private CompletableFuture<FullHttpResponse> publish(ApiRequest request) throws Invalid {
+    String room = request.name("room");
+    Inbound body = request.body("author", "text", "data", "key");
+    var post = new Post(body.name("author"), body.text(), body.data(), 0);
+    String key = body.key();
+    return ifAdmitted(
+        () -> backend.publish(room, post, key),
+        it ->
+            ok(
+                object()
+                    .put("number", it.position().offset())
+                    .put("position", it.position().toString())
+                    .put("repeat", it.repeat())));
+  }
+
+  private CompletableFuture<FullHttpResponse> signal(ApiRequest request) throws Invalid {
+    String room = request.name("room");
+    Inbound body = request.body("author", "data");
+    String author = body.name("author");
+    String data = body.requiredData();
+    return ifAdmitted(() -> backend.signal(room, author, data), _ -> ApiResponses.done());
+  }
+
+  private CompletableFuture<FullHttpResponse> listMembers(ApiRequest request) throws Invalid {
+    return backend
+        .listMembers(request.name("room"))
+        .thenApply(
+            it ->
+                ok(
+                    object()
+                        .putPOJO("users", it.users())
+                        .put("total", it.total())
+                        .put("complete", it.complete())));
+  }
+
+  private CompletableFuture<FullHttpResponse> addMember(ApiRequest request) throws Invalid {
+    return backend
+        .addMember(request.name("user"), request.name("room"), TO_CHANGE_A_MEMBER)
+        .thenApply(_ -> ApiResponses.done());
+  }
+
+  private CompletableFuture<FullHttpResponse> removeMember(ApiRequest request) throws Invalid {
+    return backend
+        .removeMember(request.name("user"), request.name("room"), TO_CHANGE_A_MEMBER)
+        .thenApply(_ -> ApiResponses.done());
+  }
+
+  private CompletableFuture<FullHttpResponse> disconnect(ApiRequest request) throws Invalid {
+    return backend
+        .disconnect(request.name("user"))
+        .thenApply(
+            silent ->
+                silent.isEmpty()
+                    ? ApiResponses.done()
+                    : ApiResponses.unconfirmed("All nodes have confirmed it but " + silent));
+  }
+
+  /** Passes the same door as the clients' posts. */
+  private CompletableFuture<FullHttpResponse> ifAdmitted(
+      Supplier<CompletableFuture<Receipt>> send,
+      Function<Receipt.Accepted, FullHttpResponse> success) {
+    return chat.refusalOfAPost(0)
+        .map(refusal -> completedFuture(ApiResponses.overloaded(refusal.retryAfterMillis())))
+        .orElseGet(() -> send.get().thenApply(receipt -> ApiResponses.of(receipt, success)));
+  }
+}

@@ -1,0 +1,73 @@
+package dev.troupe.tidewire.gateway;
+
+import com.nimbusds.jose.jwk.source.JWKSource;
+import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import java.net.MalformedURLException;
+import java.net.URI;
+import java.net.URL;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fetches and caches the keys that an identity provider publishes. */
+final class ProviderKeys {
+  private static final Logger LOG = LoggerFactory.getLogger(ProviderKeys.class);
+  private static final Set<String> LOOPBACK = Set.of("localhost", "127.0.0.1", "[::1]");
+  private static final int TIMEOUT_MILLIS = 3000;
+  private static final int MAX_BYTES = 1 << 20;
+  private static final long CACHE_MILLIS = TimeUnit.MINUTES.toMillis(5);
+  private static final long REFRESH_AHEAD_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
+  /** Anybody can name a key that is not known. That causes two fetches in this time at most. */
+  private static final long RATE_LIMIT_MILLIS = 5000;
+
+  /** While the provider is down, its last keys serve for so long. */
+  private static final long OUTAGE_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+  private ProviderKeys() {}
+
+  static JWKSource<SecurityContext> at(URI address) {
+    var retriever = new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES);
+    return JWKSourceBuilder.<SecurityContext>create(secure(address), retriever)
+        .cache(CACHE_MILLIS, 2L * TIMEOUT_MILLIS)
+        // The library's own thread would keep the JVM from exiting.
+        .refreshAheadCache(
+            REFRESH_AHEAD_MILLIS,
+            null,
+            Executors.newVirtualThreadPerTaskExecutor(),
+            false,
+            null,
+            false)
+        .rateLimited(RATE_LIMIT_MILLIS)
+        .outageTolerant(
+            OUTAGE_MILLIS, _ -> LOG.warn("Cannot fetch {}, so its last keys are used", address))
+        .healthReporting(
+            report -> {
+              if (report.getException() instanceof Exception failure) {
+                LOG.warn("Cannot fetch {}, so nobody can sign in: {}", address, failure.toString());
+              }
+            })
+        .build();
+  }
+
+  /** Whoever can change the keys on their way can sign in as anybody. */
+  private static URL secure(URI address) {
+    String problem =
+        "The address of a key set must be https://, or http:// on loopback: " + address;
+    String host = address.getHost();
+    if (host == null
+        || !("https".equals(address.getScheme())
+            || ("http".equals(address.getScheme()) && LOOPBACK.contains(host)))) {
+      throw new IllegalArgumentException(problem);
+    }
+    try {
+      return address.toURL();
+    } catch (MalformedURLException failure) {
+      throw new IllegalArgumentException(problem, failure);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.troupe.tidewire.gateway;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.troupe.tidewire.chat.Chat;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Serves the chat over HTTP to a deployment's own servers, as {@code docs/server-api.md} describes.
+ * It has a port and a key of its own.
+ */
+public final class ServerApi implements AutoCloseable {
+  /** They come out of the node's reserve of open files. */
+  static final int MAX_CONNECTIONS = 128;
+
+  /** Longer than load balancers keep an idle connection. */
+  private static final int IDLE_SECONDS = 120;
+
+  private static final int CLOSING_SECONDS = 3;
+
+  private final EventLoopGroup loop =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
+
+  /** Oldest first. Only the loop uses it. */
+  private final Map<Channel, ApiConnection> connections = new LinkedHashMap<>();
+
+  private final byte[] key;
+  private final ApiRoutes routes;
+  private final URI uri;
+
+  /**
+   * Starts listening.
+   *
+   * @param keyFile holds what callers must send as their bearer token
+   * @param address port 0 stands for any
+   * @throws IllegalArgumentException if the key cannot be read, or is too short
+   * @throws IllegalStateException if it cannot listen there
+   */
+  public ServerApi(Chat chat, Path keyFile, InetSocketAddress address) {
+    routes = new ApiRoutes(chat);
+    try {
+      key = SecretFile.read(keyFile);
+      var bootstrap =
+          new ServerBootstrap()
+              .group(loop)
+              .channel(NioServerSocketChannel.class)
+              .childHandler(
+                  new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                      greet(channel);
+                    }
+                  });
+      uri = Listener.bind(bootstrap, address).uri("http", "");
+    } catch (RuntimeException failure) {
+      close();
+      throw failure;
+    }
+  }
+
+  /** Where it listens. */
+  public URI uri() {
+    return uri;
+  }
+
+  @Override
+  public void close() {
+    loop.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly(CLOSING_SECONDS, SECONDS);
+  }
+
+  private void greet(Channel channel) {
+    var connection = new ApiConnection(key, routes);
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(0, IDLE_SECONDS, 0),
+            HttpRequests.codec(),
+            new HttpServerKeepAliveHandler(),
+            new ApiConnection.Bodies(),
+            connection);
+    connections.put(channel, connection);
+    channel.closeFuture().addListener(_ -> connections.remove(channel));
+    if (connections.size() > MAX_CONNECTIONS) {
+      oldestStranger(channel).close();
+    }
+  }
+
+  private Channel oldestStranger(Channel newest) {
+    return connections.entrySet().stream()
+        .filter(each -> !each.getValue().hasShownKey())
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(newest);
+  }
+}

@@ -1,0 +1,156 @@
+package dev.troupe.tidewire.gateway;
+
+import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
+import static dev.troupe.tidewire.gateway.Talker.type;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import dev.troupe.tidewire.chat.Hooks;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class IdentityProviderTest {
+  private static final String ISSUER = "'iss':'" + MockProvider.NAME + "'";
+  private static final String GOOD =
+      ISSUER + ",'aud':'chat','sub':'u1','email':'ada@example.com','exp':99999999999";
+
+  private RSAKey rsa;
+  private MockProvider provider;
+  private Tokens tokens;
+
+  @BeforeEach
+  void start() throws Exception {
+    rsa = new RSAKeyGenerator(2048).keyID("first").generate();
+    provider = new MockProvider(rsa);
+    tokens = Tokens.fromProvider(provider.keySet(), MockProvider.NAME).withAudience("chat");
+  }
+
+  @AfterEach
+  void stop() {
+    provider.close();
+  }
+
+  @Test
+  void keysAreFetchedOnceAndAgainWhenTheyAreRotated() throws Exception {
+    JWK next = new ECKeyGenerator(Curve.P_256).keyID("next").generate();
+
+    assertThat(tokens.check(token(rsa, GOOD)).user()).isEqualTo("u1");
+    assertThat(tokens.withUserClaim("email").check(MockProvider.sign(rsa, "at+jwt", GOOD)).user())
+        .isEqualTo("ada@example.com");
+    assertThat(provider.fetches).hasValue(1);
+
+    provider.keys = List.of(next);
+    assertThat(tokens.check(token(next, GOOD)).user()).isEqualTo("u1");
+    assertThatThrownBy(() -> tokens.check(token(rsa, GOOD))).isInstanceOf(Tokens.Refused.class);
+  }
+
+  @Test
+  void aTokenMustBeFromThisIssuerForThisAudienceAndValidNow() throws Exception {
+    for (String claims :
+        List.of(
+            GOOD.replace("login", "other"),
+            GOOD.replace("'iss'", "'x'"),
+            GOOD.replace("'chat'", "'billing'"),
+            GOOD.replace("'aud'", "'x'"),
+            GOOD.replace("'sub'", "'x'"),
+            GOOD.replace("'exp'", "'x'"),
+            GOOD.replace("99999999999", "1"))) {
+      assertIsRefusedForGood(token(rsa, claims));
+    }
+  }
+
+  @Test
+  void onlyTheProvidersOwnSignatureOnASignInCounts() throws Exception {
+    var underThePublicKey = new MACSigner(rsa.toPublicKey().getEncoded());
+
+    assertIsRefusedForGood(token(new RSAKeyGenerator(2048).keyID("first").generate(), GOOD));
+    assertIsRefusedForGood(
+        MockProvider.sign(new JWSHeader(JWSAlgorithm.HS256), underThePublicKey, GOOD));
+    assertIsRefusedForGood(MockProvider.sign(rsa, "logout+jwt", GOOD));
+  }
+
+  @Test
+  void theLastKeysServeWhileTheProviderIsDown() throws Exception {
+    String unknown = token(new ECKeyGenerator(Curve.P_256).keyID("unknown").generate(), GOOD);
+    tokens.check(token(rsa, GOOD));
+    provider.isDown = true;
+
+    for (int i = 0; i < 1000; i++) {
+      assertThatThrownBy(() -> tokens.check(unknown)).isInstanceOf(Tokens.Refused.class);
+    }
+
+    assertThat(tokens.check(token(rsa, GOOD)).user()).isEqualTo("u1");
+    assertThat(provider.fetches).hasValueBetween(2, 100);
+  }
+
+  @Test
+  void keysAreNotFetchedInTheClear() {
+    assertThatThrownBy(() -> Tokens.fromProvider(URI.create("http://login.example/keys"), "x"))
+        .hasMessageContaining("https://");
+  }
+
+  @Test
+  void theRestOfASignInWaitsForTheKeysAndOtherClientsDoNot() throws Exception {
+    try (var server = LoneServer.start(tokens, Hooks.none())) {
+      String token = token(rsa, GOOD);
+      server.server().chat().enroll("u1", "hall").join();
+      Talker other = Talker.connect(server.uri());
+      other.request("'type':'ping'");
+      provider.gate = new CompletableFuture<>();
+
+      Talker ada = Talker.connect(server.uri());
+      ada.send(Map.of("type", "sign_in", "token", token, "left", Map.of(), "more", true));
+      ada.send(
+          Map.of(
+              "type",
+              "sign_in",
+              "token",
+              token,
+              "positions",
+              Map.of("hall", "0123456789abcdef-1")));
+      await().atMost(PATIENCE).until(() -> provider.fetches.get() == 1);
+      assertThat(type(other.request("'type':'ping'"))).isEqualTo("error");
+      provider.gate.complete(true);
+
+      assertThat(ada.first("gap").path("lost").asBoolean()).isTrue();
+      assertThat(type(ada.request("'type':'refresh','token':'" + token + "'"))).isEqualTo("done");
+      assertThat(Talker.connect(server.uri()).offer(token(rsa, ISSUER)).closeCode())
+          .isEqualTo(4001);
+    }
+  }
+
+  @Test
+  void aNodeWithoutKeysSendsClientsElsewhere() throws Exception {
+    provider.isDown = true;
+    try (var server = LoneServer.start(tokens, Hooks.none())) {
+      assertThat(Talker.connect(server.uri()).offer(token(rsa, GOOD)).closeCode()).isEqualTo(1013);
+
+      provider.isDown = false;
+      Talker.connect(server.uri()).offer(token(rsa, GOOD)).first("signed_in");
+    }
+  }
+
+  private void assertIsRefusedForGood(String token) {
+    assertThatThrownBy(() -> tokens.check(token))
+        .isInstanceOfSatisfying(Tokens.Refused.class, it -> assertThat(it.isUndecided).isFalse());
+  }
+
+  private static String token(JWK key, String claims) throws JOSEException {
+    return MockProvider.sign(key, "JWT", claims);
+  }
+}
