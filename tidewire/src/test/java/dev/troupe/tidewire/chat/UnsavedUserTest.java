@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** W37. A member is listed by its user, which must therefore outlive a restart of all nodes. */
-class UnsavedUserTest {
+class UnsavedUserTest implements Hooks {
   private static final int NODES = 3;
 
   /** Longer than the ledger tries to write a start. */
@@ -30,6 +31,12 @@ class UnsavedUserTest {
   @TempDir Path folder;
 
   private final List<Node> nodes = new ArrayList<>();
+
+  /** The guest lists the room without a join, which would stir it. */
+  @Override
+  public CompletableFuture<Boolean> mayList(String user, String room, boolean isMember) {
+    return CompletableFuture.completedFuture(true);
+  }
 
   @AfterEach
   void stopAll() {
@@ -85,6 +92,6 @@ class UnsavedUserTest {
             .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
             .start();
     nodes.add(node);
-    return new Chat(node, RestartLimit.DEFAULT);
+    return new Chat(node, RestartLimit.DEFAULT, this);
   }
 }
