@@ -53,10 +53,7 @@ public final class Answerer {
     switch (asked.question()) {
       case Question.Fetch fetch when host.backlog(from, Lane.BULK) < MOST_UNSENT_BYTES ->
           answer(from, asked, entries -> entries.blocks().read(shard, fetch, now, serves));
-      case Question.Offer(Entry entry) when serves -> {
-        answer(from, asked, entries -> take(entries, shard, entry));
-        repairs.lookAt(shard, entry.name());
-      }
+      case Question.Offer(Entry entry) when serves -> onOffer(from, asked, entry);
       case Question.Names names when serves && seats.votes(shard) ->
           answer(from, asked, entries -> list(entries, shard, names));
       case Question.Newer(Bytes name, Version than) when serves ->
@@ -71,10 +68,21 @@ public final class Answerer {
     }
   }
 
-  private static Reply take(Entries entries, int shard, Entry offered) {
-    entries.merge(shard, offered);
+  private void onOffer(NodeId from, Asked asked, Entry offered) {
+    int shard = asked.shard();
     Chain chain = Objects.requireNonNull(offered.head().chain());
-    return new Reply.Whole(entries.blocks().wholeThrough(shard, offered.name(), chain.epoch()));
+    store.submitUnhurried(
+        entries -> {
+          entries.merge(shard, offered);
+          return entries.blocks().wholeThrough(shard, offered.name(), chain.epoch());
+        },
+        whole -> {
+          reply(from, asked, new Reply.Whole(whole));
+          if (whole < chain.newest().after()) {
+            repairs.lookAt(shard, offered.name());
+          }
+        },
+        () -> reply(from, asked, Questions.NONE));
   }
 
   private static Reply list(Entries entries, int shard, Question.Names names) {

@@ -42,6 +42,7 @@ public final class Repairs {
   private final SequencedSet<Shard> due = new LinkedHashSet<>();
   private int running;
   private boolean isRoundDue;
+  private volatile int shardsInRepair;
 
   /** {@code onProgress} runs now and then, and when the last seat has settled. */
   public Repairs(Host<?> host, Seats seats, Store store, Questions questions, Runnable onProgress) {
@@ -52,9 +53,9 @@ public final class Repairs {
     this.onProgress = onProgress;
   }
 
-  /** How many shards have blocks on their way home. */
+  /** How many shards have blocks on their way home. Thread-safe. */
   public int shardsInRepair() {
-    return shards.size();
+    return shardsInRepair;
   }
 
   public void onMerged(int number) {
@@ -79,7 +80,16 @@ public final class Repairs {
       isRoundDue = true;
       host.schedule(BETWEEN_ROUNDS, this::beginRound);
     }
-    return shards.computeIfAbsent(number, Shard::new);
+    Shard shard = shards.computeIfAbsent(number, Shard::new);
+    shardsInRepair = shards.size();
+    return shard;
+  }
+
+  private void forgetIfIdle(Shard shard) {
+    if (shard.isIdle()) {
+      shards.remove(shard.number, shard);
+      shardsInRepair = shards.size();
+    }
   }
 
   private void list(Shard shard, int listing, Bytes after) {
@@ -119,7 +129,6 @@ public final class Repairs {
   }
 
   private void beginRound() {
-    shards.values().removeIf(Shard::isIdle);
     for (Shard shard : shards.values()) {
       shard.now.addAll(shard.later);
       shard.later.clear();
@@ -142,6 +151,7 @@ public final class Repairs {
         due.add(shard);
         start(shard, shard.now.removeFirst());
       }
+      forgetIfIdle(shard);
     }
   }
 
@@ -171,6 +181,7 @@ public final class Repairs {
             shard.owed.remove(name);
             settleIfWhole(shard);
           }
+          forgetIfIdle(shard);
           startMore();
         };
     new Repair(host, seats, store, questions, shard.number, name, done).start();

@@ -45,7 +45,7 @@ public final class Holder {
     this.copies = copies;
     this.wallMillis = wallMillis;
     links = new Links(host);
-    proposer = host.random().nextLong();
+    proposer = host.random().nextLong() | 1;
   }
 
   public void onView() {

@@ -8,6 +8,7 @@ import dev.troupe.log.wire.LogMessage.Request;
 import dev.troupe.log.wire.LogMessage.Requests;
 import dev.troupe.log.wire.Verdict;
 import dev.troupe.process.NodeId;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -21,10 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's requests to each seat. All that gather during a step travel in one message, and so
- * share a sync. A window bounds what one seat has not answered, and the rest waits here.
+ * share a sync. A busy node gathers for 2 ms, since a message and a sync cost as much as dozens of
+ * commits. A window bounds what one seat has not answered, and the rest waits here.
  */
 final class Links {
   private static final int WINDOW_BYTES = 1 << 20;
+  private static final long BETWEEN_FLUSHES_NANOS = Duration.ofMillis(2).toNanos();
+  private static final int BUSY_REQUESTS = 12;
   private static final Verdict NOT_NOW = new Verdict.NotNow();
 
   /** One round's request to the seat at some position of a roster. */
@@ -34,6 +38,8 @@ final class Links {
   private final Map<NodeId, Link> links = new HashMap<>();
   private final Set<Link> due = new LinkedHashSet<>();
   private long lastId;
+  private long lastFlush;
+  private int inFlight;
 
   Links(Host<LogMessage> host) {
     this.host = host;
@@ -52,6 +58,7 @@ final class Links {
   void onPeerDown(NodeId peer) {
     if (links.remove(peer) instanceof Link link) {
       due.remove(link);
+      inFlight -= link.unanswered.size();
       link.unanswered.values().forEach(ticket -> ticket.round().onVerdict(ticket, NOT_NOW));
       link.unsent.forEach(ticket -> ticket.round().onVerdict(ticket, NOT_NOW));
     }
@@ -60,6 +67,7 @@ final class Links {
   void onAnswer(NodeId from, Answer answer) {
     if (links.get(from) instanceof Link link
         && link.unanswered.remove(answer.id()) instanceof Ticket ticket) {
+      inFlight--;
       link.unansweredBytes -= ticket.round().operation.weight();
       link.lastAnswered = Math.max(link.lastAnswered, answer.id());
       link.sendSoon();
@@ -68,6 +76,7 @@ final class Links {
   }
 
   private void flush() {
+    lastFlush = host.nanoTime();
     due.forEach(Link::send);
     due.clear();
   }
@@ -101,7 +110,12 @@ final class Links {
 
     private void sendSoon() {
       if (!unsent.isEmpty() && due.add(this) && due.size() == 1) {
-        host.execute(Links.this::flush);
+        long early = lastFlush + BETWEEN_FLUSHES_NANOS - host.nanoTime();
+        if (inFlight > BUSY_REQUESTS && early > 0) {
+          host.schedule(Duration.ofNanos(early), Links.this::flush);
+        } else {
+          host.execute(Links.this::flush);
+        }
       }
     }
 
@@ -120,6 +134,7 @@ final class Links {
         }
         unsent.remove();
       }
+      inFlight += batch.size();
       if (!batch.isEmpty()) {
         host.send(node, Lane.LIVE, new Requests(batch)); // If not, its end is yet to be told.
       }

@@ -59,6 +59,9 @@ public final class OpenLog {
   /** The commit that waits for the promises. */
   private @Nullable Head deferred;
 
+  /** How many the commit in flight needs. */
+  private int disks;
+
   private boolean holdsNotes;
   private boolean isLoaded;
   private boolean isOpen;
@@ -109,10 +112,10 @@ public final class OpenLog {
   /** The same for all of a head but its version. Unless it {@code saves}, two disks may do. */
   public void commit(Head next, boolean saves) {
     deadline = holder.now() + PATIENCE.toNanos();
+    disks = holdsNotes ? 1 : saves ? holder.copies : holder.copiesOfRecords();
     if (isOpen) {
       version = version.next();
-      int disks = saves ? holder.copies : holder.copiesOfRecords();
-      start(new Operation.Commit(key(), next.with(version)), holdsNotes ? 1 : disks);
+      start(new Operation.Commit(key(), next.with(version)), disks);
     } else {
       deferred = next;
       bid();
@@ -140,13 +143,18 @@ public final class OpenLog {
   private void onPromised(Head found) {
     if (deferred == null) {
       start(new Operation.Commit(key(), owner.adopt(found).with(version)), 1);
-    } else if (found.isEmpty() && owner.holdsName()) {
+    } else if (isAsLeft(found) && owner.holdsName()) {
       isOpen = true;
-      start(new Operation.Commit(key(), deferred.with(version)), 1);
+      start(new Operation.Commit(key(), deferred.with(version)), disks);
       deferred = null;
     } else {
       fail("another node has opened it");
     }
+  }
+
+  private boolean isAsLeft(Head found) {
+    return found.version().ballot().equals(head.version().ballot())
+        || (found.isBlank() && head.isBlank());
   }
 
   private void onStored(Head stored) {
@@ -162,7 +170,11 @@ public final class OpenLog {
     }
   }
 
-  void onOutbid() {
+  void onOutbid(Operation operation, boolean hasRival) {
+    if (isOpen && !hasRival && operation instanceof Operation.Commit commit) {
+      isOpen = false; // Only a sweep has overtaken its ballot, so it takes a new one.
+      deferred = commit.head();
+    }
     if (!isOpen && owner.holdsName() && holder.now() - deadline < 0) {
       bid();
     } else {

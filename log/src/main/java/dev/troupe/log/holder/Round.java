@@ -40,6 +40,7 @@ final class Round {
 
   private Head highest = Head.NONE;
   private boolean headsDiffer;
+  private boolean hasRival;
   private boolean asksAll;
   private boolean isOver;
 
@@ -115,6 +116,7 @@ final class Round {
       }
       case Verdict.Outbid(Ballot promise) -> {
         outbid |= seat;
+        hasRival |= !promise.isOfSweep();
         holder.onSeen(promise);
       }
       case Verdict.NotNow _ -> declined |= seat;
@@ -125,9 +127,9 @@ final class Round {
       isOver = true;
       holder.onAgreed(this);
       log.onAgreed(operation, highest, headsDiffer);
-    } else if (Integer.bitCount(outbid) > Math.max(0, spare)) {
+    } else if (Integer.bitCount(outbid) > Math.max(0, spare) || (outbid != 0 && !hasRival)) {
       isOver = true;
-      log.onOutbid();
+      log.onOutbid(operation, hasRival);
     } else if ((agreed & seat) == 0) {
       drive();
     }

@@ -20,6 +20,7 @@ import dev.troupe.log.seat.FormerSeats;
 import dev.troupe.log.seat.LossMark;
 import dev.troupe.log.seat.Merges;
 import dev.troupe.log.seat.Seats;
+import dev.troupe.log.seat.Sweeps;
 import dev.troupe.log.store.Store;
 import dev.troupe.log.wake.Waker;
 import dev.troupe.log.wire.LogMessage;
@@ -74,13 +75,13 @@ public final class LogProtocol implements Protocol<LogMessage> {
   private final Repairs repairs;
   private final FullDisks fullDisks;
   private final Upkeep upkeep;
+  private final Sweeps sweeps;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private Map<Integer, Long> lost = Map.of();
   private boolean hasView;
   private volatile long settledView;
   private volatile int members;
   private volatile int shards;
-  private volatile int shardsInRepair;
   private volatile Condition condition = new Condition(0, List.of(), List.of());
 
   /**
@@ -113,6 +114,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
     upkeep = new Upkeep(host, store, wallMillis, isFullAt, fullDisks::onOwnSpace);
     acceptor = new Acceptor(host, seats, store, repairs::onCommit);
     merges = new Merges(host, seats, store, lossMark, this::onProgress);
+    sweeps = new Sweeps(host, merges, settings.betweenSweeps(), wallMillis);
     formerSeats = new FormerSeats(host, seats, store);
     holder = new Holder(host, seats, settings.copies(), settings.cluster(), wallMillis);
   }
@@ -141,7 +143,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
 
   /** How many of its seats have blocks on their way home, as of a moment ago. Thread-safe. */
   public int shardsInRepair() {
-    return shardsInRepair;
+    return repairs.shardsInRepair();
   }
 
   /** Whether a name's homes are too few for more records, or one is full. Thread-safe. */
@@ -212,6 +214,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
     shards = seats.shards();
     if (shards > 0) {
       upkeep.ensureStarted();
+      sweeps.ensureStarted();
     }
     fullDisks.review();
     formerSeats.onView();
@@ -229,7 +232,6 @@ public final class LogProtocol implements Protocol<LogMessage> {
   }
 
   private void onProgress() {
-    shardsInRepair = repairs.shardsInRepair();
     settledView = seats.settledView();
     condition = new Condition(merges.withoutVote(), merges.awaited(), merges.excused());
     Map<Integer, Long> found = merges.lost();

@@ -9,6 +9,7 @@ import dev.troupe.log.Saved;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.protocol.LogSettings;
 import dev.troupe.log.seat.LossMark;
+import dev.troupe.log.store.Entries;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
@@ -71,7 +72,7 @@ public final class LogService implements Persistence, AutoCloseable {
     if (RocksStorage.isBehindItsMark(folder)) {
       LossMark.write(disk, true);
     }
-    return RocksStorage.markedOutside(folder);
+    return RocksStorage.forBulk(folder, Entries.SHORT_LIVED);
   }
 
   @Override

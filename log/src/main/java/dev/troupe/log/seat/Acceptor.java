@@ -6,6 +6,7 @@ import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.Store;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Entry;
+import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Answer;
@@ -81,14 +82,19 @@ public final class Acceptor {
     if (entry.promise().isAbove(ballot)) {
       return new Verdict.Outbid(entry.promise());
     }
+    if (operation instanceof Operation.Read) {
+      return new Verdict.Promised(entry.head()); // A sweep changes no value.
+    }
+    Floor floor = entries.floor(shard);
+    if (floor.promise().isAbove(ballot)) {
+      return new Verdict.Outbid(floor.promise());
+    }
     if (operation instanceof Operation.Commit(Bytes name, Head head)) {
       entries.put(shard, new Entry(name, ballot, entry.head().max(head)));
       return STORED;
     }
-    if (operation instanceof Operation.Promise) {
-      entries.put(shard, new Entry(entry.name(), ballot, entry.head()));
-    }
-    return new Verdict.Promised(entry.head());
+    entries.put(shard, new Entry(entry.name(), ballot, entry.head()));
+    return new Verdict.Promised(floor.complete(entry.head()));
   }
 
   private void onApplied(NodeId from, Request request, Applied applied) {

@@ -3,6 +3,7 @@ package dev.troupe.log.seat;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.log.store.Store;
 import dev.troupe.log.wire.Digest;
+import dev.troupe.log.wire.Floor;
 import dev.troupe.process.Bytes;
 import java.time.Duration;
 import java.util.BitSet;
@@ -59,6 +60,7 @@ public final class FormerSeats {
   private void delete(int shard, Bytes after) {
     store.submit(
         entries -> {
+          entries.setFloor(shard, Floor.NONE);
           Page<Digest> page = Page.ofDigests(entries, shard, after);
           Bytes last = after;
           long enough = entries.bytesTouched() + BYTES_AT_ONCE;

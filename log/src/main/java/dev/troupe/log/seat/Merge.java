@@ -2,7 +2,10 @@ package dev.troupe.log.seat;
 
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Roster;
+import dev.troupe.log.store.Entries;
+import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Digest;
+import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.LogMessage.Compared;
 import dev.troupe.log.wire.LogMessage.Standing;
 import dev.troupe.process.Bytes;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of one seat to take the highest promise and head of each name in a shard. It first
@@ -34,6 +38,10 @@ import java.util.stream.Stream;
 final class Merge {
   final int shard;
   final Roster roster;
+
+  /** {@link Ballot#NONE} unless it is a {@linkplain Floor sweep}. */
+  final Ballot sweep;
+
   private final Merges merges;
   private final Set<NodeId> answered = new LinkedHashSet<>();
   private final Set<NodeId> voters = new LinkedHashSet<>();
@@ -43,10 +51,14 @@ final class Merge {
   /** The seats that none of those who have answered has ever heard of. */
   private final Set<String> strangers = new LinkedHashSet<>();
 
+  /** That of the present source when it was first compared. */
+  private @Nullable Floor floor;
+
   private boolean hasChosen;
   private boolean hasFoundLoss;
 
-  Merge(Merges merges, int shard, Roster roster) {
+  Merge(Merges merges, int shard, Roster roster, Ballot sweep) {
+    this.sweep = sweep;
     this.merges = merges;
     this.shard = shard;
     this.roster = roster;
@@ -64,6 +76,11 @@ final class Merge {
             this, node, Bytes.EMPTY, nothing, answer -> onStanding(node, answer.standing()));
       }
     }
+  }
+
+  /** In place of the survey. */
+  void chooseAll() {
+    choose(new LinkedHashSet<>(roster.seats().stream().map(Roster.Seat::node).toList()));
   }
 
   /** Whether it knows whom to merge from. */
@@ -94,7 +111,7 @@ final class Merge {
   void copy() {
     if (sources.isEmpty()) {
       // A seat that is alone must find damage before it votes, too.
-      merges.onDisk(this, _ -> true, _ -> merges.onDone(this));
+      deleteSweptAbove(Bytes.EMPTY);
     } else {
       copyAbove(Bytes.EMPTY);
     }
@@ -143,15 +160,22 @@ final class Merge {
   private void copyAbove(Bytes after) {
     merges.onDisk(
         this,
-        entries -> Page.ofDigests(entries, shard, after),
+        entries -> {
+          raise(entries, new Floor(sweep, Ballot.NONE));
+          return Page.ofDigests(entries, shard, after);
+        },
         known -> merges.compare(this, sources.element(), after, known, this::onCompared));
   }
 
   private void onCompared(Compared answer) {
+    Floor theirs = floor = floor == null ? answer.floor() : floor;
     merges.onDisk(
         this,
         entries -> {
           answer.newer().forEach(it -> entries.merge(shard, it));
+          if (answer.through().isEmpty()) {
+            raise(entries, theirs);
+          }
           return answer.through();
         },
         through -> {
@@ -159,8 +183,25 @@ final class Merge {
             copyAbove(through.get());
           } else {
             sources.remove();
+            floor = null;
             copy();
           }
         });
+  }
+
+  private void deleteSweptAbove(Bytes after) {
+    merges.onDisk(
+        this,
+        entries -> {
+          raise(entries, new Floor(sweep, sweep));
+          return sweep.equals(Ballot.NONE)
+              ? Optional.<Bytes>empty()
+              : Page.deleteSwept(entries, shard, after);
+        },
+        through -> through.ifPresentOrElse(this::deleteSweptAbove, () -> merges.onDone(this)));
+  }
+
+  private void raise(Entries entries, Floor to) {
+    entries.setFloor(shard, entries.floor(shard).max(to));
   }
 }

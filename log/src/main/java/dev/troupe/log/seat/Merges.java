@@ -5,7 +5,10 @@ import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.Store;
+import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Digest;
+import dev.troupe.log.wire.Entry;
+import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Compare;
 import dev.troupe.log.wire.LogMessage.Compared;
@@ -110,6 +113,17 @@ public final class Merges {
     review();
   }
 
+  void sweep(int shard, Ballot ballot) {
+    Roster roster = seats.roster(shard);
+    if (seats.serves(shard, roster.number())
+        && !seats.owesMerge(shard)
+        && !running.containsKey(shard)) {
+      var merge = new Merge(this, shard, roster, ballot);
+      running.put(shard, merge);
+      merge.chooseAll();
+    }
+  }
+
   private void look() {
     for (Merge merge : List.copyOf(running.values())) {
       if (!seats.serves(merge.shard, merge.roster.number())) {
@@ -126,7 +140,7 @@ public final class Merges {
         Merge merge = running.get(shard);
         // A roster of the same number may have more seats declared.
         if (merge == null || (!merge.hasChosen() && !merge.roster.equals(roster))) {
-          merge = new Merge(this, shard, roster);
+          merge = new Merge(this, shard, roster, Ballot.NONE);
           running.put(shard, merge);
         }
         merge.survey();
@@ -179,12 +193,13 @@ public final class Merges {
     }
     Standing standing = standing(request.shard());
     store.submit(
-        entries -> Page.ofNewer(entries, request),
-        page ->
-            host.send(
-                from,
-                Lane.BULK,
-                new Compared(request.id(), page.items(), page.through(), standing)),
+        entries -> {
+          Floor floor = entries.floor(request.shard()).max(new Floor(request.sweep(), Ballot.NONE));
+          entries.setFloor(request.shard(), floor);
+          Page<Entry> page = Page.ofNewer(entries, request);
+          return new Compared(request.id(), page.items(), page.through(), standing, floor);
+        },
+        answer -> host.send(from, Lane.BULK, answer),
         decline);
   }
 
@@ -235,7 +250,13 @@ public final class Merges {
     var question = new Question(++lastId, merge, to, host.nanoTime(), then);
     var request =
         new Compare(
-            lastId, merge.shard, merge.roster.number(), after, known.through(), known.items());
+            lastId,
+            merge.shard,
+            merge.roster.number(),
+            after,
+            known.through(),
+            known.items(),
+            merge.sweep);
     if (host.send(to, Lane.BULK, request)) {
       open.put(lastId, question);
       openTo.put(addressee, question);

@@ -1,12 +1,15 @@
 package dev.troupe.log.seat;
 
 import dev.troupe.log.store.Entries;
+import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Digest;
 import dev.troupe.log.wire.Entry;
+import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogMessage.Compare;
+import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,7 +33,7 @@ record Page<T>(List<T> items, Optional<Bytes> through) {
 
   /** What this disk has and the asker lacks. */
   static Page<Entry> ofNewer(Entries entries, Compare request) {
-    Map<Bytes, Digest> known = new HashMap<>();
+    Map<Bytes, Digest> known = new LinkedHashMap<>();
     request.known().forEach(digest -> known.put(digest.name(), digest));
     List<Entry> newer = new ArrayList<>();
     Consumer<Entry> visitor =
@@ -39,9 +42,35 @@ record Page<T>(List<T> items, Optional<Bytes> through) {
           if (theirs == null || entry.digest().addsTo(theirs)) {
             newer.add(entry);
           }
+          if (!entry.head().version().equals(Version.NONE)) {
+            known.remove(entry.name());
+          }
         };
-    return new Page<>(
-        newer, scan(entries, request.shard(), request.after(), request.through(), visitor));
+    var through = scan(entries, request.shard(), request.after(), request.through(), visitor);
+    Head swept = entries.floor(request.shard()).complete(Head.NONE);
+    for (Digest theirs : known.values()) {
+      if (!theirs.version().equals(Version.NONE)
+          && swept.version().isAbove(theirs.version())
+          && (through.isEmpty() || theirs.name().compareTo(through.get()) <= 0)) {
+        newer.add(new Entry(theirs.name(), swept.version().ballot(), swept));
+      }
+    }
+    return new Page<>(newer, through);
+  }
+
+  /** Deletes some of the entries that the floor stands for. Returns how far it has got. */
+  static Optional<Bytes> deleteSwept(Entries entries, int shard, Bytes after) {
+    Ballot swept = entries.floor(shard).swept();
+    List<Bytes> names = new ArrayList<>();
+    Consumer<Entry> visitor =
+        entry -> {
+          if (entry.head().isBlank() && !entry.promise().isAbove(swept)) {
+            names.add(entry.name());
+          }
+        };
+    var through = scan(entries, shard, after, Optional.empty(), visitor);
+    names.forEach(name -> entries.delete(shard, name));
+    return through;
   }
 
   private static Optional<Bytes> scan(

@@ -115,8 +115,10 @@ public final class Seats {
   }
 
   void onMerged(int shard, long roster) {
+    if (owesMerge(shard)) {
+      lacking.set(shard);
+    }
     merged[shard] = Math.max(merged[shard], roster);
-    lacking.set(shard);
     fetchBlocks.accept(shard);
   }
 

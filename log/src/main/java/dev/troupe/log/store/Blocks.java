@@ -90,7 +90,8 @@ public final class Blocks {
   /** Returns whether it has changed a row. */
   private boolean file(Slot slot, Block block) {
     boolean endsRun =
-        slot.run != null && (slot.runLast != block.after() || slot.run.position() >= RUN_BYTES);
+        slot.run.position() > 0
+            && (slot.runLast != block.after() || slot.run.position() >= RUN_BYTES);
     if (endsRun) {
       slot.writeRun(draft);
     }
@@ -336,9 +337,7 @@ public final class Blocks {
         Rows.runKey(slot.shard, slot.name, after + 1),
         Rows.runKey(slot.shard, slot.name, Long.MAX_VALUE),
         (_, row) -> reader.take(ByteBuffer.wrap(row)));
-    if (slot.run != null) {
-      reader.take(slot.run.duplicate().flip());
-    }
+    reader.take(slot.run.duplicate().flip());
     return found;
   }
 

@@ -2,17 +2,19 @@ package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Entry;
+import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.Head;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * slot that it has changed.
  */
 public final class Entries {
-  /** About what a slot takes on the heap, beside what it has put in the journal. */
-  private static final int SLOT_BYTES = 512;
+  /** The first byte of the keys of the journal. */
+  public static final byte SHORT_LIVED = Rows.PAGES;
 
   /** This bounds the replay at a start to about a second. */
   private static final long MOST_MEMORY_BYTES = 256 << 20;
@@ -41,10 +43,12 @@ public final class Entries {
   private final Calendar calendar;
   private final long memoryBytes;
 
-  /** The slots that are ahead of their rows, by shard and in the order of their first change. */
-  private final List<Map<Bytes, Slot>> unwritten = new ArrayList<>();
+  /** The slots that were changed of late, by shard and by {@link Held#since}. */
+  private final List<Map<Bytes, Held>> byShard = new ArrayList<>();
 
-  private final SequencedSet<Slot> oldestFirst = new LinkedHashSet<>();
+  private final Deque<Held> oldestFirst = new ArrayDeque<>();
+  private final Map<Integer, Floor> floors = new HashMap<>();
+  private long heldBytes;
 
   /** So that a put after a get does not read the row again. */
   private @Nullable Slot lastUsed;
@@ -59,9 +63,8 @@ public final class Entries {
     journal.replay(
         (number, shard, entry) -> {
           Slot slot = slot(shard, entry.name());
-          hold(slot, number);
           if (number >= slot.writtenBelow) {
-            blocks.onChange(slot, entry);
+            change(slot, entry, number);
           }
         });
   }
@@ -82,15 +85,28 @@ public final class Entries {
   public void put(int shard, Entry entry) {
     Slot slot = slot(shard, entry.name());
     calendar.onChange(shard, entry.name(), slot.entry.head(), entry.head());
-    hold(slot, journal.add(shard, entry));
-    blocks.onChange(slot, entry);
+    change(slot, entry, journal.add(shard, entry));
   }
 
   /** Takes what is higher in another seat's entry. */
   public void merge(int shard, Entry other) {
     Entry own = get(shard, other.name());
-    if (other.digest().addsTo(own.digest())) {
+    Floor floor = floor(shard);
+    if (other.head().version().isAbove(floor.complete(own.head()).version())) {
       put(shard, own.merge(other));
+    } else if (other.promise().isAbove(own.promise().max(floor.swept()))) {
+      put(shard, new Entry(own.name(), other.promise(), own.head()));
+    }
+  }
+
+  public Floor floor(int shard) {
+    return floors.computeIfAbsent(shard, it -> Rows.floor(draft.get(Rows.floorKey(it))));
+  }
+
+  public void setFloor(int shard, Floor next) {
+    if (!next.equals(floor(shard))) {
+      floors.put(shard, next);
+      draft.put(Rows.floorKey(shard), Rows.rowOf(next));
     }
   }
 
@@ -102,7 +118,7 @@ public final class Entries {
 
   /** Visits a shard's entries above a name, in order, until told "false". It may only read. */
   public void scan(int shard, Bytes after, Predicate<Entry> visitor) {
-    List.copyOf(unwrittenIn(shard).values()).forEach(this::write);
+    heldIn(shard).values().forEach(this::writeIfAhead);
     byte[] last = Rows.headKey(shard, after);
     draft.scan(
         Arrays.copyOf(last, last.length + 1),
@@ -127,7 +143,7 @@ public final class Entries {
   public boolean writeSomeBelow(long number) {
     long below = Math.min(number, journal.next());
     for (int i = 0; i < SLOTS_AT_ONCE && oldestChange() < below; i++) {
-      write(oldestFirst.getFirst());
+      passOldest();
     }
     return oldestChange() < below;
   }
@@ -136,9 +152,8 @@ public final class Entries {
   public boolean sync() {
     journal.closePage();
     journal.dropBelow(oldestChange());
-    while (!oldestFirst.isEmpty()
-        && journal.bytes() + (long) oldestFirst.size() * SLOT_BYTES > memoryBytes) {
-      write(oldestFirst.getFirst());
+    while (!oldestFirst.isEmpty() && Math.max(journal.bytes(), heldBytes) > memoryBytes) {
+      passOldest();
       journal.dropBelow(oldestChange());
     }
     return draft.commit();
@@ -152,35 +167,69 @@ public final class Entries {
   /** Whoever changes it, other than through the journal, must {@link #write} it at once. */
   Slot slot(int shard, Bytes name) {
     if (lastUsed == null || lastUsed.shard != shard || !lastUsed.name.equals(name)) {
-      Slot held = unwrittenIn(shard).get(name);
-      lastUsed = held == null ? new Slot(draft, shard, name) : held;
+      Held held = heldIn(shard).get(name);
+      lastUsed = held == null ? new Slot(draft, shard, name) : new Slot(held);
     }
     return lastUsed;
   }
 
   void write(Slot slot) {
     slot.write(draft, journal.next());
-    if (oldestFirst.remove(slot)) {
-      unwrittenIn(slot.shard).remove(slot.name);
+    if (slot.held instanceof Held held) {
+      held.isAhead = false;
+      update(held, slot);
     }
   }
 
-  private void hold(Slot slot, long change) {
-    if (slot.unwrittenSince == Slot.NEVER) {
-      slot.unwrittenSince = change;
-      unwrittenIn(slot.shard).put(slot.name, slot);
-      oldestFirst.add(slot);
+  private void change(Slot slot, Entry entry, long number) {
+    Held held = slot.held;
+    if (held == null) {
+      held = slot.held = new Held(slot.shard, slot.name);
+      held.since = number;
+      heldBytes += held.weight();
+      heldIn(slot.shard).put(slot.name, held);
+      oldestFirst.add(held);
+    }
+    held.isAhead = true;
+    blocks.onChange(slot, entry);
+    update(held, slot);
+  }
+
+  private void update(Held held, Slot slot) {
+    heldBytes -= held.weight();
+    slot.copyTo(held);
+    heldBytes += held.weight();
+  }
+
+  /** One that is in use stays for another round, if there is room. */
+  private void passOldest() {
+    Held held = oldestFirst.remove();
+    boolean stays = held.isAhead && heldBytes <= memoryBytes;
+    writeIfAhead(held);
+    if (stays) {
+      held.since = journal.next();
+      oldestFirst.add(held);
+    } else {
+      heldIn(held.shard).remove(held.name);
+      heldBytes -= held.weight();
+      lastUsed = null;
+    }
+  }
+
+  private void writeIfAhead(Held held) {
+    if (held.isAhead) {
+      write(slot(held.shard, held.name));
     }
   }
 
   private long oldestChange() {
-    return oldestFirst.isEmpty() ? journal.next() : oldestFirst.getFirst().unwrittenSince;
+    return oldestFirst.isEmpty() ? journal.next() : oldestFirst.element().since;
   }
 
-  private Map<Bytes, Slot> unwrittenIn(int shard) {
-    while (unwritten.size() <= shard) {
-      unwritten.add(new LinkedHashMap<>());
+  private Map<Bytes, Held> heldIn(int shard) {
+    while (byShard.size() <= shard) {
+      byShard.add(new LinkedHashMap<>());
     }
-    return unwritten.get(shard);
+    return byShard.get(shard);
   }
 }

@@ -5,6 +5,7 @@ import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Entry;
 import dev.troupe.log.wire.Epoch;
+import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.Mark;
 import dev.troupe.log.wire.Reminder;
@@ -14,6 +15,7 @@ import dev.troupe.state.disk.StorageException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layout on disk. A key's first byte tells the kind of row.
@@ -21,6 +23,7 @@ import java.util.List;
  * <pre>
  * 'b' shard name last          a run: consecutive blocks that are known to be in the log
  * 'e' time shard name          some of the name's blocks have expired by then
+ * 'f' shard                    its {@link Floor}
  * 'h' shard name               a format byte, a {@link Slot}'s figures, and its entry
  * 'p' number                   a format byte and a page of the {@link Journal}
  * 'r' time shard name          the name's first reminder is due then
@@ -30,6 +33,7 @@ import java.util.List;
  */
 final class Rows {
   static final byte FORMAT = 2;
+  static final byte PAGES = 'p';
   static final int HEAD_PREFIX_BYTES = 1 + Short.BYTES;
   static final int EXPIRY_PREFIX_BYTES = 1 + Long.BYTES;
 
@@ -65,12 +69,31 @@ final class Rows {
     return put(key.put((byte) kind).putLong(millis).putShort((short) shard), name).array();
   }
 
+  static byte[] floorKey(int shard) {
+    return ByteBuffer.allocate(1 + Short.BYTES).put((byte) 'f').putShort((short) shard).array();
+  }
+
+  static byte[] rowOf(Floor floor) {
+    var row = ByteBuffer.allocate(4 * Long.BYTES);
+    row.putLong(floor.promise().round()).putLong(floor.promise().proposer());
+    return row.putLong(floor.swept().round()).putLong(floor.swept().proposer()).array();
+  }
+
+  static Floor floor(byte @Nullable [] row) {
+    if (row == null) {
+      return Floor.NONE;
+    }
+    var in = ByteBuffer.wrap(row);
+    return new Floor(
+        new Ballot(in.getLong(), in.getLong()), new Ballot(in.getLong(), in.getLong()));
+  }
+
   static byte[] usageKey() {
     return new byte[] {'u'};
   }
 
   static byte[] pageKey(long number) {
-    return ByteBuffer.allocate(1 + Long.BYTES).put((byte) 'p').putLong(number).array();
+    return ByteBuffer.allocate(1 + Long.BYTES).put(PAGES).putLong(number).array();
   }
 
   private static ByteBuffer prefix(char kind, int shard, Bytes name, int more) {

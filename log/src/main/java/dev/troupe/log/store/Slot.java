@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Slot {
   static final long NEVER = Long.MAX_VALUE;
 
-  private static final int HEADER_BYTES = 1 + 6 * Long.BYTES;
+  private static final int HEADER_BYTES = 1 + 7 * Long.BYTES;
   private static final byte[] NOTHING = {};
 
   /** Blocks are deleted once they are over their limit by this part of it, so many at a time. */
@@ -27,8 +27,8 @@ final class Slot {
   /** Its rows have all changes below this number of the journal. */
   long writtenBelow;
 
-  /** The number of its oldest change that is only in the journal. */
-  long unwrittenSince = NEVER;
+  /** Null unless it stays in memory. */
+  @Nullable Held held;
 
   /** The records up to this offset have expired. */
   long floor;
@@ -44,8 +44,8 @@ final class Slot {
 
   long oldestBytes = NEVER;
 
-  /** Consecutive blocks, which end at {@link #runLast}. */
-  @Nullable ByteBuffer run;
+  /** Consecutive blocks, up to its position, which end at {@link #runLast}. */
+  ByteBuffer run = ByteBuffer.wrap(NOTHING);
 
   long runLast;
 
@@ -55,19 +55,43 @@ final class Slot {
   Slot(Draft draft, int shard, Bytes name) {
     this.shard = shard;
     this.name = name;
-    if (draft.get(Rows.headKey(shard, name)) instanceof byte[] row) {
-      ByteBuffer in = Rows.open(row);
-      writtenBelow = in.getLong();
-      floor = in.getLong();
-      whole = in.getLong();
-      top = in.getLong();
-      oldestMillis = in.getLong();
-      oldestBytes = in.getLong();
-      entry = Rows.entry(name, in);
-      expiry = expiry();
-    } else {
-      entry = new Entry(name, Ballot.NONE, Head.NONE);
-    }
+    entry =
+        draft.get(Rows.headKey(shard, name)) instanceof byte[] row
+            ? read(Rows.open(row))
+            : new Entry(name, Ballot.NONE, Head.NONE);
+  }
+
+  Slot(Held held) {
+    this.held = held;
+    shard = held.shard;
+    name = held.name;
+    run = ByteBuffer.wrap(held.bytes).position(held.runBytes);
+    runLast = run.getLong();
+    entry = read(run);
+    run.position(held.runBytes);
+  }
+
+  private Entry read(ByteBuffer in) {
+    writtenBelow = in.getLong();
+    floor = in.getLong();
+    whole = in.getLong();
+    top = in.getLong();
+    oldestMillis = in.getLong();
+    oldestBytes = in.getLong();
+    expiry = in.getLong();
+    return Rows.entry(name, in);
+  }
+
+  private void put(ByteBuffer out) {
+    out.putLong(writtenBelow).putLong(floor).putLong(whole).putLong(top);
+    Rows.put(out.putLong(oldestMillis).putLong(oldestBytes).putLong(expiry), entry);
+  }
+
+  void copyTo(Held target) {
+    target.runBytes = run.position();
+    run = Buffers.withRoom(run, Long.BYTES + HEADER_BYTES + Rows.sizeOf(entry));
+    put(run.putLong(runLast));
+    target.bytes = run.position(target.runBytes).array();
   }
 
   static Entry entryIn(Bytes name, byte[] row) {
@@ -88,10 +112,10 @@ final class Slot {
 
   /** Only together with {@link #write}, or a replay would file the blocks twice. */
   void writeRun(Draft draft) {
-    if (run != null) {
+    if (run.position() > 0) {
       draft.put(Rows.runKey(shard, name, runLast), Rows.written(run));
       draft.countRun(run.position());
-      run = null;
+      run.clear();
     }
   }
 
@@ -99,23 +123,21 @@ final class Slot {
   void write(Draft draft, long nextChange) {
     writeRun(draft);
     writtenBelow = nextChange;
-    unwrittenSince = NEVER;
+    long indexed = expiry;
+    expiry = expiry();
     if (entry.promise().equals(Ballot.NONE)) {
       draft.delete(Rows.headKey(shard, name));
     } else {
       var row = ByteBuffer.allocate(HEADER_BYTES + Rows.sizeOf(entry)).put(Rows.FORMAT);
-      row.putLong(writtenBelow).putLong(floor).putLong(whole).putLong(top);
-      Rows.put(row.putLong(oldestMillis).putLong(oldestBytes), entry);
+      put(row);
       draft.put(Rows.headKey(shard, name), row.array());
     }
-    long due = expiry();
-    if (due != expiry && expiry != NEVER) {
-      draft.delete(Rows.expiryKey(expiry, shard, name));
+    if (expiry != indexed && indexed != NEVER) {
+      draft.delete(Rows.expiryKey(indexed, shard, name));
     }
-    if (due != expiry && due != NEVER) {
-      draft.put(Rows.expiryKey(due, shard, name), NOTHING);
+    if (expiry != indexed && expiry != NEVER) {
+      draft.put(Rows.expiryKey(expiry, shard, name), NOTHING);
     }
-    expiry = due;
   }
 
   private long expiry() {

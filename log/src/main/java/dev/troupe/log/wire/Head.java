@@ -46,6 +46,11 @@ public record Head(Version version, Bytes state, @Nullable Chain chain, List<Rem
     return reminders.isEmpty() ? Long.MAX_VALUE : reminders.getFirst().dueMillis();
   }
 
+  /** Whether it has nothing but its version. */
+  public boolean isBlank() {
+    return weight() == 0;
+  }
+
   public Head max(Head other) {
     return other.version.isAbove(version) ? other : this;
   }

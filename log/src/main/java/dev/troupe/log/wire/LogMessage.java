@@ -22,9 +22,16 @@ public sealed interface LogMessage {
    * @param after the range begins above this name. No name is empty
    * @param through its last name, or none if it goes on to the end of the shard
    * @param known what the asker has in that range, in order
+   * @param sweep a ballot that is first to be promised for the whole shard
    */
   record Compare(
-      long id, int shard, long roster, Bytes after, Optional<Bytes> through, List<Digest> known)
+      long id,
+      int shard,
+      long roster,
+      Bytes after,
+      Optional<Bytes> through,
+      List<Digest> known,
+      Ballot sweep)
       implements LogMessage {}
 
   /**
@@ -32,7 +39,8 @@ public sealed interface LogMessage {
    *
    * @param through how far it has got, or none if to the end of the shard
    */
-  record Compared(long id, List<Entry> newer, Optional<Bytes> through, Standing standing)
+  record Compared(
+      long id, List<Entry> newer, Optional<Bytes> through, Standing standing, Floor floor)
       implements LogMessage {}
 
   /**

@@ -13,6 +13,7 @@ import dev.troupe.cluster.simulation.membership.Tenants;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.log.holder.OpenLog;
 import dev.troupe.log.protocol.LogProtocol;
+import dev.troupe.log.protocol.LogSettings;
 import dev.troupe.log.simulation.Lineage.Tenure;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Head;
@@ -41,6 +42,7 @@ public final class LogsScenario implements Scenario {
   private final Simulation simulation;
   private final MembershipScenario membership;
   private final DiskFaults disks;
+  private final LogSettings settings;
   private final List<Lineage> lineages = new ArrayList<>();
   private final List<List<Writer>> writers = new ArrayList<>();
 
@@ -58,6 +60,7 @@ public final class LogsScenario implements Scenario {
   /** For one simulation. */
   public LogsScenario(Simulation simulation) {
     this.simulation = simulation;
+    settings = SavingNode.anySettings(simulation);
     slowness = simulation.pick(List.of(1, 20, 20));
     disks = new DiskFaults(simulation, node -> node.part(Lag.class).protocol);
     Duration repairAfter = Duration.ofSeconds(simulation.pick(List.of(5, 10, 60)));
@@ -233,7 +236,7 @@ public final class LogsScenario implements Scenario {
                         lagging,
                         LogDisk.of(node.machine()),
                         node.disk(),
-                        SavingNode.SETTINGS,
+                        settings,
                         () -> simulation.now() / 1_000_000 + clockError,
                         () -> node.part(Membership.class))));
     membership.boot(node);

@@ -8,6 +8,7 @@ import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.log.Persistence;
 import dev.troupe.log.Saved;
+import dev.troupe.log.protocol.LogSettings;
 import dev.troupe.log.simulation.Lineage.Tenure;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
@@ -60,6 +61,7 @@ public final class SavedScenario implements Scenario {
   private final Simulation simulation;
   private final SimulatedCluster cluster;
   private final DiskFaults disks;
+  private final LogSettings settings;
   private final List<Lineage> lineages = new ArrayList<>();
   private final BitSet unproven = new BitSet();
   private final BitSet beingProved = new BitSet();
@@ -70,6 +72,7 @@ public final class SavedScenario implements Scenario {
   /** For one simulation, in half of which silent nodes are soon removed. */
   public SavedScenario(Simulation simulation) {
     this.simulation = simulation;
+    settings = SavingNode.anySettings(simulation);
     disks = new DiskFaults(simulation);
     Duration repairAfter = Duration.ofSeconds(simulation.random().nextBoolean() ? 10 : 600);
     cluster = new SimulatedCluster(simulation, repairAfter, this::declare);
@@ -87,7 +90,7 @@ public final class SavedScenario implements Scenario {
 
   private void declare(WholeNode node) {
     node.cluster().register(Order.class);
-    Persistence logs = SavingNode.install(simulation, node);
+    Persistence logs = SavingNode.install(simulation, node, settings);
     if (holdsNotes) {
       logs.keepWithNotes(
           KIND, Long.class, Lineage.NOTHING, saved -> new Entity(node, saved), OPTIONS);

@@ -8,12 +8,21 @@ import dev.troupe.cluster.view.Group;
 import dev.troupe.log.protocol.LogSettings;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.simulation.node.WholeNode;
+import java.time.Duration;
+import java.util.List;
 
 /** Gives a simulated whole node its logs. */
 public final class SavingNode {
-  static final LogSettings SETTINGS = new LogSettings(Group.HOMES, Long.MAX_VALUE, "simulated");
+  private static final LogSettings SETTINGS =
+      new LogSettings(Group.HOMES, Long.MAX_VALUE, "simulated");
 
   private SavingNode() {}
+
+  /** In half of the simulations, sweeps come every few seconds. */
+  static LogSettings anySettings(Simulation simulation) {
+    var period = Duration.ofSeconds(simulation.pick(List.of(2, 8, 3600, 3600)));
+    return new LogSettings(Group.HOMES, Long.MAX_VALUE, SETTINGS.cluster(), period);
+  }
 
   /** Call it as the node boots. It is attached to the node too. */
   public static LogService install(Simulation simulation, WholeNode whole) {

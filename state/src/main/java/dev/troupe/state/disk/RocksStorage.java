@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -51,6 +52,7 @@ public final class RocksStorage implements Storage, Table {
   private final Path directory;
   private final @Nullable Path outsideMark;
   private final BooleanSupplier mayOpen;
+  private final @Nullable BulkFamilies bulk;
   private @Nullable RocksDB database;
   private @Nullable Watermark synced;
   private @Nullable Watermark syncedOutside;
@@ -67,10 +69,15 @@ public final class RocksStorage implements Storage, Table {
 
   /** Touches nothing until it is opened. */
   public RocksStorage(Path directory) {
-    this(directory, null, () -> true);
+    this(directory, null, () -> true, null);
   }
 
-  private RocksStorage(Path directory, @Nullable Path outsideMark, BooleanSupplier mayOpen) {
+  private RocksStorage(
+      Path directory,
+      @Nullable Path outsideMark,
+      BooleanSupplier mayOpen,
+      @Nullable BulkFamilies bulk) {
+    this.bulk = bulk;
     this.directory = directory;
     this.outsideMark = outsideMark;
     this.mayOpen = mayOpen;
@@ -83,7 +90,16 @@ public final class RocksStorage implements Storage, Table {
 
   /** The same, with a say in when it {@link #mayOpen}. */
   public static RocksStorage markedOutside(Path directory, BooleanSupplier mayOpen) {
-    return new RocksStorage(directory, outsideMarkOf(directory), mayOpen);
+    return new RocksStorage(directory, outsideMarkOf(directory), mayOpen, null);
+  }
+
+  /**
+   * The same, for many large values, with up to 350 MB of native memory. Those whose keys begin
+   * with {@code shortLived} are soon deleted, and no scan covers both them and others.
+   */
+  public static RocksStorage forBulk(Path directory, byte shortLived) {
+    return new RocksStorage(
+        directory, outsideMarkOf(directory), () -> true, new BulkFamilies(shortLived));
   }
 
   /** Whether a build that marks what it has synced has opened the store in a directory. */
@@ -243,7 +259,8 @@ public final class RocksStorage implements Storage, Table {
       if (syncedSequence > 0) {
         checkWhole(syncedSequence, options);
       }
-      return RocksDB.open(options, directory.toString());
+      String path = directory.toString();
+      return bulk == null ? RocksDB.open(options, path) : bulk.open(options, path);
     }
   }
 
@@ -297,10 +314,18 @@ public final class RocksStorage implements Storage, Table {
 
   /** Compactions need room, and so does what else is on the disk. */
   @Override
-  public boolean isNearlyFull() {
+  public synchronized boolean isNearlyFull() {
     long size = directory.toFile().getTotalSpace();
     long reserve = Math.clamp(size / 50, Math.min(size / 4, 512 * MIB), 4096 * MIB);
-    return directory.toFile().getUsableSpace() < reserve;
+    boolean isNearlyFull = directory.toFile().getUsableSpace() < reserve;
+    if (isNearlyFull && bulk != null && database != null) {
+      try {
+        bulk.reclaim(database);
+      } catch (RocksDBException failure) {
+        throw failed("compact", failure);
+      }
+    }
+    return isNearlyFull;
   }
 
   /** A node with a larger heap has more processes, and so more state. */
@@ -411,7 +436,7 @@ public final class RocksStorage implements Storage, Table {
   @Override
   public synchronized byte @Nullable [] get(byte[] key) {
     try {
-      return database().get(key);
+      return database().get(familyOf(key), key);
     } catch (RocksDBException failure) {
       throw failed("read", failure);
     }
@@ -423,7 +448,7 @@ public final class RocksStorage implements Storage, Table {
     // Without the bound, a seek would walk over the deleted entries of the keys that follow.
     try (var bound = new Slice(to);
         var options = new ReadOptions().setIterateUpperBound(bound);
-        RocksIterator entries = open.newIterator(options)) {
+        RocksIterator entries = open.newIterator(familyOf(from), options)) {
       entries.seek(from);
       while (entries.isValid() && visitor.test(entries.key(), entries.value())) {
         entries.next();
@@ -454,9 +479,9 @@ public final class RocksStorage implements Storage, Table {
       for (var change : changes.entrySet()) {
         byte[] value = change.getValue();
         if (value == null) {
-          batch.delete(change.getKey());
+          batch.delete(familyOf(change.getKey()), change.getKey());
         } else {
-          batch.put(change.getKey(), value);
+          batch.put(familyOf(change.getKey()), change.getKey(), value);
         }
       }
       requireNonNull(milestones).addTo(batch);
@@ -467,6 +492,10 @@ public final class RocksStorage implements Storage, Table {
       release();
       throw failed("write", failure);
     }
+  }
+
+  private ColumnFamilyHandle familyOf(byte[] key) {
+    return bulk == null ? database().getDefaultColumnFamily() : bulk.of(key);
   }
 
   private RocksDB database() {

@@ -1,0 +1,34 @@
+package dev.troupe.log.store;
+
+import dev.troupe.process.Bytes;
+
+/**
+ * A {@link Slot} as it stays in memory. It is one array that is written over, since each young
+ * collection would otherwise copy a dozen objects for each busy name.
+ */
+final class Held {
+  /** About what it takes on the heap beside its array. */
+  private static final int OVERHEAD_BYTES = 192;
+
+  final int shard;
+  final Bytes name;
+
+  /** The slot's run, and then its row. */
+  byte[] bytes = {};
+
+  int runBytes;
+
+  /** Whether it is ahead of its rows. If so, only by changes from {@link #since} on. */
+  boolean isAhead;
+
+  long since;
+
+  Held(int shard, Bytes name) {
+    this.shard = shard;
+    this.name = name;
+  }
+
+  int weight() {
+    return OVERHEAD_BYTES + bytes.length;
+  }
+}

@@ -1,0 +1,78 @@
+package dev.troupe.state.disk;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * How a RocksDB is laid out for a stream of large values. They lie in blob files, which compactions
+ * do not copy. Those that live for seconds have a column family of their own, since a blob file
+ * takes its room until the last of its values is gone.
+ */
+final class BulkFamilies {
+  private static final long MIB = 1 << 20;
+  private static final long BETWEEN_RECLAIMS = Duration.ofSeconds(20).toNanos();
+
+  private final byte shortLived;
+  private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+  private long nextReclaim = System.nanoTime();
+
+  /** {@code shortLived} is the first byte of their keys. */
+  BulkFamilies(byte shortLived) {
+    this.shortLived = shortLived;
+  }
+
+  /** Closing the database closes the families. */
+  RocksDB open(Options options, String directory) throws RocksDBException {
+    options
+        .setCreateMissingColumnFamilies(true)
+        // So that the milestones vouch for both.
+        .setAtomicFlush(true)
+        .setBytesPerSync(MIB)
+        .setWriteBufferSize(32 * MIB)
+        .setMaxWriteBufferNumber(3)
+        .setLevel0FileNumCompactionTrigger(8)
+        .setEnableBlobFiles(true)
+        .setMinBlobSize(512);
+    try (var whole = new DBOptions(options);
+        var brief = new ColumnFamilyOptions(options);
+        var lasting = new ColumnFamilyOptions(options)) {
+      brief.setLevel0FileNumCompactionTrigger(2);
+      lasting
+          .setEnableBlobGarbageCollection(true)
+          .setBlobGarbageCollectionAgeCutoff(0.05)
+          .setBlobGarbageCollectionForceThreshold(0.75);
+      var families =
+          List.of(
+              new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, lasting),
+              new ColumnFamilyDescriptor(new byte[] {shortLived}, brief));
+      handles.clear();
+      return RocksDB.open(whole, directory, families, handles);
+    }
+  }
+
+  ColumnFamilyHandle of(byte[] key) {
+    return handles.get(key.length > 0 && key[0] == shortLived ? 1 : 0);
+  }
+
+  /** Has the room of deleted values freed soon. Otherwise only further writes lead to that. */
+  void reclaim(RocksDB database) throws RocksDBException {
+    if (System.nanoTime() - nextReclaim >= 0) {
+      nextReclaim = System.nanoTime() + BETWEEN_RECLAIMS;
+      try (var options = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+        database.flush(options, handles);
+      }
+      for (ColumnFamilyHandle family : handles) {
+        database.suggestCompactRange(family);
+      }
+    }
+  }
+}
