@@ -66,10 +66,10 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S17](S17-a-remove-misses-an-add-on-stand-ins.md). A remove misses an acknowledged add that nodes in its reach have
 - [S18](S18-a-delete-undoes-the-next-join.md). A `delete` undoes the join that follows it
 - [S21](S21-a-remove-that-took-effect-is-refused.md). The remove of a record takes effect, and ends as `Refused`
-- [S22](S22-a-fence-erases-a-newer-versions-fields.md). A kept process's `set` in a partition erases a newer version's fields (partly fixed) (*open*)
+- [S22](S22-a-fence-erases-a-newer-versions-fields.md). A kept process's `set` in a partition erases a newer version's fields
 - [S23](S23-sets-of-two-versions-remove-each-other.md). Concurrent `set`s of one entry by two versions remove each other
 - [S24](S24-a-set-erases-fields-under-another-spelling.md). An old version's `set` erases the new fields of a value whose key has changed too
-- [S25](S25-a-late-add-of-another-version-undoes-a-remove.md). A kept process's late add from another version undoes its remove (partly fixed) (*open*)
+- [S25](S25-a-late-add-of-another-version-undoes-a-remove.md). A kept process's late add from another version undoes its remove
 - [S30](S30-each-call-under-a-record-reads-the-whole-collection.md). Each remove, `set` and read of an entry under a record reads the whole collection
 - [S31](S31-an-entry-that-moves-is-read-as-empty.md). An entry that two versions set in turn is read as empty
 - [S32](S32-a-remove-in-onstop-ends-unknown.md). The remove of a record by a process that stops ends as `Unknown`

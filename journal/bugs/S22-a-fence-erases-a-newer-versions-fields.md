@@ -7,7 +7,10 @@ The same happened on the homes' side, if the earlier run's last value was only o
 
 **Cause.** A `set` copies unknown fields only from the values that it observes. Another writer's value that it has missed survives as a concurrent one. But a kept process's fence dropped all that its earlier runs wrote.
 
-**Fix.** A run's first `set` of a register whose values may hold records is refused as `UNAVAILABLE`, unless a home has answered. Its later ones need no home, since the node remembers what it has carried over. `overwrite` needs one only [under a record](S35-a-set-without-homes-leaves-the-earlier-value.md).
+**Fix.** [Notes](../notes-of-records.md): a run knows its earlier runs' writes wherever they lie, and carries their fields over or is refused. `SparedValuesTest` and the scenario `versions` test it.
+The rest of this page tells of the earlier, partial fixes. Their rows are still read, and no longer written.
+
+**The first fixes.** A run's first `set` of a register whose values may hold records is refused as `UNAVAILABLE`, unless a home has answered. Its later ones need no home, since the node remembers what it has carried over. `overwrite` needs one only [under a record](S35-a-set-without-homes-leaves-the-earlier-value.md).
 
 For a value that the homes lack too, the row and the fence of a `set` have a `Lineage`: the fields and constants that its version knows, and the write from which it has carried the others.
 The fence spares an earlier run's row that is newer in the unknown parts, be it only that they are empty there. Readers, subscribers and the next `set` take just those parts into the later value, so the register has one value. No replica makes a row of its own.
@@ -25,7 +28,7 @@ Another writer's `clear` left nothing either, so the later `set` took a cleared 
 Now a removal that is made while a node is away leaves a `Clearing` for each entity whose `set` of a record it takes away, and that entity's `set` of an empty register looks for one.
 A late row from before the removed one then goes with it. One from after it may have been set before the `clear` or after, so the register has a value with its fields and one without.
 
-**Still open.** The late row's unknown parts are lost where no later row has a place for them:
+**What those left open.** The late row's unknown parts are lost where no later row has a place for them:
 
 - Another writer's `set` has inherited nothing: it also replaced a value that has not left that legacy, or is of a third version, or four more entities have set the register since.
 - By the code, that value need not be concurrent: a node that lags may still show one from before the later run's `set`.

@@ -1,4 +1,4 @@
-# S25. A kept process's late add from another version undoes its remove (partly fixed)
+# S25. A kept process's late add from another version undoes its remove
 
 **Found by** a tester of shared state, on real nodes.
 
@@ -6,7 +6,10 @@
 
 **Cause.** A fence covered one place. The other [spellings](S11-changed-records-as-elements-and-keys.md) got one only if a row was found there, and the late add was beyond the cut.
 
-**Fix.** A kept process's remove or `set` also fences the spellings that an earlier version would write: those that lack some fields, and still read as the same value (`Codec.shorterFormsOf`).
+**Fix.** [Notes](../notes-of-records.md): the remover decodes the noted add with its own constructor, and removes it by its dot. `LateSpellingsTest`, formerly `RechecksTest`, and the scenario `versions` test it.
+The rest of this page tells of the earlier, partial fixes. Stored lenses are still enforced, and all else is deleted.
+
+**The first fixes.** A kept process's remove or `set` also fences the spellings that an earlier version would write: those that lack some fields, and still read as the same value (`Codec.shorterFormsOf`).
 
 For fields that the remover lacks, each fence has a `Lens`: all the fields that its version knows of each record type in its own element or key. It covers a row of an earlier run whose place lies in its scope once the other fields *of those types* are taken out.
 The remover's decoder skips just those fields, so it reads the two as equal, and would have removed that row had it observed it. A lens counts for its own fence alone, and only a fence with the same lens supersedes it.
@@ -24,7 +27,7 @@ A node with any other fingerprint leaves it alone, since its constructor may mak
 `andOfOneThatOnlyAConstructorMakesEqual` was expected to fail until the rechecks, which `RechecksTest` also tests.
 Its tests of a restart, of another node and of one that comes late were seen to fail without the reminders, and `aNodeWithOtherCodeLeavesItAlone` with one fingerprint for all code. `KeyCodeTest` shows which records get one.
 
-**Still open.** If only a constructor makes the two equal, the late add can be seen from the heal until the next search, which took under 3 s in the simulator.
+**What those left open.** If only a constructor makes the two equal, the late add can be seen from the heal until the next search, which took under 3 s in the simulator.
 If the remover's node has stopped, it stays until a node with the same code uses that kind of collection. `RechecksTest#itHoldsAlsoIfTheRemoversNodeHasRestarted`, in which none ever does, is expected to fail.
 By reading, the same holds beyond 15 foreseen spellings, and for filled-in fields of records inside collections.
 

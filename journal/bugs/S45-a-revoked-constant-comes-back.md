@@ -13,3 +13,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** None.
+
+Since [notes](../notes-of-records.md), the second test is `aNewConstantThatWasReplacedStaysOutAndWhatIsUnderOneStands`.

@@ -17,3 +17,5 @@ After a clean restart of its node the set was empty, by all homes. Before the re
 
 **Review.** A second tester found another way to a false fingerprint on real nodes, which is mended: [S50](S50-a-replaced-jar-gives-a-false-fingerprint.md). With that, the case above still keeps `Java`.
 By the code, the fingerprint also misses the default charset, a locale that is set later or only for formats, and a class that is only named, as in `EnumSet.allOf`. None of those was tried.
+
+Reminders, fingerprints and their tests have since been deleted: [notes](../notes-of-records.md) need none.

@@ -14,3 +14,5 @@ After that node's restart on the new version the set was empty, by all homes. It
 **Limits.** By the code, it does not see that a whole folder was swapped for one that is older than the JVM. It also trusts that the file system's clock agrees with the node's.
 
 **Cost.** For such code the searches end with their node, as they did before the reminders. By the code, that includes jars within jars, and those that are unpacked at the start. The `state` module now requires `java.management`.
+
+Reminders, fingerprints and their tests have since been deleted: [notes](../notes-of-records.md) need none.

@@ -8,7 +8,9 @@ open module dev.troupe.state {
 
   exports dev.troupe.state;
   exports dev.troupe.state.author to
-      dev.troupe.names;
+      dev.troupe.log,
+      dev.troupe.names,
+      dev.troupe.node;
   exports dev.troupe.state.disk to
       dev.troupe.log;
   exports dev.troupe.state.service to

@@ -111,6 +111,7 @@ final class Assembly {
                 names,
                 this::membership,
                 System::currentTimeMillis));
+    state.keepNotesIn(log::notesOf);
     topics =
         lifetime.own(
             new TopicsService(

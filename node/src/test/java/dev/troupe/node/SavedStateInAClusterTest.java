@@ -30,6 +30,8 @@ class SavedStateInAClusterTest {
 
   record Add(long sum, Pid<Long> reply) {}
 
+  record Total(long sum) {}
+
   @TempDir Path folder;
   @TempDir Path backup;
   private String cluster = "first";
@@ -91,6 +93,29 @@ class SavedStateInAClusterTest {
     startAll(0);
 
     addToAll(2, 2);
+  }
+
+  @Test
+  void aKeptProcesssFirstWriteOfARecordSwitchesLogsOn() {
+    IntStream.range(0, 3).forEach(index -> nodes.add(builder(index).founders(3).start()));
+    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    var register = nodes.getFirst().state().register("total", Total.class);
+    var writers =
+        nodes
+            .getFirst()
+            .<Add>keepAlive(
+                "writer",
+                _ ->
+                    (self, add) ->
+                        self.onComplete(
+                            register.set(new Total(add.sum)).retrying(PATIENCE),
+                            _ -> add.reply.send(add.sum)));
+    assertThat(folder.resolve("n0/logs")).doesNotExist();
+
+    var _ = writers.get("one").<Long>call(reply -> new Add(7, reply), PATIENCE);
+
+    assertThat(register.readAgreed().join().value()).containsOnly(new Total(7));
+    await().atMost(PATIENCE).untilAsserted(() -> assertThat(folder.resolve("n0/logs")).exists());
   }
 
   private List<Integer> shardsOnRecord() {

@@ -3,7 +3,6 @@ package dev.troupe.cluster.codec;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.message.Flaw;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -101,30 +100,6 @@ public final class Codec {
       encode(value, out);
     } finally {
       out.isBrief = false;
-    }
-  }
-
-  /**
-   * Up to {@code limit} brief forms that lack some fields of this one, and yet read as the same
-   * value, since a constructor fills those in. A version without those fields writes one of them.
-   */
-  public List<Bytes> shorterFormsOf(Bytes brief, int limit) {
-    var forms = new ArrayList<>(List.of(brief));
-    for (int next = 0; next < forms.size() && forms.size() <= limit; next++) {
-      Tree.parse(forms.get(next).toArray())
-          .withoutEachField()
-          .map(Tree::encode)
-          .filter(form -> !forms.contains(form) && readsAs(form, brief))
-          .forEach(forms::add);
-    }
-    return forms.stream().skip(1).limit(limit).toList();
-  }
-
-  private boolean readsAs(Bytes form, Bytes brief) {
-    try {
-      return Bytes.copyOf(encodeBriefly(decode(form.toArray(), Object.class))).equals(brief);
-    } catch (DecodeException | InvalidMessageException _) {
-      return false;
     }
   }
 

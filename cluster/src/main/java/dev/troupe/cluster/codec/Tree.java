@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An encoded value, taken apart without the help of its classes. No constructor runs for it. */
@@ -78,23 +77,6 @@ sealed interface Tree {
         return new Leaf(Bytes.copyOf(in.array(), start, in.advance(0) - start));
       }
     }
-  }
-
-  /** This value without one field, for each field of a record and of the records in its fields. */
-  default Stream<Tree> withoutEachField() {
-    return switch (this) {
-      case Fields record ->
-          record.fields.entrySet().stream()
-              .flatMap(
-                  field ->
-                      Stream.concat(
-                          Stream.of(record.with(field.getKey(), null)),
-                          field
-                              .getValue()
-                              .withoutEachField()
-                              .map(less -> record.with(field.getKey(), less))));
-      case Leaf _, Default _, Constant _, Items _, Entry _ -> Stream.empty();
-    };
   }
 
   /** The bytes that the codec would write for this value. */

@@ -49,6 +49,7 @@ public final class OpenLog {
   }
 
   private final String name;
+  private final boolean isBeside;
   private final Holder holder;
   private final Owner owner;
   private Version version = Version.NONE;
@@ -69,6 +70,16 @@ public final class OpenLog {
 
   /** Touches nothing, so any thread may make one. */
   public OpenLog(Holder holder, String name, Owner owner) {
+    this(holder, name, false, owner);
+  }
+
+  /** A name's second log, on the same seats. */
+  public static OpenLog beside(Holder holder, String name, Owner owner) {
+    return new OpenLog(holder, name, true, owner);
+  }
+
+  private OpenLog(Holder holder, String name, boolean isBeside, Owner owner) {
+    this.isBeside = isBeside;
     this.holder = holder;
     this.name = name;
     this.owner = owner;
@@ -206,6 +217,7 @@ public final class OpenLog {
   }
 
   private Bytes key() {
-    return Bytes.copyOf(name.getBytes(UTF_8));
+    // No kind is empty, so no name begins with a slash.
+    return Bytes.copyOf((isBeside ? "/" + name : name).getBytes(UTF_8));
   }
 }

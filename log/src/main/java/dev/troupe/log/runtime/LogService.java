@@ -16,6 +16,8 @@ import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.runtime.Engine;
+import dev.troupe.state.author.Author;
+import dev.troupe.state.author.NoteLog;
 import dev.troupe.state.disk.RocksStorage;
 import dev.troupe.state.disk.Storage;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -34,6 +37,7 @@ public final class LogService implements Persistence, AutoCloseable {
   private final Resources names;
   private final Supplier<Registrar> registrar;
   private final Site site;
+  private final AtomicBoolean hasNotes = new AtomicBoolean();
 
   /**
    * Installs the protocol.
@@ -114,6 +118,14 @@ public final class LogService implements Persistence, AutoCloseable {
             kind, saved, log -> factory.apply(new SavedRun<>(saved, log)), options);
     site.post(() -> registrar.get().useLogs());
     return declared;
+  }
+
+  /** Where a kept process notes its writes to shared state. The first use switches logs on. */
+  public NoteLog notesOf(Author author) {
+    if (!hasNotes.getAndSet(true)) {
+      site.post(() -> registrar.get().useLogs());
+    }
+    return new WriteNotes(site, author);
   }
 
   /** See {@link LogProtocol#settledView}. */

@@ -44,6 +44,7 @@ public final class SavingNode {
             whole.resources(),
             () -> node.part(Membership.class),
             () -> simulation.now() / 1_000_000);
+    whole.keepNotesIn(service::notesOf);
     whole.settlesWith(service::settledView);
     return node.attach(service);
   }

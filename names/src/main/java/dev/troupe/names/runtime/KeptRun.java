@@ -81,7 +81,8 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
     return Objects.requireNonNull(pid);
   }
 
-  private Hold hold() {
+  @Override
+  public Hold hold() {
     return Objects.requireNonNull(hold, "it has not been started");
   }
 

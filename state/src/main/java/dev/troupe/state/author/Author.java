@@ -32,4 +32,11 @@ public interface Author {
 
   /** Whether this node still holds the name, so that no later run can have begun elsewhere. */
   boolean holdsName();
+
+  /**
+   * Equal for two runs only if this node has held the name without a break from one to the other.
+   */
+  default Object hold() {
+    return this;
+  }
 }

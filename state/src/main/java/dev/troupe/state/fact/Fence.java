@@ -135,11 +135,6 @@ public record Fence(
             .toBytes();
   }
 
-  /** The same fence over another spelling of its scope. */
-  public Fence over(Bytes other) {
-    return new Fence(shard, key, other, entity, before, lens, lineage);
-  }
-
   /** The collection within which all rows lie that it covers through its lens. */
   public Bytes stem() {
     return Bytes.copyOf(scope.toArray(), 0, lens.stemLength());

@@ -1,8 +1,6 @@
 package dev.troupe.state.fact;
 
-import dev.troupe.cluster.codec.Vocabulary;
 import dev.troupe.state.fact.Lineage.Origin;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -18,22 +16,6 @@ import java.util.List;
 public record Legacy(long entity, long token, Origin origin, boolean carries) {
   /** The token in the stamp of an heir that no entity has written. No fence covers its row. */
   public static final long NO_TOKEN = 0;
-
-  /** Beyond so many entities that have set a register in turn, the earliest are forgotten. */
-  private static final int MOST = 4;
-
-  /** What a row of {@code heir} inherits, whose version knows so much, from that one row. */
-  public static List<Legacy> of(Row replaced, long heir, Vocabulary known) {
-    if (!(Stamp.lineageOf(replaced) instanceof Lineage its) || !its.known().agreesWith(known)) {
-      return List.of();
-    }
-    Stamp by = Stamp.of(replaced);
-    var all = new ArrayList<>(its.legacies());
-    if (by.token() != NO_TOKEN) {
-      all.addFirst(new Legacy(by.entity(), by.token(), its.origin(), its.carries()));
-    }
-    return all.stream().filter(each -> each.entity != heir).limit(MOST).toList();
-  }
 
   /** Those that a row has. */
   public static List<Legacy> in(Row row) {

@@ -1,10 +1,7 @@
 package dev.troupe.state.fact;
 
-import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.Vocabulary;
 import dev.troupe.process.Bytes;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Shows a place as one version of the application reads it: without those fields of its elements
@@ -18,17 +15,6 @@ import java.util.List;
 public record Lens(Vocabulary known, int stemLength) {
   /** It changes no place. */
   public static final Lens NONE = new Lens(Vocabulary.NONE, 0);
-
-  /** That of this version, for the records in a place below a stem. */
-  public static Lens of(Codec codec, Bytes place, int stemLength) {
-    List<Bytes> segments = new ArrayList<>();
-    for (int end = stemLength; end < place.length(); ) {
-      segments.add(Bytes.copyOf(Places.segment(place, end)));
-      end = Places.childToward(place, end).length();
-    }
-    Vocabulary known = codec.vocabularyOfKeys(segments);
-    return known.isEmpty() ? NONE : new Lens(known, stemLength);
-  }
 
   /** Whether it changes no place. */
   public boolean isNone() {

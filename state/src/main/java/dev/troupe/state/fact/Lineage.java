@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * the fence <em>spares</em> a row with newer unknown parts, and readers take those into the later
  * value. No replica makes a row of its own, so whoever replaces or removes the two rows is done.
  *
+ * <p>Only stores of format 6 and before have lineages, legacies and lenses. They are still read.
+ *
  * <p>Invariant: a row is spared only if it, or the value of the {@code set}, has a field or
  * constant that the {@code set} did not know. It changes nothing else, and is no value beside that
  * one. Only rows that are stored at one place are merged so.
@@ -41,31 +43,9 @@ public record Lineage(Vocabulary known, Origin origin, boolean carries, List<Leg
   public record Origin(Point point, boolean isShared) {
     /** That of a value which replaced none. */
     public static final Origin NONE = new Origin(new Point(0, 0, 0), false);
-
-    /** That of a value which replaced two. */
-    public Origin and(Origin other) {
-      return new Origin(
-          point.compareTo(other.point) >= 0 ? point : other.point, isShared || other.isShared);
-    }
   }
 
   private record EntityAt(long entity, Bytes leaf) {}
-
-  /** That of an entity's {@code set} which replaces these rows, besides any of that origin. */
-  public static Lineage of(
-      Vocabulary known, Origin origin, boolean carries, long entity, List<Row> replaced) {
-    var lineage = new Lineage(known, origin, carries);
-    Origin all = origin;
-    for (Row row : replaced) {
-      if (row.isStamped() && Stamp.of(row).entity() == entity) {
-        all = all.and(lineage.originOf(row));
-      } else {
-        // Even a value without unknown parts: its writer may have taken a constant out.
-        all = new Origin(all.point, true);
-      }
-    }
-    return new Lineage(known, all, carries);
-  }
 
   /** The values of a register's rows, in which a row that was spared has no value of its own. */
   public static List<Bytes> values(List<Row> rows) {

@@ -18,6 +18,11 @@ public final class Mint {
     firstWriter = random << 1 | (ephemeral ? 1 : 0);
   }
 
+  /** One more writer of this node, with an id that this one counts as its own but never reaches. */
+  public Mint second() {
+    return new Mint(writer(1L << (Long.SIZE - 2)) >>> 1, Row.isEphemeral(firstWriter));
+  }
+
   /** The next serial number in a shard, which stands for a dot. */
   public long next(int shard) {
     if (shard >= minted.length) {

@@ -26,7 +26,6 @@ import dev.troupe.state.protocol.StateProtocol;
 import dev.troupe.state.read.Follower;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.store.Slice;
-import dev.troupe.state.write.Decoder;
 import dev.troupe.state.write.Ending;
 import dev.troupe.state.write.Mutation;
 import java.time.Duration;
@@ -325,11 +324,6 @@ public final class Gateway {
         };
     enter(abort, () -> workClass.run(() -> start.accept(result)));
     return future;
-  }
-
-  /** Tells the protocol how a type of collection is read here, once for each. */
-  public void add(Decoder decoder) {
-    intake.add(() -> protocol.onDecoder(decoder));
   }
 
   /** Whether this node has been admitted to a cluster. */

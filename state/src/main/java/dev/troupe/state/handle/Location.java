@@ -14,7 +14,6 @@ import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.fact.Attendee;
-import dev.troupe.state.fact.Lens;
 import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
@@ -45,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param omitted the fields that the segments of the place have left out
  * @param stem the part of the place above its first segment that another version may {@linkplain
  *     Spellings spell} in another way, if it has such a segment
+ * @param isOfRecords see {@link Mutation#isOfRecords}
  */
 record Location(
     Gateway gateway,
@@ -54,7 +54,8 @@ record Location(
     String key,
     Bytes place,
     OmittedFields omitted,
-    @Nullable Bytes stem) {
+    @Nullable Bytes stem,
+    boolean isOfRecords) {
   private static final int ROWS_PAST_HIDDEN = 1024;
 
   /** The location of a set's element or a map's entry. */
@@ -69,7 +70,8 @@ record Location(
             key,
             below,
             omitted.and(codec.omittedFrom(segment)),
-            stem == null ? place : stem)
+            stem == null ? place : stem,
+            isOfRecords)
         : at(below);
   }
 
@@ -125,7 +127,7 @@ record Location(
   }
 
   Location at(Bytes other) {
-    return new Location(gateway, codec, spellings, replica, key, other, omitted, stem);
+    return new Location(gateway, codec, spellings, replica, key, other, omitted, stem, isOfRecords);
   }
 
   /** The element or map key that a place below this one lies under. */
@@ -181,7 +183,7 @@ record Location(
       longest = Math.max(longest, places.getLast().length());
       records = records != null ? records : leaf.records();
     }
-    return write(new Mutation.Add(key, places, records), longest);
+    return write(new Mutation.Add(key, places, records, isOfRecords), longest);
   }
 
   /** Adds to the counter that is here. */
@@ -200,11 +202,14 @@ record Location(
 
   /** Sets the register that is here. See {@link Mutation.Replace}. */
   Write replace(Bytes value, @Nullable Codec carrier) {
-    return write(new Mutation.Replace(key, written(), value, carrier, searchSpellings()));
+    return write(
+        new Mutation.Replace(key, written(), value, carrier, searchSpellings(), isOfRecords));
   }
 
   Write remove(boolean isLeaf) {
-    return write(new Mutation.Remove(key, place, omitted, isLeaf, Bytes.EMPTY, searchSpellings()));
+    return write(
+        new Mutation.Remove(
+            key, place, omitted, isLeaf, Bytes.EMPTY, searchSpellings(), isOfRecords));
   }
 
   private Write write(Mutation mutation, int placeBytes) {
@@ -218,9 +223,7 @@ record Location(
       return null;
     }
     var collection = new Subject(key, stem, null);
-    return new SpellingSearch(
-        foresees -> spellings.toReplace(place, collection, foresees),
-        () -> Lens.of(codec, place, collection.scope().length()));
+    return new SpellingSearch(noted -> spellings.toReplace(place, collection, noted));
   }
 
   /** Has a subscriber warned of other spellings of this place, until the result is run. */

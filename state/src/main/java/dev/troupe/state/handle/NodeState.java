@@ -31,7 +31,9 @@ public final class NodeState implements State {
   private final @Nullable String replica;
   private final boolean isTroupesOwn;
   private final Map<Location, Audience<?>> audiences;
-  private final Map<Kind<?, ?>, Bytes> roots = new ConcurrentHashMap<>();
+  private final Map<Kind<?, ?>, Root> roots = new ConcurrentHashMap<>();
+
+  private record Root(Bytes place, boolean isOfRecords) {}
 
   /** Values are encoded by {@code codec}, with which their classes are registered on first use. */
   public NodeState(Gateway gateway, Codec codec) {
@@ -61,24 +63,27 @@ public final class NodeState implements State {
   @Override
   @SuppressWarnings("unchecked") // A kind's handle is its H.
   public <H> H at(String key, Kind<H, ?> kind) {
-    return (H) Handle.of(kind, location(key, roots.computeIfAbsent(kind, this::root)));
+    Root root = roots.computeIfAbsent(kind, this::root);
+    return (H) Handle.of(kind, location(key, root.place, root.isOfRecords));
   }
 
   @Override
   public <T> Presence<T> presence(String key, Class<T> metadata) {
     return new PresenceHandle<>(
-        location(key, Places.root("presence<" + stored(metadata) + ">")), metadata);
+        location(key, Places.root("presence<" + stored(metadata) + ">"), false), metadata);
   }
 
   @Override
   public <M> ProcessGroup<M> group(String key, Class<M> messages) {
     return new GroupHandle<>(
-        location(key, Places.root("group<" + stored(messages) + ">")), audiences);
+        location(key, Places.root("group<" + stored(messages) + ">"), false), audiences);
   }
 
   @Override
   public Write delete(String key) {
-    return gateway.write(new Mutation.Remove(usable(key), Bytes.EMPTY, OmittedFields.NONE, false));
+    return gateway.write(
+        new Mutation.Remove(
+            usable(key), Bytes.EMPTY, OmittedFields.NONE, false, Bytes.EMPTY, null, !isTroupesOwn));
   }
 
   @Override
@@ -117,15 +122,23 @@ public final class NodeState implements State {
     return gateway.metrics();
   }
 
-  private Location location(String key, Bytes root) {
+  private Location location(String key, Bytes root, boolean isOfRecords) {
     return new Location(
-        gateway, codec, spellings, replica, usable(key), root, OmittedFields.NONE, null);
+        gateway,
+        codec,
+        spellings,
+        replica,
+        usable(key),
+        root,
+        OmittedFields.NONE,
+        null,
+        isOfRecords);
   }
 
-  private Bytes root(Kind<?, ?> kind) {
+  private Root root(Kind<?, ?> kind) {
     String type = type(kind);
     spellings.onUsed(kind, type);
-    return Places.root(type);
+    return new Root(Places.root(type), !isTroupesOwn && KeyCode.withValuesOf(kind).mayChange());
   }
 
   private String type(Kind<?, ?> kind) {

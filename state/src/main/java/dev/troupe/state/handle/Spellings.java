@@ -9,19 +9,14 @@ import dev.troupe.process.message.Scalar;
 import dev.troupe.process.message.Shape;
 import dev.troupe.state.Kind;
 import dev.troupe.state.WrongTypeException;
-import dev.troupe.state.fact.Fence;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.handle.SpellingIndex.Found;
 import dev.troupe.state.read.Subject;
-import dev.troupe.state.write.Decoder;
-import dev.troupe.state.write.SpellingSearch;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -38,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * the other version may write at any time. Those who ask during one update share the next.
  */
 final class Spellings {
-  /** As many as four fields give, each of which may be there or not. */
-  private static final int MOST_EARLIER = 15;
-
   /** The indexes that were used longest ago are dropped beyond this. */
   private static final long MAX_KEPT_BYTES = 64 << 20;
 
@@ -82,7 +74,6 @@ final class Spellings {
   private long keptBytes;
 
   private final Lookouts lookouts;
-  private final Set<Kind<?, ?>> used = ConcurrentHashMap.newKeySet();
   private final Set<String> movable = ConcurrentHashMap.newKeySet();
 
   Spellings(Gateway gateway, Codec codec) {
@@ -114,52 +105,22 @@ final class Spellings {
     return find(Level.of(place, stem), true);
   }
 
-  /**
-   * Those that a write must observe.
-   *
-   * @param withEarlier whether those count that an earlier version would write, whose record lacks
-   *     fields that this one's constructor fills in. A kept process fences these before any row is
-   *     there
-   */
-  CompletableFuture<List<Bytes>> toReplace(Bytes place, Subject stem, boolean withEarlier) {
+  /** Those that a write must observe, be they stored or only above the places of noted rows. */
+  CompletableFuture<List<Bytes>> toReplace(Bytes place, Subject stem, List<Bytes> noted) {
+    Stream<Bytes> late =
+        noted.stream()
+            .filter(each -> Places.isWithin(each, stem.scope()))
+            .map(Level.of(place, stem)::above)
+            .filter(each -> !each.equals(place) && respell(each, stem).equals(place));
     return observe(place, stem)
         .thenApply(
-            found ->
-                Stream.concat(
-                        found.othersOf(place).stream(),
-                        withEarlier ? earlier(place, stem.scope()).stream() : Stream.empty())
-                    .distinct()
-                    .toList());
+            found -> Stream.concat(found.othersOf(place).stream(), late).distinct().toList());
   }
 
-  private List<Bytes> earlier(Bytes place, Bytes stem) {
-    List<Bytes> places = List.of(stem);
-    for (int end = stem.length(); end < place.length(); ) {
-      var segments = new ArrayList<>(List.of(Bytes.copyOf(Places.segment(place, end))));
-      segments.addAll(codec.shorterFormsOf(segments.getFirst(), MOST_EARLIER));
-      places =
-          places.stream()
-              .flatMap(
-                  parent -> segments.stream().map(each -> Places.child(parent, each.toArray())))
-              .limit(1 + MOST_EARLIER)
-              .toList();
-      end = Places.childToward(place, end).length();
-    }
-    return places.subList(1, places.size());
-  }
-
-  /** Lets this node take over the searches that another with the same code has left for a kind. */
   void onUsed(Kind<?, ?> kind, String type) {
-    KeyCode code = KeyCode.of(kind);
-    if (!code.hasDeclaredNames()) {
+    if (!KeyCode.of(kind).hasDeclaredNames()) {
       movable.add(type);
     }
-    if ((code.types().isEmpty() && code.isClosed()) || !used.add(kind)) {
-      return;
-    }
-    var fingerprint = new CompletableFuture<Optional<Bytes>>();
-    gateway.add(new Decoder(type, fingerprint, this::searchFor));
-    gateway.processes().execute(() -> fingerprint.complete(code.fingerprint()));
   }
 
   /**
@@ -167,12 +128,6 @@ final class Spellings {
    */
   boolean mayHaveMoved(Bytes place) {
     return movable.contains(Places.type(place));
-  }
-
-  private SpellingSearch searchFor(Fence fence) {
-    var collection = new Subject(fence.key(), fence.stem(), null);
-    return new SpellingSearch(
-        foresees -> toReplace(fence.scope(), collection, foresees), fence::lens);
   }
 
   Lookouts lookouts() {

@@ -61,8 +61,8 @@ import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.store.StoreStamp.Content;
 import dev.troupe.state.write.Admission;
 import dev.troupe.state.write.Attendance;
-import dev.troupe.state.write.Decoder;
 import dev.troupe.state.write.Mutator;
+import dev.troupe.state.write.Notes;
 import dev.troupe.state.write.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,6 +109,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final Mirrors mirrors;
   private final Writer writer;
   private final Attendance attendance;
+  private final Notes notes;
   private final Mutator mutator;
   private final Admission admission;
   private final Alarm review;
@@ -165,7 +166,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
     retirements = new Retirements(host, peers, holders, queue);
     surveys = new SurveyResponder(host, peers, queue, writer, custodian);
     attendance = new Attendance(host, peers, writer, watch);
-    mutator = new Mutator(host, peers, reader, writer, attendance, reach, queue.clients(), copies);
+    notes = new Notes(host, peers, reader);
+    mutator = new Mutator(host, peers, reader, writer, attendance, notes, queue.clients(), copies);
     holders.onWriters(List.of(mutator.firstWriter(), attendance.firstWriter()));
     admission = new Admission(host, mutator);
     review = new Alarm(host, BETWEEN_REVIEWS, this::review);
@@ -232,9 +234,9 @@ public final class StateProtocol implements Protocol<StateMessage> {
     return mayHide ? rows.stream().filter(peers::shows).toList() : rows;
   }
 
-  /** This node has begun to use a type of collection. Use it only in a step. */
-  public void onDecoder(Decoder decoder) {
-    mutator.onDecoder(decoder);
+  /** The notes of entities' writes. */
+  public Notes notes() {
+    return notes;
   }
 
   /** A watched process has died. */
@@ -244,7 +246,6 @@ public final class StateProtocol implements Protocol<StateMessage> {
 
   /** These former members have yet to hand over, and some of them may still run. */
   public void onAwaited(List<NodeId> removed, List<NodeId> running) {
-    mutator.onAwaited(removed);
     holders.onFormerMembers(removed, running);
   }
 

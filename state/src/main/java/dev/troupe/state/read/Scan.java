@@ -58,6 +58,13 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
         .start();
   }
 
+  /** The same, and which of some {@code expected} dots it has not seen. */
+  public void check(
+      Reader reader, String replica, Dots probe, Dots expected, Consumer<Answer> done) {
+    new Walk(this, from(reader, replica), Purpose.READ, probe.encode(), expected.encode(), done)
+        .start();
+  }
+
   /**
    * Finds the dots that the homes and this node have there, each perhaps several times.
    *

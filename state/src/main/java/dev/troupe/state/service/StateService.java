@@ -10,6 +10,8 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.State;
+import dev.troupe.state.author.Author;
+import dev.troupe.state.author.NoteLog;
 import dev.troupe.state.disk.RocksLibrary;
 import dev.troupe.state.disk.RocksStorage;
 import dev.troupe.state.disk.Storage;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Shared state on one node, from the installing of its protocol to the closing of its disk. */
@@ -114,9 +117,19 @@ public final class StateService implements AutoCloseable {
     return RocksStorage.memoryBytesInThisJvm();
   }
 
+  /** Says where kept processes note their writes of records. Call it before any of them runs. */
+  public void keepNotesIn(Function<Author, NoteLog> logs) {
+    gateway.protocol().notes().keepIn(logs);
+  }
+
   /** What the application uses. */
   public State state() {
     return state;
+  }
+
+  /** The same data as another version of the application sees it, for simulated upgrades. */
+  public State stateWith(Codec other) {
+    return new NodeState(gateway, other);
   }
 
   /** What Troupe uses for its own records, under {@link State#RESERVED_PREFIX}. */

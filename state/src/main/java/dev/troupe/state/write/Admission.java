@@ -114,13 +114,13 @@ public final class Admission {
 
   private ProgramOrder.@Nullable Turn enter(Mutation mutation) {
     return switch (mutation) {
-      case Add(var key, var places, var _) ->
+      case Add(var key, var places, var _, var _) ->
           order.enter(key, places.size() == 1 ? Omissions.leafOf(places.getFirst()) : null, true);
       case Increment(var key, var place, var _, var _) ->
           order.enter(key, Omissions.leafOf(place), true);
-      case Replace(var key, var place, var _, var _, var _) ->
+      case Replace(var key, var place, var _, var _, var _, var _) ->
           order.enter(key, Omissions.leafOf(place), false);
-      case Remove(var key, var scope, var _, var isLeaf, var _, var _) ->
+      case Remove(var key, var scope, var _, var isLeaf, var _, var _, var _) ->
           order.enter(key, isLeaf ? scope : null, false);
       // These observe nothing, so among themselves it is enough that they start in order.
       case Track track -> order.enter(track.key(), track.root(), true);
@@ -166,7 +166,7 @@ public final class Admission {
     attempt.stage = Stage.RUNNING;
     lineOf(attempt).runningWeight += attempt.mutation.weight();
     if (attempt.mayWrite()) {
-      mutator.apply(attempt.mutation, attempt);
+      mutator.begin(attempt);
     }
   }
 
@@ -199,6 +199,8 @@ public final class Admission {
           "this node's earlier writes to the same thing were not confirmed in time. Try again";
       case AWAITING_TOKEN ->
           "the replicas of its entity's name gave no fencing token in time. Try again";
+      case AWAITING_NOTES ->
+          "the notes of its entity's earlier writes were not read in time, or are full. Try again";
       case RUNNING ->
           attempt.isSent()
               ? "too few nodes confirmed it in time"

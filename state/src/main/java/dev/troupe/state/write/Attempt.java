@@ -6,6 +6,7 @@ import dev.troupe.state.WriteOutcome.Why;
 import dev.troupe.state.author.Author;
 import dev.troupe.state.fact.Stamp;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ final class Attempt {
     AWAITING_TOKEN,
     /** It waits for room among the writes that are running. */
     DUE,
+    /** It waits for its entity's {@link Notes} to be loaded, or for room in them. */
+    AWAITING_NOTES,
     RUNNING
   }
 
@@ -52,6 +55,10 @@ final class Attempt {
   long madeAt;
 
   long dueAt;
+  Noted noted = Noted.NONE;
+
+  /** Tells the {@link Notes} that a noted delta's delivery has ended, and whether by a refusal. */
+  Consumer<Boolean> onDelivered = _ -> {};
 
   private final Listener listener;
   private final Consumer<Ending> caller;
@@ -96,7 +103,7 @@ final class Attempt {
     if (author != null) {
       token = author.token(); // First, since it counts only if the name is held afterwards.
       if (token == 0 || !author.holdsName()) {
-        finish(Ending.superseded(remaining, author.name()));
+        supersede();
         return false;
       }
     }
@@ -104,6 +111,11 @@ final class Attempt {
       listener.onFinished(this);
     }
     return !told;
+  }
+
+  /** Its entity has lost its name. */
+  void supersede() {
+    finish(Ending.superseded(remaining, Objects.requireNonNull(author).name()));
   }
 
   /** A delta is on its way, so from now on only that same delta may be retried. */

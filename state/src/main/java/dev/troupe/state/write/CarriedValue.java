@@ -2,98 +2,91 @@ package dev.troupe.state.write;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
-import dev.troupe.cluster.codec.Vocabulary;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Legacy;
 import dev.troupe.state.fact.Lineage;
 import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Stamp;
 import dev.troupe.state.fact.Trace;
 import dev.troupe.state.message.Answer;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * What a register's {@code set} stores: its value, and the fields and constants of the values it
  * replaces that only another version of the application knows. So no upgrade erases a new field.
  *
- * @param replaced the rows that it has taken those from
+ * @param values one; or two, if an entity's last value and another writer's concurrent write differ
+ *     in those parts. The entity's comes first
+ * @param replaced the live rows that it replaces
+ * @param alone see {@link Note}
  */
-record CarriedValue(Bytes value, List<Row> replaced) {
+record CarriedValue(List<Bytes> values, List<Row> replaced, Bytes alone) {
   /**
    * What to store.
    *
-   * @param own this node's last row there, if that has unknown parts. The write replaces it even
-   *     while it is out of reach, so it counts unless {@code seen} says that it has been removed
+   * @param known rows that the write replaces even while they are out of reach. They count unless
+   *     {@code seen} says that they have been removed
    * @throws DecodeException if something would be erased
    */
-  static CarriedValue of(Mutation.Replace replace, Answer seen, @Nullable Row own) {
-    Codec codec = replace.codec();
-    if (codec == null) {
-      return new CarriedValue(replace.value(), List.of());
-    }
-    var rows = new ArrayList<>(seen.slice().rows());
-    if (own != null) {
-      rows.add(own);
-    }
+  static CarriedValue of(Mutation.Replace replace, Answer seen, List<Row> known, Noted noted) {
     // A replica that lags may still show a row that a later write has replaced or cleared.
     Dots gone = Dots.decode(seen.removed());
-    rows.removeIf(row -> gone.contains(row.writer(), row.counter()));
+    List<Row> shown = without(gone, seen.slice().rows());
+    var rows = new ArrayList<>(shown);
+    rows.addAll(without(gone, known));
+    rows.removeIf(noted::removes);
     // A trace may travel ahead of the row that replaces these, so they count if no other does.
     var removed = new Dots();
     seen.traces().forEach(trace -> removed.addAll(Trace.dots(trace)));
-    List<Row> live =
-        rows.stream().filter(row -> !removed.contains(row.writer(), row.counter())).toList();
+    List<Row> live = without(removed, rows);
     List<Row> replaced = Row.latest(live.isEmpty() ? rows : live);
+    if (!(replace.codec() instanceof Codec codec)) {
+      return new CarriedValue(List.of(replace.value()), replaced, Bytes.EMPTY);
+    }
+    Bytes written = replace.value();
+    List<Note> last =
+        noted.notes().stream()
+            .filter(note -> !note.rows().isEmpty() && replaced.contains(note.rows().getFirst()))
+            .toList();
+    Bytes alone = codec.withUnknownPartsOf(last.stream().map(Note::valueAlone).toList(), written);
+    // The clear did not see the noted value, so it may have come before that or after.
+    boolean wasCleared = shown.isEmpty() && last.stream().anyMatch(it -> isOvertaken(it, seen));
+    List<Bytes> values =
+        wasCleared ? distinct(alone, written) : carry(codec, replaced, written, noted);
     return new CarriedValue(
-        codec.withUnknownPartsOf(Lineage.values(replaced), replace.value()), replaced);
+        values, replaced, alone.equals(values.getFirst()) ? Bytes.EMPTY : alone);
   }
 
-  /**
-   * The lineage of an entity's {@code set}, if its value holds a record.
-   *
-   * @param origin that of the run's last {@code set} there, which this one need not have observed
-   */
-  @Nullable Lineage lineage(Mutation.Replace replace, Stamp by, Lineage.Origin origin) {
-    Codec codec = replace.codec();
-    Vocabulary known = codec == null ? Vocabulary.NONE : codec.vocabularyOf(replace.value());
-    return known.isEmpty()
-        ? null
-        : Lineage.of(known, origin, known.lacksPartsOf(value), by.entity(), replaced);
-  }
-
-  /**
-   * The row with the legacies that all those which it replaces have left, if any. A replica that
-   * lags may show an ancestor beside the live row. An heir that is no entity stands in the stamp
-   * itself.
-   */
-  Row inheriting(Mutation.Replace replace, Row row, @Nullable Lineage lineage) {
-    Bytes leaf = Omissions.leafOf(row.place());
-    if (replace.codec() == null
-        || replaced.isEmpty()
-        || replaced.stream()
-            .anyMatch(it -> !it.isStamped() || !Omissions.leafOf(it.place()).equals(leaf))) {
-      return row;
+  private static List<Bytes> carry(Codec codec, List<Row> from, Bytes written, Noted noted) {
+    try {
+      return List.of(codec.withUnknownPartsOf(Lineage.values(from), written));
+    } catch (DecodeException conflict) {
+      if (from.stream().map(row -> Omissions.leafOf(row.place())).distinct().count() > 1) {
+        throw conflict;
+      }
+      List<Row> own = from.stream().filter(noted::isOwn).toList();
+      List<Row> others = from.stream().filter(row -> !noted.isOwn(row)).toList();
+      return distinct(
+          codec.withUnknownPartsOf(Lineage.values(own), written),
+          codec.withUnknownPartsOf(Lineage.values(others), written));
     }
-    Stamp by = row.isStamped() ? Stamp.of(row) : new Stamp(row.writer(), Legacy.NO_TOKEN);
-    Lineage own = row.isStamped() ? lineage : lineage(replace, by, Lineage.Origin.NONE);
-    if (own == null) {
-      return row;
-    }
-    var legacies = new ArrayList<>(Legacy.of(replaced.getFirst(), by.entity(), own.known()));
-    replaced.forEach(each -> legacies.retainAll(Legacy.of(each, by.entity(), own.known())));
-    return legacies.isEmpty() ? row : row.stamped(by, own.inheriting(legacies));
   }
 
-  /** A removal leaves no row that could take back what a later {@code set} has carried over. */
-  static String mayBeCleared(Mutation.Replace replace) {
-    return ("'%s' holds fields that only another version knows, and an earlier run of this process"
-            + " may have cleared them with a home that is out of reach. Try again, or use overwrite")
-        .formatted(replace.key());
+  /** Whether what a noted write replaces was removed by another, before its own trace arrived. */
+  private static boolean isOvertaken(Note note, Answer seen) {
+    return !Dots.decode(seen.removed()).intersection(note.replaced()).isEmpty()
+        && note.written().intersection(Dots.of(seen.traces())).isEmpty();
+  }
+
+  private static List<Bytes> distinct(Bytes one, Bytes other) {
+    return Stream.of(one, other).distinct().toList();
+  }
+
+  private static List<Row> without(Dots dots, List<Row> rows) {
+    return rows.stream().filter(row -> !dots.contains(row.writer(), row.counter())).toList();
   }
 
   static WriteOutcome.Refused refusal(Mutation.Replace replace, DecodeException problem) {

@@ -28,6 +28,11 @@ public sealed interface Mutation {
     };
   }
 
+  /** Whether its key's elements, keys or values may hold records. See {@link Notes}. */
+  default boolean isOfRecords() {
+    return false;
+  }
+
   /** About how large its delta will be. */
   default int bytes() {
     return key().length();
@@ -37,7 +42,8 @@ public sealed interface Mutation {
   record Records(Bytes collection, Codec codec) {}
 
   /** Adds a row at each of some places of one type. */
-  record Add(String key, List<Bytes> places, @Nullable Records within) implements Mutation {
+  record Add(String key, List<Bytes> places, @Nullable Records within, boolean isOfRecords)
+      implements Mutation {
     @Override
     public int bytes() {
       long bytes = 0;
@@ -61,7 +67,12 @@ public sealed interface Mutation {
    *     goes to the last of those that has any, unless its own place has rows and comes later
    */
   record Replace(
-      String key, Bytes place, Bytes value, @Nullable Codec codec, @Nullable SpellingSearch others)
+      String key,
+      Bytes place,
+      Bytes value,
+      @Nullable Codec codec,
+      @Nullable SpellingSearch others,
+      boolean isOfRecords)
       implements Mutation {
     @Override
     public int bytes() {
@@ -82,16 +93,12 @@ public sealed interface Mutation {
       OmittedFields omitted,
       boolean isLeaf,
       Bytes from,
-      @Nullable SpellingSearch others)
+      @Nullable SpellingSearch others,
+      boolean isOfRecords)
       implements Mutation {
-    /** Removes all the rows observed within a place. */
-    public Remove(String key, Bytes scope, OmittedFields omitted, boolean isLeaf) {
-      this(key, scope, omitted, isLeaf, Bytes.EMPTY, null);
-    }
-
     /** What remains of it, from a position on. */
     Remove restFrom(Bytes position) {
-      return new Remove(key, scope, omitted, isLeaf, position, others);
+      return new Remove(key, scope, omitted, isLeaf, position, others, isOfRecords);
     }
   }
 
@@ -114,8 +121,15 @@ public sealed interface Mutation {
    * Sends the delta of a write with an unknown outcome again.
    *
    * @param rest what remains to be done after that
+   * @param note what must be saved before it is sent, if anything
    */
-  record Resend(String key, Delta delta, Optional<Remove> rest) implements Mutation {
+  record Resend(String key, Delta delta, Optional<Remove> rest, @Nullable Note note)
+      implements Mutation {
+    @Override
+    public boolean isOfRecords() {
+      return note != null;
+    }
+
     @Override
     public int weight() {
       return delta.weight();

@@ -9,8 +9,6 @@ import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Fence;
-import dev.troupe.state.fact.Lens;
-import dev.troupe.state.fact.Lineage;
 import dev.troupe.state.fact.Mint;
 import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Row;
@@ -21,7 +19,6 @@ import dev.troupe.state.message.Query.Purpose;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.CloseShares;
 import dev.troupe.state.peer.Peers;
-import dev.troupe.state.peer.Reach;
 import dev.troupe.state.read.Reader;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.replica.Line;
@@ -54,6 +51,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the rows that an entity adds have its {@link Stamp}, and whatever it removes or
  * replaces gets a {@link Fence}. So its earlier rows are removed even if they were not observed.
+ * Where they may hold records, it takes those in its {@link Notes} as observed.
  */
 public final class Mutator {
   /** A larger removal is made in several deltas, so that no replica stalls on it. */
@@ -67,11 +65,14 @@ public final class Mutator {
   private final Reader reader;
   private final Writer writer;
   private final Attendance attendance;
-  private final Rechecks rechecks;
-  private final Clearings clearings;
+  private final Notes notes;
   private final ClassChecks classChecks;
   private final int copies;
   private final Mint mint;
+
+  /** For the second of two concurrent values: readers heed one row of each writer. */
+  private final Mint secondMint;
+
   private final Tallies tallies;
   private final Traces traces;
   private final OwnWrites ownWrites;
@@ -85,7 +86,7 @@ public final class Mutator {
       Reader reader,
       Writer writer,
       Attendance attendance,
-      Reach reach,
+      Notes notes,
       Line store,
       int copies) {
     this.host = host;
@@ -99,8 +100,8 @@ public final class Mutator {
     tallies = new Tallies(host, peers, mint, traces, store);
     classChecks = new ClassChecks(reader);
     ownWrites = new OwnWrites(mint);
-    rechecks = new Rechecks(host, peers, reach, reader, writer, mint);
-    clearings = new Clearings(reader, mint, rechecks::mayMissRows);
+    secondMint = mint.second();
+    this.notes = notes;
   }
 
   /** Clears away what earlier starts have left in the store. */
@@ -123,21 +124,21 @@ public final class Mutator {
     tallies.close(from, request.baselines());
   }
 
-  /** These former members have yet to hand over. */
-  public void onAwaited(List<NodeId> removed) {
-    rechecks.onAwaited(removed);
+  void begin(Attempt attempt) {
+    if (hasEnoughNodes(attempt)) {
+      notes.load(attempt, () -> apply(attempt.mutation, attempt));
+    }
   }
 
-  /** This node has begun to use a type of collection. */
-  public void onDecoder(Decoder decoder) {
-    rechecks.add(decoder);
-  }
-
-  void apply(Mutation mutation, Attempt attempt) {
+  private boolean hasEnoughNodes(Attempt attempt) {
     if (peers.membersInReach().size() < copies) {
       attempt.decline(WriteOutcome.Why.UNAVAILABLE, shortage());
-      return;
+      return false;
     }
+    return true;
+  }
+
+  private void apply(Mutation mutation, Attempt attempt) {
     int shard = peers.view().shardOf(mutation.key());
     switch (mutation) {
       case Add add -> classChecks.check(add.within(), attempt, () -> add(shard, add, attempt));
@@ -165,16 +166,22 @@ public final class Mutator {
       Row row = mint.row(add.key(), place, mint.next(shard), Bytes.EMPTY);
       rows.add(stamp.isPresent() ? row.stamped(stamp.get()) : row);
     }
-    write(new Delta(shard, rows, Bytes.EMPTY), !rows.isEmpty(), attempt, _ -> {});
+    Note note = null;
+    if (notes.areDueFor(attempt) && !rows.isEmpty()) {
+      var point = Fence.Point.of(rows.getLast());
+      note = new Note(add.key(), point, Dots.of(rows), rows, List.of(), new Dots(), Bytes.EMPTY);
+    }
+    write(new Delta(shard, rows, Bytes.EMPTY), note, !rows.isEmpty(), attempt, _ -> {});
   }
 
   private void replace(int shard, Replace replace, Attempt attempt) {
     Optional<Dots> own = ownValues.at(shard, new Spot(replace.key(), replace.place()));
     Row carrying = ownValues.carrying(new Spot(replace.key(), replace.place()));
+    List<Row> known = carrying == null ? List.of() : List.of(carrying);
     observe(
         replace,
         Scan.all(replace.key(), Omissions.leafOf(replace.place())),
-        carrying == null ? Bytes.EMPTY : Dots.of(List.of(carrying)).encode(),
+        known,
         own.isPresent() ? Bytes.EMPTY : ownWrites.in(shard),
         attempt,
         seen -> {
@@ -191,19 +198,16 @@ public final class Mutator {
                 .observe(
                     seen.caughtUp() ? replace.others() : null,
                     others ->
-                        clearings.find(
-                            replace,
-                            seen,
+                        notes.awaitRoom(
                             attempt,
-                            cleared ->
+                            () ->
                                 replaceObserved(
                                     shard,
                                     replace,
                                     seen,
                                     others,
                                     own.orElseGet(Dots::new),
-                                    carrying,
-                                    cleared,
+                                    known,
                                     attempt)));
           } else {
             attempt.decline(WriteOutcome.Why.UNAVAILABLE, Ending.doubt(replace, seen));
@@ -226,9 +230,9 @@ public final class Mutator {
     return new OtherSpellings(
         mutation.key(),
         attempt,
+        mint,
         host::execute,
-        (place, then) ->
-            observe(mutation, scan.apply(place), Bytes.EMPTY, expected, attempt, then));
+        (place, then) -> observe(mutation, scan.apply(place), List.of(), expected, attempt, then));
   }
 
   private void replaceObserved(
@@ -237,54 +241,75 @@ public final class Mutator {
       Answer seen,
       Map<Bytes, Answer> others,
       Dots own,
-      @Nullable Row carrying,
-      Lineage.Origin cleared,
+      List<Row> carrying,
       Attempt attempt) {
     Answer all = others.values().stream().reduce(seen, Answer::join);
+    Bytes leaf = Omissions.leafOf(replace.place());
+    var observed = new TreeMap<>(others);
+    observed.put(leaf, seen);
+    var replacedAt = new TreeMap<Bytes, Dots>();
+    var noted = new ArrayList<Row>(0);
+    observed.forEach(
+        (at, answer) -> {
+          List<Row> late = attempt.noted.within(at);
+          Dots dots = Dots.of(answer.slice().rows());
+          dots.addAll(Dots.of(late));
+          replacedAt.put(at, dots);
+          noted.addAll(late);
+        });
+    var known = new ArrayList<>(carrying);
+    known.addAll(noted);
     CarriedValue carried;
     try {
-      carried = CarriedValue.of(replace, all, carrying);
+      carried = CarriedValue.of(replace, all, known, attempt.noted);
     } catch (DecodeException wouldErase) {
       attempt.finish(CarriedValue.refusal(replace, wouldErase));
-      return;
-    }
-    boolean carries = !carried.value().equals(replace.value());
-    if (carries && mustSeeEarlierRuns(replace, attempt) && rechecks.mayMissARemoval(shard)) {
-      attempt.decline(WriteOutcome.Why.UNAVAILABLE, CarriedValue.mayBeCleared(replace));
       return;
     }
     long serial = mint.next(shard);
     var register = new Spot(replace.key(), replace.place());
     Bytes lastPlace = ownValues.lastPlace(register);
-    Bytes place = seen.caughtUp() ? OtherSpellings.placeFor(replace, all) : lastPlace;
-    Row row = mint.row(replace.key(), place, serial, carried.value());
-    var replacedAt = new TreeMap<Bytes, Dots>();
-    others.forEach((other, answer) -> replacedAt.put(other, Dots.of(answer.slice().rows())));
-    replacedAt.put(Omissions.leafOf(replace.place()), Dots.of(seen.slice().rows()));
+    noted.retainAll(carried.replaced());
+    Bytes place = seen.caughtUp() ? OtherSpellings.placeFor(replace, all, noted) : lastPlace;
     replacedAt.computeIfAbsent(Omissions.leafOf(lastPlace), _ -> new Dots()).addAll(own);
-    var rows = new ArrayList<>(List.of(row));
-    Lineage lineage = null;
-    if (attempt.stamp().orElse(null) instanceof Stamp by) {
-      lineage = carried.lineage(replace, by, ownValues.origin(register, by).and(cleared));
-      rows.set(0, row.stamped(by, lineage));
-      Lens lens = SpellingSearch.lensOf(replace.others());
-      Bytes leaf = Omissions.leafOf(replace.place());
-      var fence = new Fence(shard, row.key(), leaf, by.entity(), point(by, serial), lens, lineage);
-      rows.addAll(fences(fence, replacedAt.keySet(), replace.others()));
+    Stamp by = attempt.stamp().orElse(null);
+    Row row = mint.row(replace.key(), place, serial, carried.values().getFirst());
+    var values = new ArrayList<>(List.of(by == null ? row : row.stamped(by)));
+    if (carried.values().size() > 1) {
+      values.add(
+          secondMint.row(row.key(), place, secondMint.next(shard), carried.values().getLast()));
     }
-    if (rechecks.mayMissRows()) {
-      rows.set(0, carried.inheriting(replace, rows.getFirst(), lineage));
+    var rows = new ArrayList<>(values);
+    if (by != null) {
+      rows.addAll(fences(shard, row.key(), replacedAt.keySet(), by, serial));
     }
-    own.add(row.writer(), row.counter());
-    ownValues.put(shard, register, own, rows.getFirst(), carries, lineage);
+    Dots live = Dots.of(carried.replaced());
+    if (!seen.caughtUp()) {
+      live.addAll(own);
+    }
+    own.addAll(Dots.of(values));
+    ownValues.put(shard, register, own, values, !row.value().equals(replace.value()));
     Delta delta = traces.completing(shard, rows, all.traces());
     var replaced = new Dots();
     for (var each : replacedAt.entrySet()) {
       delta = traces.removing(delta, replace.key(), each.getKey(), each.getValue());
       replaced.addAll(each.getValue());
     }
+    Note note = null;
+    if (by != null && notes.areDueFor(attempt)) {
+      note =
+          new Note(
+              row.key(),
+              point(by, serial),
+              Dots.of(delta.rows()),
+              values,
+              List.copyOf(replacedAt.keySet()),
+              live,
+              carried.alone());
+    }
     write(
         delta,
+        note,
         false,
         attempt,
         outcome -> {
@@ -299,7 +324,7 @@ public final class Mutator {
     observe(
         remove,
         part(remove, remove.scope(), remove.from()),
-        Bytes.EMPTY,
+        List.of(),
         expected,
         attempt,
         seen -> {
@@ -307,7 +332,9 @@ public final class Mutator {
             otherSpellings(remove, place -> part(remove, place, Bytes.EMPTY), expected, attempt)
                 .observe(
                     remove.others(),
-                    others -> removeObserved(shard, remove, seen, others, attempt));
+                    others ->
+                        notes.awaitRoom(
+                            attempt, () -> removeObserved(shard, remove, seen, others, attempt)));
           } else {
             attempt.decline(WriteOutcome.Why.UNAVAILABLE, Ending.doubt(remove, seen));
           }
@@ -324,31 +351,42 @@ public final class Mutator {
     var slices = new TreeMap<>(Map.of(remove.scope(), seen.slice()));
     others.forEach((other, answer) -> slices.put(other, answer.slice()));
     boolean hasMore = slices.values().stream().anyMatch(Slice::hasMore);
-    var fences = new ArrayList<Row>(0);
-    if (!hasMore && attempt.stamp().orElse(null) instanceof Stamp by) {
-      Fence.Point before = point(by, mint.peek(shard));
-      Lens lens = SpellingSearch.lensOf(remove.others());
-      var fence = new Fence(shard, remove.key(), remove.scope(), by.entity(), before, lens, null);
-      fences.addAll(fences(fence, slices.keySet(), remove.others()));
-    }
+    Stamp by = attempt.stamp().orElse(null);
+    long serial = mint.peek(shard);
+    Set<Bytes> fenced = hasMore ? Set.of() : slices.keySet();
+    List<Row> fences = by == null ? List.of() : fences(shard, remove.key(), fenced, by, serial);
     Answer all = others.values().stream().reduce(seen, Answer::join);
-    fences.addAll(clearings.of(shard, all.slice().rows(), attempt));
     Delta delta = traces.completing(shard, fences, all.traces());
+    var removed = new ArrayList<Row>();
     for (var each : slices.entrySet()) {
-      delta = traces.removingObserved(delta, remove.key(), each.getKey(), each.getValue().rows());
+      var rows = new ArrayList<>(each.getValue().rows());
+      rows.addAll(attempt.noted.within(each.getKey()));
+      delta = traces.removingObserved(delta, remove.key(), each.getKey(), rows);
+      removed.addAll(rows);
+    }
+    Note note = null;
+    if (by != null && notes.areDueFor(attempt)) {
+      removed.forEach(ownValues::onFenced);
+      note =
+          new Note(
+              remove.key(),
+              point(by, serial),
+              Dots.of(delta.rows()),
+              List.of(),
+              List.copyOf(fenced),
+              Dots.of(removed),
+              Bytes.EMPTY);
     }
     Remove rest = remove.restFrom(seen.slice().hasMore() ? seen.slice().next() : remove.scope());
     writtenBytes += delta.bytes();
-    send(new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> hasMore)), attempt);
+    send(new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> hasMore), note), attempt);
   }
 
-  /** The rows of a fence over each of the spellings of its scope that are known so far. */
-  private List<Row> fences(Fence fence, Set<Bytes> spellings, @Nullable SpellingSearch search) {
-    List<Row> rows = spellings.stream().map(at -> fence.over(at).toRow(mint)).toList();
-    if (search != null) {
-      rechecks.onFenced(fence, spellings, rows.getFirst(), search);
-    }
-    return rows;
+  /** The rows of a fence over each spelling of a scope. */
+  private List<Row> fences(int shard, String key, Set<Bytes> scopes, Stamp by, long serial) {
+    return scopes.stream()
+        .map(scope -> new Fence(shard, key, scope, by.entity(), point(by, serial)).toRow(mint))
+        .toList();
   }
 
   /** Where this node's {@code serial} lies in an entity's history. */
@@ -366,7 +404,7 @@ public final class Mutator {
       observe(
           increment,
           scan,
-          Bytes.EMPTY,
+          List.of(),
           Bytes.EMPTY,
           attempt,
           _ -> addToShare(shard, increment, attempt));
@@ -377,6 +415,7 @@ public final class Mutator {
     Delta delta = tallies.add(shard, increment);
     write(
         delta,
+        null,
         false,
         attempt,
         outcome -> {
@@ -388,22 +427,30 @@ public final class Mutator {
 
   private void track(int shard, Track track, Attempt attempt) {
     Delta delta = attendance.track(shard, track);
-    write(delta, true, attempt, outcome -> attendance.onTracked(track, delta, outcome));
+    write(delta, null, true, attempt, outcome -> attendance.onTracked(track, delta, outcome));
   }
 
   private void untrack(int shard, Untrack untrack, Attempt attempt) {
     Delta delta = attendance.untrack(shard, untrack);
-    write(delta, false, attempt, outcome -> attendance.onUntracked(delta, outcome));
+    write(delta, null, false, attempt, outcome -> attendance.onUntracked(delta, outcome));
   }
 
-  /** Runs {@code then} only if the attempt may still write once the observation is complete. */
+  /**
+   * Runs {@code then} only if the attempt may still write once the observation is complete.
+   *
+   * @param known rows of which a {@code set} learns whether they are removed, as of noted ones
+   */
   private void observe(
       Mutation mutation,
       Scan scan,
-      Bytes probe,
+      List<Row> known,
       Bytes expected,
       Attempt attempt,
       Consumer<Answer> then) {
+    Dots probe = Dots.of(known);
+    if (mutation instanceof Replace) {
+      probe.addAll(attempt.noted.toProbeAt(scan.scope()));
+    }
     scan.observe(
         reader,
         switch (mutation) {
@@ -413,7 +460,7 @@ public final class Mutator {
           default ->
               mutation.key().startsWith(State.RESERVED_PREFIX) ? Purpose.OVERWRITE : Purpose.REMOVE;
         },
-        probe,
+        probe.encode(),
         expected,
         seen -> {
           String held = seen.slice().otherType();
@@ -432,10 +479,15 @@ public final class Mutator {
   }
 
   /** {@code ended} hears how the delivery ended, which may be after the attempt's deadline. */
-  private void write(Delta delta, boolean checked, Attempt attempt, Consumer<WriteOutcome> ended) {
+  private void write(
+      Delta delta,
+      @Nullable Note note,
+      boolean checked,
+      Attempt attempt,
+      Consumer<WriteOutcome> ended) {
     writtenBytes += delta.bytes();
     deliver(
-        new Resend(attempt.mutation.key(), delta, Optional.empty()),
+        new Resend(attempt.mutation.key(), delta, Optional.empty(), note),
         checked,
         attempt,
         outcome -> {
@@ -452,7 +504,9 @@ public final class Mutator {
         outcome -> {
           if (outcome instanceof WriteOutcome.Acknowledged && resend.rest().isPresent()) {
             attempt.continueWith(resend.rest().get());
-            apply(resend.rest().get(), attempt);
+            if (hasEnoughNodes(attempt)) {
+              apply(resend.rest().get(), attempt);
+            }
           } else {
             attempt.finish(outcome);
           }
@@ -470,19 +524,24 @@ public final class Mutator {
     attempt.onSent(sent);
     BiConsumer<WriteOutcome, Dots> ended =
         (outcome, displaced) -> {
+          attempt.onDelivered.accept(outcome instanceof WriteOutcome.Refused);
           if (!(outcome instanceof WriteOutcome.Acknowledged)) {
             done.accept(outcome);
           } else if (displaced.isEmpty()) {
             ownWrites.onAcknowledged(delta);
             traces.onAcknowledged(delta);
-            rechecks.onAcknowledged(delta, attempt.deadline(), () -> done.accept(outcome));
+            done.accept(outcome);
           } else {
-            var more = new Resend(sent.key(), withoutDisplaced(delta, displaced), sent.rest());
+            var more =
+                new Resend(
+                    sent.key(), withoutDisplaced(delta, displaced), sent.rest(), sent.note());
             deliver(more, false, attempt, done);
           }
         };
     if (delta.addsPresence()) {
       writer.writeUnhurried(delta, checked, ended);
+    } else if (sent.note() instanceof Note note) {
+      notes.save(attempt, note, () -> writer.write(delta, checked, attempt.deadline(), ended));
     } else {
       writer.write(delta, checked, attempt.deadline(), ended);
     }

@@ -5,6 +5,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Mint;
 import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,11 @@ import org.jspecify.annotations.Nullable;
  * @param observer answers only if the attempt may still write
  */
 record OtherSpellings(
-    String key, Attempt attempt, Executor steps, BiConsumer<Bytes, Consumer<Answer>> observer) {
+    String key,
+    Attempt attempt,
+    Mint mint,
+    Executor steps,
+    BiConsumer<Bytes, Consumer<Answer>> observer) {
   /**
    * Passes on what is at each place, unless the attempt is finished.
    *
@@ -42,7 +48,7 @@ record OtherSpellings(
     } else {
       var _ =
           search
-              .places(attempt.author != null)
+              .places(attempt.noted.toRespell(mint))
               .whenComplete((found, failure) -> steps.execute(() -> onFound(found, failure, then)));
     }
   }
@@ -52,13 +58,13 @@ record OtherSpellings(
    * value only ever moves to a later place, and a reader that goes through them in order finds it.
    * The key also keeps the fields that only the other version knows.
    */
-  static Bytes placeFor(Mutation.Replace replace, Answer seen) {
+  static Bytes placeFor(Mutation.Replace replace, Answer seen, List<Row> noted) {
     if (replace.others() == null) {
       return replace.place();
     }
     var removed = new Dots();
     seen.traces().forEach(trace -> removed.addAll(Trace.dots(trace)));
-    return seen.slice().rows().stream()
+    return Stream.concat(seen.slice().rows().stream(), noted.stream())
         .filter(row -> !removed.contains(row.writer(), row.counter()))
         .map(row -> row.asWritten().place())
         .max(Comparator.naturalOrder())

@@ -2,12 +2,11 @@ package dev.troupe.state.write;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Lineage;
-import dev.troupe.state.fact.Lineage.Origin;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Stamp;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,7 @@ final class OwnValues {
   private static final int REMEMBERED = 100_000;
 
   private record Standing(
-      int shard, Dots dots, Bytes at, @Nullable Row carrying, @Nullable Stamp by, Origin origin) {}
+      int shard, Dots dots, Bytes at, @Nullable Row carrying, @Nullable Stamp by) {}
 
   private final LinkedHashMap<Spot, Standing> registers = new LinkedHashMap<>();
   private final BitSet shardsWithForgotten = new BitSet();
@@ -45,25 +44,31 @@ final class OwnValues {
     return registers.get(register) instanceof Standing standing && run.equals(standing.by);
   }
 
-  /** Where the unknown parts of the latest came from, if this run of an entity has written it. */
-  Origin origin(Spot register, Stamp run) {
-    return registers.get(register) instanceof Standing standing && run.equals(standing.by)
-        ? standing.origin
-        : Origin.NONE;
-  }
-
   /** Where the latest was written, which may be under another spelling of the register's key. */
   Bytes lastPlace(Spot register) {
     return registers.get(register) instanceof Standing standing ? standing.at : register.place();
   }
 
-  /** {@code carries} tells whether the row has fields that only another version knows. */
-  void put(
-      int shard, Spot register, Dots dots, Row row, boolean carries, @Nullable Lineage lineage) {
-    Stamp by = row.isStamped() ? Stamp.of(row) : null;
-    Origin origin = lineage == null ? Origin.NONE : lineage.origin();
+  /** An entity removes a row. If it had set that, its next {@code set} replaces nothing. */
+  void onFenced(Row row) {
+    registers.computeIfPresent(
+        new Spot(row.key(), row.place()),
+        (_, last) ->
+            row.isStamped()
+                    && Stamp.of(row).equals(last.by)
+                    && last.dots.contains(row.writer(), row.counter())
+                ? new Standing(
+                    last.shard, last.dots.without(Dots.of(List.of(row))), last.at, null, last.by)
+                : last);
+  }
+
+  /** {@code carries} tells whether the first row has fields that only another version knows. */
+  void put(int shard, Spot register, Dots dots, List<Row> values, boolean carries) {
+    Row row = values.getFirst();
+    // A second value is not remembered, so the next set has to find it at a home.
+    Stamp by = row.isStamped() && values.size() == 1 ? Stamp.of(row) : null;
     Bytes at = row.place().equals(register.place()) ? register.place() : row.place();
-    registers.putLast(register, new Standing(shard, dots, at, carries ? row : null, by, origin));
+    registers.putLast(register, new Standing(shard, dots, at, carries ? row : null, by));
     if (registers.size() > REMEMBERED) {
       shardsWithForgotten.set(registers.pollFirstEntry().getValue().shard);
     }

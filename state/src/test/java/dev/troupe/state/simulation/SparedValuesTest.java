@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.Kind;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedRegister;
@@ -237,9 +236,9 @@ class SparedValuesTest {
     }
   }
 
-  /** S45. */
+  /** S45. The role is a field that the last run knows and has emptied, just as without a cut. */
   @Test
-  void whatWasWrittenInPlaceOfANewConstantOrUnderItStands() {
+  void aNewConstantThatWasReplacedStaysOutAndWhatIsUnderOneStands() {
     Object admin = NEW.role("ADMIN");
     await(on(0).clear());
     type = "Limits";
@@ -249,10 +248,9 @@ class SparedValuesTest {
 
     heal.run();
 
-    assertHolds(NEW.make(type, "third", NEW.role("HOST"), Map.of(admin, 2)));
+    assertHolds(NEW.make(type, "third", null, Map.of(admin, 2)));
   }
 
-  /** No later row of its entity is there to take in the late row's owner, but an heir is. */
   @Test
   void theNewestOwnerOutlastsAnotherWritersSet() {
     setBeyondACut(owned("second", "alice"));
@@ -292,17 +290,12 @@ class SparedValuesTest {
     simulation.runUntil(Duration.ofSeconds(60), () -> !hasFences());
   }
 
-  /** A clear leaves no row to spare, so the set must wait for the home that it was made with. */
   @Test
   void anOwnerThatAnEarlierRunHasClearedStaysAway() {
     int next = clearBeyondACut();
-    WriteOutcome outcome = await(on(next).set(titled("third")).outcome());
+    await(on(next).set(titled("third")));
 
     heal.run();
-    if (outcome instanceof WriteOutcome.Refused) {
-      assertHolds();
-      await(on(next).set(titled("third")));
-    }
 
     assertHolds(owned("third", ""));
   }
@@ -401,9 +394,7 @@ class SparedValuesTest {
     assertHolds(owned("fresh", ""));
   }
 
-  /** The cleared value tells nothing of the entity, so the clear leaves no word for it. */
   @Test
-  @KnownBug("S22")
   void anOwnerDoesNotJoinWhatWasSetAfterAnotherWritersOverwriteAndClear() {
     setBeyondACut(owned("second", "bob"));
     cluster.author = null;
@@ -417,12 +408,46 @@ class SparedValuesTest {
     assertThat(await(on(0).readAgreed()).value()).contains(owned("fresh", ""));
   }
 
+  @Test
+  void anOwnerThatWasSetAfterTheEntitysOwnClearStandsAlone() {
+    await(on(0).clear());
+    setBeyondACut(owned("second", "alice"));
+    await(on(3).set(titled("third")));
+
+    heal.run();
+
+    assertHolds(owned("third", "alice"));
+  }
+
+  @Test
+  void anOwnerUnderAnotherVersionsKeyIsKept() {
+    await(on(0).clear());
+    Object desk = NEW.make("Desk", 7, "left");
+    await(desks(0, key).at(desk).set(owned("first", "bob")));
+    await(desks(0, key).clear());
+    cutOffFromTheHomes();
+    await(desks(0, key).at(desk).set(owned("second", "alice")));
+    cluster.author = new User(2);
+    await(desks(3, key).at(OLD.make("Desk", 7)).set(titled("third")));
+
+    heal.run();
+
+    assertThat(await(desks(0, key).readAgreed()).value())
+        .isEqualTo(Map.of(desk, Set.of(owned("third", "alice"))));
+  }
+
   /** What follows is written by the entity's second run. */
   private void setBeyondACut(Object profile) {
     setBeyondACut(0, profile);
   }
 
   private void setBeyondACut(int machine, Object profile) {
+    cutOffFromTheHomes();
+    await(on(machine).set(profile));
+    cluster.author = new User(2);
+  }
+
+  private void cutOffFromTheHomes() {
     simulation.runFor(Duration.ofSeconds(5));
     Machine[] side = WITHOUT_HOMES.stream().map(simulation::machine).toArray(Machine[]::new);
     var cut = simulation.network().isolate(side);
@@ -432,8 +457,6 @@ class SparedValuesTest {
           cut.heal();
           simulation.runFor(Duration.ofSeconds(5));
         };
-    await(on(machine).set(profile));
-    cluster.author = new User(2);
   }
 
   /** A clear needs a home, so the cut leaves it one. Returns an old machine on the other side. */
@@ -479,9 +502,13 @@ class SparedValuesTest {
   }
 
   private SharedMap<Object, SharedRegister<Object>, Set<Object>> desks(int machine) {
+    return desks(machine, "desks");
+  }
+
+  private SharedMap<Object, SharedRegister<Object>, Set<Object>> desks(int machine, String at) {
     Maker version = machine % 2 == 0 ? NEW : OLD;
     return StateCluster.state(simulation.machine(machine).node())
-        .map("desks", version.type("Desk"), Kind.register(version.type("Profile")));
+        .map(at, version.type("Desk"), Kind.register(version.type("Profile")));
   }
 
   private <T> T await(CompletableFuture<T> future) {

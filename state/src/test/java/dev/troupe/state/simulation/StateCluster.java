@@ -17,6 +17,7 @@ class StateCluster implements Scenario {
 
   final Simulation simulation;
   final Seats seats;
+  final NoteLogs notes = new NoteLogs();
   private final int copies;
 
   /** Writes are acknowledged once they are on {@code copies} disks. */
@@ -39,7 +40,8 @@ class StateCluster implements Scenario {
   public void boot(SimulatedNode node) {
     var processes = node.attach(new StandIns(node.id()));
     var storage = SimulatedStorage.of(node.machine());
-    node.attach(new StateService(node, storage, copies, codecForValues(), processes));
+    node.attach(new StateService(node, storage, copies, codecForValues(), processes))
+        .keepNotesIn(notes::of);
     seats.onBoot(node);
   }
 

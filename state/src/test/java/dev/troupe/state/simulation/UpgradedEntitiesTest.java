@@ -76,7 +76,7 @@ class UpgradedEntitiesTest {
 
   /**
    * The homes answer, but the earlier run's last value is only on stand-ins beyond the cut. The
-   * mode is a field that the last run knows and has written, so it is that run's, like the count.
+   * mode there is a new constant, for which the later value has no place.
    */
   @Test
   void fieldsThatOnlyStandInsHaveAreKeptToo() {
@@ -87,13 +87,16 @@ class UpgradedEntitiesTest {
     await(on(0).overwrite(Release.NEW.create()));
 
     cluster.author = new User(3);
-    await(on(3).set(device.withCount(2)).outcome());
+    WriteOutcome outcome = await(on(3).set(device.withCount(2)).outcome());
     heal.run();
 
-    assertThat(read(0))
-        .singleElement()
-        .returns(2, Device::count)
-        .returns(List.of("alice", "ON", "volts", "amperes", "lux"), Device::novelties);
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            WriteOutcome.Refused.class,
+            it -> assertThat(it.why()).isEqualTo(WriteOutcome.Why.UNKNOWN_PARTS));
+    assertKept(0);
+    await(on(3).set(read(3).iterator().next().withCount(2)));
+    assertKept(2);
   }
 
   private void assertKept(int count) {

@@ -154,7 +154,13 @@ class LensesTest {
     Bytes scope = place(version, path);
     long serial = mint.peek(SHARD);
     var before = new Fence.Point(by.token(), mint.writer(serial), Mint.counter(serial));
-    Lens lens = Lens.of(codec(version), scope, ROOT.length());
+    var segments = new ArrayList<Bytes>();
+    for (int end = ROOT.length();
+        end < scope.length();
+        end = Places.childToward(scope, end).length()) {
+      segments.add(Bytes.copyOf(Places.segment(scope, end)));
+    }
+    var lens = new Lens(codec(version).vocabularyOfKeys(segments), ROOT.length());
     return new Fence(SHARD, KEY, scope, by.entity(), before, lens, null).toRow(mint);
   }
 

@@ -9,6 +9,7 @@ import dev.troupe.cluster.simulation.streams.StreamScenario;
 import dev.troupe.log.simulation.LogsScenario;
 import dev.troupe.log.simulation.RemindersScenario;
 import dev.troupe.log.simulation.SavedScenario;
+import dev.troupe.log.simulation.VersionsScenario;
 import dev.troupe.names.simulation.Cycles;
 import dev.troupe.names.simulation.Handovers;
 import dev.troupe.names.simulation.NamesScenario;
@@ -69,6 +70,7 @@ final class Scenarios {
     all.put("saved", SavedScenario::new);
     all.put("notes", SavedScenario::withNotes);
     all.put("reminders", RemindersScenario::new);
+    all.put("versions", VersionsScenario::new);
     all.put("topics", TopicsScenario::new);
     return all;
   }

@@ -1,6 +1,7 @@
 package dev.troupe.names.simulation.node;
 
 import dev.troupe.cluster.Cluster;
+import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.SimulatedProcesses;
 import dev.troupe.cluster.simulation.Simulation;
@@ -12,10 +13,13 @@ import dev.troupe.names.resource.Resources;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.process.Processes;
 import dev.troupe.state.State;
+import dev.troupe.state.author.Author;
+import dev.troupe.state.author.NoteLog;
 import dev.troupe.state.service.StateService;
 import dev.troupe.state.simulation.SimulatedStorage;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** One start of a simulated node, as an application sees it. Its parts are those of a real one. */
@@ -62,6 +66,16 @@ public final class WholeNode {
   /** Shared state. */
   public State state() {
     return state.state();
+  }
+
+  /** See {@link StateService#stateWith}. */
+  public State stateWith(Codec codec) {
+    return state.stateWith(codec);
+  }
+
+  /** See {@link StateService#keepNotesIn}. */
+  public void keepNotesIn(Function<Author, NoteLog> logs) {
+    state.keepNotesIn(logs);
   }
 
   /** Names and kept processes. */

@@ -6,11 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
-import dev.troupe.state.fact.Reminder;
 import dev.troupe.state.simulation.ChangedRecords.Maker;
 import dev.troupe.state.simulation.HiddenWritesTest.User;
 import java.time.Duration;
@@ -24,7 +22,7 @@ import org.junit.jupiter.api.Test;
  * S25. An entity has added two tags on a node that was just cut off. Its next run, of a version
  * whose constructor puts tags in lower case, has removed one of them.
  */
-class RechecksTest {
+class LateSpellingsTest {
   private final Simulation simulation = new Simulation(1);
   private final TimedCluster cluster =
       new TimedCluster(simulation, 64) {
@@ -79,7 +77,7 @@ class RechecksTest {
   }
 
   @Test
-  void theRemoversNodeTakesItUpAgainAfterARestart() {
+  void aLaterRunWithdrawsTheNotesThatARestartHasLeft() {
     simulation.machine(0).kill();
     simulation.machine(0).start();
     var _ = tags(0, NEW);
@@ -88,11 +86,13 @@ class RechecksTest {
     simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(stored()).containsOnly("Tag[text=Go]");
-    simulation.runUntil(Duration.ofSeconds(60), () -> !hasReminders());
+    cluster.author = new User(3);
+    await(tags(0, NEW).add(NEW.make("Tag", "c")));
+    simulation.runUntil(Duration.ofSeconds(60), () -> !hasNotes());
   }
 
   @Test
-  void anotherNodeWithTheSameCodeTakesItOver() {
+  void itHoldsIfTheRemoversNodeStaysAway() {
     var _ = tags(4, NEW);
     simulation.machine(0).kill();
     simulation.runFor(Duration.ofSeconds(30));
@@ -137,17 +137,16 @@ class RechecksTest {
   }
 
   @Test
-  void aRemoverThatKeepsRunningErasesItsReminder() {
-    assertThat(hasReminders()).isTrue();
+  void aRemoverThatKeepsRunningWithdrawsItsNotes() {
+    assertThat(hasNotes()).isTrue();
 
     heal.run();
 
-    simulation.runUntil(Duration.ofSeconds(60), () -> !hasReminders());
+    simulation.runUntil(Duration.ofSeconds(60), () -> !hasNotes());
   }
 
   /** After the restart no node has the remover's constructor, and only that could tell. */
   @Test
-  @KnownBug("S25")
   void itHoldsAlsoIfTheRemoversNodeHasRestarted() {
     simulation.machine(0).kill();
     simulation.machine(0).start();
@@ -164,9 +163,8 @@ class RechecksTest {
     return tags.stream().map(Object::toString).toList();
   }
 
-  private boolean hasReminders() {
-    return simulation.machines().stream()
-        .anyMatch(it -> SimulatedStorage.of(it).hasRowsUnder(Reminder.keyFor("set<Tag>")));
+  private boolean hasNotes() {
+    return !cluster.notes.saved.isEmpty();
   }
 
   private SharedSet<Object> words(int machine, Maker version) {
