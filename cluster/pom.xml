@@ -8,6 +8,7 @@
   </parent>
 
   <artifactId>cluster</artifactId>
+  <name>Troupe cluster</name>
   <description>Codec, streams between nodes, remote processes and membership</description>
 
   <dependencies>

@@ -22,3 +22,20 @@ A codec would have hidden `var`s and mutable lists, and could not hold a pid. So
 So Kotlin classes write their zeros like any other value. `KotlinMessagesTest` has both ways.
 
 **Not solved.** `listOf(a, b)` and `list + x` are mutable on the JVM, and stay refused. A send shares its message and cannot swap a part for a copy.
+
+## What it costs
+
+The median call by name from a plain thread, in microseconds, with a list of strings of about 20 characters. Three nodes with TLS ran in one JVM on 8 cores of a busy machine ([the program](../experiments/message-types/Timing.java)).
+Each range is of three rounds after a warm-up.
+
+| | Local | Remote | Local, and saved |
+| --- | --- | --- | --- |
+| 3 strings: record | 45-68 | 212-256 | 1,100-1,276 |
+| protobuf | 50-59 | 237-264 | 1,099-1,342 |
+| data class | 53-58 | 252-280 | 1,222-1,495 |
+| 10,000 strings: record | 131-173 | 1,320-2,118 | 3,470-5,176 |
+| protobuf | 247-300 | 1,236-1,808 | 2,694-4,046 |
+| data class | 144-170 | 1,473-1,904 | 3,018-3,975 |
+
+Only the local send of a large protobuf message stands out. It works out its size on the wire for the mailbox, once for each message.
+That size alone would not do as a weight: a thousand small nested messages take 4 KB on the wire, and are a thousand objects. So objects are counted too, from one element of each repeated field.

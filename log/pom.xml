@@ -8,6 +8,7 @@
   </parent>
 
   <artifactId>log</artifactId>
+  <name>Troupe log</name>
   <description>A fenced log for each name, and the saved state of kept processes</description>
 
   <dependencies>

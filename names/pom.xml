@@ -8,6 +8,7 @@
   </parent>
 
   <artifactId>names</artifactId>
+  <name>Troupe names</name>
   <description>Names with one holder, and processes that the cluster keeps alive</description>
 
   <dependencies>

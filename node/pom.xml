@@ -8,6 +8,7 @@
   </parent>
 
   <artifactId>node</artifactId>
+  <name>Troupe node</name>
   <description>What an application depends on: a whole node, its configuration and its command line</description>
 
   <dependencies>

@@ -8,6 +8,7 @@
   </parent>
 
   <artifactId>process</artifactId>
+  <name>Troupe process</name>
   <description>Processes, mailboxes, links, monitors, timers and supervisors on one node</description>
 
   <dependencies>

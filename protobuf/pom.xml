@@ -8,6 +8,7 @@
   </parent>
 
   <artifactId>protobuf</artifactId>
+  <name>Troupe protobuf</name>
   <description>Lets the classes that protoc generates be messages and stored values</description>
 
   <dependencies>

@@ -8,6 +8,7 @@
   </parent>
 
   <artifactId>troupe-spring-boot-starter</artifactId>
+  <name>Troupe Spring Boot starter</name>
   <description>A node as a bean of Spring Boot 4 or 3.5, with its settings, health and metrics</description>
 
   <properties>
@@ -20,6 +21,12 @@
       <groupId>dev.troupe</groupId>
       <artifactId>node</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <!-- A later one needs newer annotations than Boot 3.5 brings. -->
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+      <version>3.1.8</version>
     </dependency>
     <dependency>
       <groupId>org.springframework.boot</groupId>

@@ -8,6 +8,7 @@
   </parent>
 
   <artifactId>state</artifactId>
+  <name>Troupe state</name>
   <description>Durable delta-CRDTs, their replication, and presence</description>
 
   <dependencies>

@@ -8,6 +8,7 @@
   </parent>
 
   <artifactId>testkit</artifactId>
+  <name>Troupe testkit</name>
   <description>Clusters of real nodes on one machine, for tests</description>
 
   <dependencies>

@@ -8,6 +8,7 @@
   </parent>
 
   <artifactId>topics</artifactId>
+  <name>Troupe topics</name>
   <description>Topics: messages that reach every subscriber once and in order, or with a gap</description>
 
   <dependencies>

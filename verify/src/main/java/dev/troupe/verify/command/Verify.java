@@ -14,7 +14,10 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "bin/verify",
     description = "Checks Troupe's promises.",
-    footer = "  deadlines  Runs the tests that limit wall-clock time; it needs a quiet machine.",
+    footer = {
+      "  deadlines  Runs the tests that limit wall-clock time; it needs a quiet machine.",
+      "  release    Builds a release, and runs its chart and the Spring Boot example."
+    },
     subcommands = {
       Faults.class,
       Simulate.class,

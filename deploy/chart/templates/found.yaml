@@ -1,0 +1,29 @@
+{{- if and .Values.found .Release.IsInstall }}
+# Not a hook: under --wait, Helm would run that only after the nodes are ready, which needs this.
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: {{ .Release.Name }}-found
+spec:
+  backoffLimit: 30
+  template:
+    spec:
+      {{- include "troupe.pod" . | nindent 6 }}
+      restartPolicy: OnFailure
+      containers:
+        - name: found
+          {{- include "troupe.container" . | nindent 10 }}
+          command:
+            - troupe
+            - found
+            - {{ quote .Values.replicas }}
+            - --url=http://{{ .Release.Name }}-0.{{ include "troupe.domain" . }}:7500
+            - --token=/etc/troupe/secrets/admin.token
+          volumeMounts:
+            - {name: secrets, mountPath: /etc/troupe/secrets, readOnly: true}
+      volumes:
+        - name: secrets
+          secret:
+            secretName: {{ include "troupe.secret" . }}
+            items: [{key: admin.token, path: admin.token}]
+{{- end }}
