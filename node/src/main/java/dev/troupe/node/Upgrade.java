@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.membership.Pulse;
+import dev.troupe.cluster.membership.Starts;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.state.upgrade.Encoding;
 import dev.troupe.state.upgrade.StoreConversion;
@@ -91,7 +92,10 @@ final class Upgrade implements AutoCloseable {
     return !isPending;
   }
 
-  /** Membership's disk, on which the first write of anything but a pulse commits the upgrade. */
+  /**
+   * Membership's disk, on which the first write of anything but a pulse or a start commits the
+   * upgrade.
+   */
   Disk committingBefore(Disk membership, Consumer<IOException> failed) {
     return new Disk() {
       @Override
@@ -101,7 +105,7 @@ final class Upgrade implements AutoCloseable {
 
       @Override
       public void write(String name, byte[] content) throws IOException {
-        if (isPending && !name.equals(Pulse.FILE)) {
+        if (isPending && !name.equals(Pulse.FILE) && !name.equals(Starts.FILE)) {
           try {
             commit();
           } catch (IOException failure) {

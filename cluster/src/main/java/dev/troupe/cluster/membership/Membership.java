@@ -66,6 +66,7 @@ public final class Membership implements Protocol<MembershipMessage>, Registrar 
   private final Agreements agreements;
   private final Heartbeats heartbeats;
   private final Pulses pulses;
+  private final Starts starts;
   private final Standing standing;
   private final Declarations declarations;
   private final Gossip gossip;
@@ -125,6 +126,7 @@ public final class Membership implements Protocol<MembershipMessage>, Registrar 
     agreements = new Agreements(host, disk, this::onAgreementsChange);
     heartbeats = new Heartbeats(host);
     pulses = new Pulses(host, disk);
+    starts = new Starts(host, disk);
     standing = new Standing(host, peers, views, handover, removed);
     declarations = new Declarations(host, peers, agreements);
     gossip = new Gossip(host, peers, agreements, heartbeats, this::report);
@@ -241,7 +243,7 @@ public final class Membership implements Protocol<MembershipMessage>, Registrar 
   @Override
   public void onStart() {
     peers.dial(settings.seeds());
-    pulses.load(() -> ballots.load(() -> agreements.load(this::onLoaded)));
+    starts.load(() -> pulses.load(() -> ballots.load(() -> agreements.load(this::onLoaded))));
   }
 
   private void onLoaded() {
@@ -386,7 +388,7 @@ public final class Membership implements Protocol<MembershipMessage>, Registrar 
       Member last = known.view().members().get(host.self().name());
       hasOldFolder =
           last != null
-              && !(predecessor.equals(Optional.of(last.id()))
+              && !((predecessor.equals(Optional.of(last.id())) || starts.include(last.id()))
                   && evidence().isAsLeftBy(last.id(), known));
       Optional<NodeId> earlier = last != null ? Optional.of(last.id()) : predecessor;
       hasWholeDisk =

@@ -10,6 +10,7 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.simulation.membership.MembershipScenario.Setup;
 import java.io.IOException;
+import java.util.HashMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +48,35 @@ class UnreadablePulseTest {
     var _ = crashAll();
 
     assertThat(startsOnAnOldFolder()).isFalse();
+  }
+
+  /** D224. */
+  @Test
+  void norDoesOneWhoseLastStartNeverSavedTheViewThatAdmittedIt() throws IOException {
+    restartAndPutBack("membership");
+
+    assertThat(startsOnAnOldFolder()).isFalse();
+  }
+
+  @Test
+  void control_oneFromBeforeItsLastStartDoes() throws IOException {
+    restartAndPutBack("membership", "starts");
+
+    assertThat(startsOnAnOldFolder()).isTrue();
+  }
+
+  private void restartAndPutBack(String... files) throws IOException {
+    var before = new HashMap<String, byte[]>();
+    for (String file : files) {
+      before.put(file, simulation.machine(0).node().disk().read(file).orElseThrow());
+    }
+    simulation.machine(0).crash();
+    simulation.machine(0).start();
+    simulation.runUntilPasses(ofSeconds(60), scenario::checkProgress);
+    Disk disk = crashAll();
+    for (String file : files) {
+      disk.write(file, before.getOrDefault(file, new byte[0]));
+    }
   }
 
   /** Returns the disk of the first. */
