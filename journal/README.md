@@ -49,6 +49,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 
 **Saved state**
 - [One log for each name](one-log-for-each-name.md): no leader, no trusted disk, and four of five after a power cut.
+- [Reminders](reminders.md): they lie in the head, and any seat has the process started.
 
 **Shared state**
 - [Storing shared state](storing-shared-state.md): a row for each writer, and removals that leave nothing.

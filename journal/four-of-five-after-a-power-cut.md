@@ -26,3 +26,6 @@ The scenario `membership` counts the restarts that go beyond the assumption in t
 
 **Review.** A separate model review found no hole in the ballots. It found that the scenario excused a restart without *any* member, and now it excuses only one without a voter.
 It also found that one more restart among the four made their shards wait, which is mended ([D61](bugs/D61-a-second-restart-after-a-power-cut-waits.md)).
+
+**On real nodes.** All five were killed at once, so no unsynced write was dropped, and four were started. They were ready after 24.5 s, and 300 saved counters, 300 sets and 300 registrations were right, as they were after the fifth had returned.
+With an empty folder on one of the four it took 28.1 s, and all were right too. Each was run once.

@@ -44,6 +44,8 @@ A retirement is written only once a shard has two ended writers without a row fo
 ## What was run
 
 `horizon` caught each of the five planted mistakes within 40 seeds. Of 4,000 fresh seeds, one failed, which found [S51](bugs/S51-a-dead-stand-in-keeps-a-write-open.md). That was before the fixes of S51, D60 and D61. A seed takes about 1.5 s of a core.
+After those, 10,000 fresh seeds showed no wrong answer, and four failed by faults of the scenario. In 7310002974 and 7310008908 the third missing disk was of a node that had left in doubt. The horizon rightly waited for `down`, which the scenario's operator gave only while a *member* was in doubt.
+That change of the operator was checked by a separate model review, by reading. In 7310006107 and 7310009930 only the homes were left, and an episode threw for want of a stand-in. All four pass with the mended scenario.
 `bin/verify state restarts` kills and starts five real nodes 200 times under load, and compares rows, heap, disk and the writers in their ledgers. It takes over half an hour on three cores.
 It was run once, before the fix of D61, on three shared cores with 200 writes a second offered to each node. These are a node's means. The check allows the last quarter 15% more than the second, and passed. The third was up to 19% above the second. No run without the horizon was made.
 
@@ -76,4 +78,6 @@ A separate model review read the horizon and the restart with four of five, and 
 - D60: three homes that were declared down were passed by the horizon, with no loss on record. Started on their disks, as `down` advises, they were set aside, and an acknowledged write was gone.
 - D61: after a power cut, a second start of one of the four left shared state unreadable until the fifth returned.
 - The scenario `membership` gave up its history beside two lost disks if any member was absent, where only an absent voter is beyond the assumption. The other changed tests are as strict, or went with their mechanism.
-- Two suspicions were not tried. A crash just after a stale store is set aside may leave no mark that it is to be salvaged. And taking stock may overtake a write that has been queued for longer than a view takes.
+- One suspicion was not tried: taking stock may overtake a write that has been queued for longer than a view takes.
+
+A later model review read the fixes of D60, D61 and W60, the counters (S61) and `@TypeName` (S62). It found no fault in them, but found that the logs lacked the like of D60 ([S223](bugs/S223-a-returning-seat-deletes-the-only-copy.md)).

@@ -103,6 +103,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S65](S65-a-build-would-take-up-a-later-ones-copy.md). A build would take up the unfinished copy of a later one
 - [S220](S220-a-crash-forgets-a-stale-store.md). A crash just after a store is set aside forgets that, and so the salvage
 - [S221](S221-lost-logs-go-unnoticed.md). The loss of three seats' logs goes unnoticed
+- [S223](S223-a-returning-seat-deletes-the-only-copy.md). A seat that was given up and comes back deletes the only copy of a save
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`
@@ -303,6 +304,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D56](D56-a-framework-cuts-the-drain-short.md). A framework that closes the node on SIGTERM cuts its drain short
 - [D60](D60-the-horizon-passes-three-given-up-disks.md). The horizon passes three disks that were given up, though they can still come back
 - [D61](D61-a-second-restart-after-a-power-cut-waits.md). After a power cut, one more restart among four of five leaves shared state unreadable
+- [D224](D224-a-crash-passes-for-a-rollback.md). A crash just after a node's admission passes for a rollback
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire

@@ -8,3 +8,5 @@
 A sweep of all keys at the start was dropped: it cannot tell a key's type without reading it.
 
 **Test.** `EarlyMembershipsTest`.
+
+On three real nodes, 50 users had the right rooms after an upgrade from `653a2c0`, and could post, leave and join. So they had from `54a85b3e`.

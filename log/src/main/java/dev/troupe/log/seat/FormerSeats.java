@@ -12,7 +12,8 @@ import java.util.Optional;
 /**
  * Deletes what this node has of the shards that it does not sit in. Nobody reads that: a seat is
  * dropped only once the others have merged. It waits all the same, since a seat that comes back
- * then has little to copy.
+ * then has little to copy. After a loss this may be the only copy, so it stays until an operator
+ * has accepted that.
  */
 public final class FormerSeats {
   private static final Duration BETWEEN_LOOKS = Duration.ofMinutes(5);
@@ -39,7 +40,7 @@ public final class FormerSeats {
 
   public void onView() {
     for (int shard = 0; shard < seats.shards(); shard++) {
-      if (seats.sitsIn(shard)) {
+      if (seats.sitsIn(shard) || seats.hasUnacceptedLoss(shard)) {
         unseated.clear(shard);
         empty.clear(shard);
       }

@@ -100,6 +100,10 @@ public final class Seats {
     return taken[shard] > 0;
   }
 
+  boolean hasUnacceptedLoss(int shard) {
+    return view != null && view.logs().lostIn(shard) > view.logs().acceptedThrough();
+  }
+
   /** Whether it has a seat in this very roster, with the store that took that seat. */
   public boolean serves(int shard, long roster) {
     return shard < shards() && taken[shard] > lostIn && rosters.get(shard).number() == roster;

@@ -224,6 +224,34 @@ class SavedStoriesTest {
     assertThat(view(asker).logs().unaccepted()).contains(view(asker).shardOf("counter/" + id));
   }
 
+  /** S223. */
+  @Test
+  void aSeatThatWasGivenUpAndComesBackKeepsTheOnlyCopyUntilTheLossIsAccepted() {
+    start(9);
+    Machine third = nonVoter();
+    String id = idWithHome(third);
+    List<Machine> homes = seats(id).subList(0, 3);
+    Machine operator = seats(id).getLast();
+    saveOnlyOnTheHomes(operator.index(), id);
+
+    third.kill();
+    for (Machine machine : homes.stream().filter(it -> it != third).toList()) {
+      machine.kill();
+      machine.emptyDisk();
+      machine.start();
+    }
+    simulation.runFor(ofSeconds(15));
+    var _ = operator.node().part(Membership.class).declareDown(third.name());
+    simulation.runFor(ofSeconds(30));
+    third.start();
+    simulation.runFor(ofMinutes(11));
+
+    assertThat(seats(id)).doesNotContain(third);
+    assertThat(third.isRunning()).isTrue();
+    assertThat(LogDisk.of(third).entry("counter/" + id, view(0).groups().size()).head().isEmpty())
+        .isFalse();
+  }
+
   @Test
   void control_twoLostStoresInEachOfTwoPowerCutsAreNoLoss() {
     start(5);

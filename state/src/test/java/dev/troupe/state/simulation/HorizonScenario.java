@@ -197,6 +197,9 @@ public final class HorizonScenario implements Scenario {
     List<String> names = view.group(view.shardOf(HorizonWorkload.KEYS.getFirst())).homes();
     List<Machine> homes = names.stream().map(simulation::machine).toList();
     List<Machine> others = machines.stream().filter(it -> !homes.contains(it)).toList();
+    if (others.isEmpty()) {
+      return; // All but the homes were removed, and have exited.
+    }
     Machine bridge = others.getFirst();
     Damage cut = simulation.network().cut(List.of(homes, others.subList(1, others.size())));
     step(between(3_000, 6_000), () -> restart(bridge, () -> {}));
