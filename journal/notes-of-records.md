@@ -40,6 +40,11 @@ The two marked tests pass with their assertions unchanged. These others changed:
 | `anOwnerThatAnEarlierRunHasClearedStaysAway` | The `set` might be refused in the cut | It must succeed |
 | Two of `RechecksTest`, and `KeyCodeTest` | Reminders go; fingerprints | Notes go; deleted |
 
+## In the simulator
+
+`versions` runs two versions on whole nodes with real logs. 150 fresh seeds were clean. It draws the cases seldom: with notes that are saved but not loaded, 1 of 12 seeds failed.
+Its first two forms caught that in 1 of 30 and 0 of 16. A lone node that is cut off cannot save a note, and so sends nothing; it takes one cut that follows another. The stories in `state` force each case, on a stand-in for the log.
+
 ## What is left
 
 Notes that a stopped node leaves stay until that process writes a record again. Notes that are lost with more disks than is promised leave only the plain fences.

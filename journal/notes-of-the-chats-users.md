@@ -19,6 +19,9 @@ A commit that could still turn up has then left a trace in every majority, and t
 The model's reader holds in three scenarios, of up to 7.3 million states. It catches three mistakes: mixed versions, an ignored promise, and a minority. It does not model the first of the two rules, nor the opening that commits a new state at once.
 The simulator's `notes` runs the real code for those.
 
+Any node may make that read, as `hasNoNotes`. It gives up where a holder would open the log. The model's reader is such a node: it holds no name, and runs beside two holders. Its scenario of five seats was run again (535,515 states), and so were the three mistakes.
+In `notes`, 60 fresh seeds had 9,457 answers of "none", all right. Planted, a read of one seat was caught in 4 of 8 seeds, and one that trusts silence in 6 of 8.
+
 A note needs only a majority of seats. With three disks, a join in a cluster of three with a dead node would stop its user's posts for 5 s and then kill it. `done` still means three disks, by the write itself.
 
 ## Decisions in the chat

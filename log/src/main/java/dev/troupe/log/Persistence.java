@@ -4,6 +4,7 @@ import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Names;
 import dev.troupe.process.Behavior;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Declares kept processes that have a {@linkplain Saved saved state}. Thread-safe. */
@@ -46,4 +47,13 @@ public interface Persistence {
       S none,
       Function<Saved<S>, ? extends Behavior<M>> factory,
       KeepAliveOptions options);
+
+  /**
+   * Asks whether a process of a kind {@linkplain #keepWithNotes with notes} has none. Any node may
+   * ask. That starts no process, disturbs none that runs, and writes nothing.
+   *
+   * @return true only if all notes that were saved before this call have been cleared. False,
+   *     within 5 s, if there are any or that is not sure; then ask the process
+   */
+  CompletableFuture<Boolean> hasNoNotes(String kind, String id);
 }

@@ -205,6 +205,11 @@ final class RunningNode implements Node {
   }
 
   @Override
+  public CompletableFuture<Boolean> hasNoNotes(String kind, String id) {
+    return parts.log.hasNoNotes(kind, id);
+  }
+
+  @Override
   public <E> Topics<E> topics(String kind, Class<E> type) {
     return parts.topics.topics(kind, type);
   }

@@ -64,6 +64,7 @@ public final class OpenLog {
   private int disks;
 
   private boolean holdsNotes;
+  private boolean onlyReads;
   private boolean isLoaded;
   private boolean isOpen;
   private boolean isClosed;
@@ -113,6 +114,14 @@ public final class OpenLog {
     holdsNotes = true;
     deadline = holder.now() + PATIENCE.toNanos();
     start(new Operation.Read(key()), 1);
+  }
+
+  /**
+   * The same for any node. It fails where {@link #read} would open the log, and so writes nothing.
+   */
+  public void peek() {
+    onlyReads = true;
+    read();
   }
 
   /** Only once it is loaded, and while no other commit is in flight. */
@@ -200,6 +209,10 @@ public final class OpenLog {
   }
 
   private void bid() {
+    if (onlyReads) {
+      fail("it may not be empty");
+      return;
+    }
     version = new Version(holder.nextBallot(), 0);
     start(new Operation.Promise(key(), version.ballot()), 1);
   }

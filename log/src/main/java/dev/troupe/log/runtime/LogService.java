@@ -99,6 +99,11 @@ public final class LogService implements Persistence, AutoCloseable {
     return keep(kind, new SavedKind<>(site, kind, codec, type, none, true), factory, options);
   }
 
+  @Override
+  public CompletableFuture<Boolean> hasNoNotes(String kind, String id) {
+    return Peek.isEmpty(site, kind + "/" + id);
+  }
+
   /** The logs of a kind with records, each kept for an {@code age} and up to so many bytes. */
   public <S> DurableKind<S> durableKind(
       String kind, Class<S> type, S initial, Duration age, long bytes) {

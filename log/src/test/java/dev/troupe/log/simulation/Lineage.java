@@ -119,6 +119,16 @@ final class Lineage {
     emptiedBy.put(replaced, id);
   }
 
+  /** A node that does not hold the name was told that its state is empty. */
+  void onPeekedEmpty(long began) {
+    Value owed = newest.lowerEntry(began).getValue();
+    check(
+        empty.stream().anyMatch(id -> value(id).descendsFrom(owed)) || owed.id == NOTHING,
+        "%s: a peek found no notes, although nothing has cleared %s",
+        name,
+        owed);
+  }
+
   /** The value that an empty state stands for now. If none fits, then that is a loss. */
   long ofEmptyState() {
     long last = newest.lastEntry().getValue().id;

@@ -9,6 +9,7 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.log.Persistence;
 import dev.troupe.log.Saved;
 import dev.troupe.log.protocol.LogSettings;
+import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.simulation.Lineage.Tenure;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
@@ -199,12 +200,28 @@ public final class SavedScenario implements Scenario {
     int id = (int) (ENTITIES * draw * draw);
     SimulatedNode node = simulation.pick(simulation.nodes());
     Kept<Order> entity = WholeNode.of(node).kept(KIND, "" + id);
+    if (holdsNotes) {
+      peek(simulation.pick(simulation.nodes()), simulation.random().nextInt(ENTITIES));
+    }
     switch (simulation.random().nextInt(20)) {
       case 0, 1 -> node.execute(() -> entity.moveTo(node.id().name()));
       case 2 -> node.execute(entity::stop);
       case 3, 4, 5, 6 -> call(node, id, simulation.pick(List.of(Deed.values())), _ -> {});
       default -> call(node, id, simulation.pick(List.of(Deed.READ, Deed.SAVE)), _ -> {});
     }
+  }
+
+  private void peek(SimulatedNode node, int id) {
+    long began = simulation.now();
+    Consumer<Boolean> judge =
+        isEmpty -> {
+          simulation.count(isEmpty ? "peeks that found no notes" : "peeks that were not sure");
+          if (isEmpty) { // A future would swallow the violation.
+            simulation.after(
+                Duration.ZERO, () -> disks.check(() -> lineages.get(id).onPeekedEmpty(began)));
+          }
+        };
+    node.execute(() -> node.part(LogService.class).hasNoNotes(KIND, "" + id).thenAccept(judge));
   }
 
   private void call(SimulatedNode node, int id, Deed deed, Consumer<Boolean> then) {
