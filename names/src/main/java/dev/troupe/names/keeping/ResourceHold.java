@@ -102,6 +102,16 @@ final class ResourceHold implements Ownership {
   }
 
   @Override
+  public void beginWrite() {
+    keeper.writes.onMade(name);
+  }
+
+  @Override
+  public void endWrite() {
+    keeper.writes.onEnded(name);
+  }
+
+  @Override
   public void onUnused() {
     keeper.site.soon(() -> ward.leaveIfUnused());
   }

@@ -26,6 +26,15 @@ public interface Ownership {
    */
   void giveUp();
 
+  /**
+   * The process has made a write that the resource has yet to finish. A move or a stop keeps the
+   * name until {@link #endWrite}, which must follow within a bounded time.
+   */
+  void beginWrite();
+
+  /** See {@link #beginWrite}. */
+  void endWrite();
+
   /** {@link Resource#needsName} may have turned false. It is asked again before the name goes. */
   void onUnused();
 }

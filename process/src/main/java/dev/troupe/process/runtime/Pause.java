@@ -39,7 +39,11 @@ public abstract class Pause {
   }
 
   final CompletionStage<?> beginInTurn() {
-    return Engine.act(this::begin);
+    return Engine.act(
+        () -> {
+          Turn.ofCaller().releaseInAnEffect();
+          return begin();
+        });
   }
 
   final void block(Process<?> process) {

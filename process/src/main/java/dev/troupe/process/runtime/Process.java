@@ -68,6 +68,7 @@ final class Process<M> extends Mortal<M> {
     endTurn();
     mine.process = null;
     mine.handling = null;
+    mine.discardStaged();
     if (end != null) {
       finish(end);
     }
@@ -308,6 +309,8 @@ final class Process<M> extends Mortal<M> {
     Pause requested = pause();
     if (requested != null) {
       mine.pausedUntil = requested.beginInTurn();
+    } else {
+      mine.releaseStaged();
     }
     return requested != null;
   }
@@ -416,11 +419,11 @@ final class Process<M> extends Mortal<M> {
 
   private @Nullable Reason partFrom(Turn mine, Reason end) {
     try {
+      if (pauses(mine)) {
+        agenda().endsAfterPause = end;
+        return null;
+      }
       if (agenda instanceof Agenda held) {
-        if (pauses(mine)) {
-          held.endsAfterPause = end;
-          return null;
-        }
         held.sayFarewell();
       }
       return end;
@@ -432,6 +435,7 @@ final class Process<M> extends Mortal<M> {
   /** Never throws, since a process whose crash cannot be reported must die all the same. */
   private Reason crashed(Turn mine, Throwable thrown) {
     try {
+      mine.discardStaged();
       if (agenda instanceof Agenda held) {
         held.cancelPause();
       }

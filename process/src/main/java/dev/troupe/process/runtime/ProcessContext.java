@@ -263,9 +263,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   private @Nullable Letter select(Predicate<Letter> matches, Duration timeout) {
     Turn turn = turn();
     Headroom.require();
-    while (process.pause() instanceof Pause requested) {
-      requested.block(process);
-    }
+    Staging.flush();
     process.reorder();
     Letter letter;
     turn.receiving = true;

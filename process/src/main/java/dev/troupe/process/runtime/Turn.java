@@ -46,6 +46,9 @@ final class Turn {
   /** Set if the turn ends in a {@link Pause}: what the next turn waits for. */
   @Nullable CompletionStage<?> pausedUntil;
 
+  /** What the running handler has staged. */
+  @Nullable Staging staging;
+
   /** Letters handled and fanned out since the turn began. */
   private int effort;
 
@@ -142,6 +145,27 @@ final class Turn {
       return effect.getAsBoolean();
     } finally {
       leave();
+    }
+  }
+
+  void releaseStaged() {
+    if (staging != null) {
+      act(this::releaseInAnEffect);
+    }
+  }
+
+  /** Between {@link #enter} and {@link #leave}. */
+  void releaseInAnEffect() {
+    if (staging instanceof Staging staged) {
+      staging = null;
+      staged.release();
+    }
+  }
+
+  void discardStaged() {
+    if (staging instanceof Staging staged) {
+      staging = null;
+      staged.discard();
     }
   }
 
