@@ -3,6 +3,7 @@
 open module dev.troupe.topics {
   requires transitive dev.troupe.process;
   requires transitive dev.troupe.names;
+  requires transitive dev.troupe.log;
   requires dev.troupe.cluster;
   requires org.slf4j;
 

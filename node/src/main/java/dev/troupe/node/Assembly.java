@@ -120,6 +120,7 @@ final class Assembly {
                 remote::view,
                 remote.codec(),
                 names,
+                () -> log,
                 settings.retention(),
                 new SecureRandom()::nextLong,
                 System::currentTimeMillis));

@@ -1,5 +1,7 @@
 package dev.troupe.node;
 
+import java.util.function.BiFunction;
+import dev.troupe.topics.Durability;
 import dev.troupe.cluster.Cluster;
 import dev.troupe.log.Saved;
 import dev.troupe.names.KeepAlive;
@@ -222,6 +224,33 @@ final class RunningNode implements Node {
       KeepAliveOptions options,
       Numbering numbering) {
     return parts.topics.entityTopics(kind, type, factory, options, numbering);
+  }
+
+  @Override
+  public <E> Topics<E> durableTopics(String kind, Class<E> type, Durability durability) {
+    return parts.topics.durableTopics(kind, type, durability);
+  }
+
+  @Override
+  public <M, E> EntityTopics<M, E> durableTopics(
+      String kind,
+      Class<E> type,
+      Function<Publisher<E>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options,
+      Durability durability) {
+    return parts.topics.durableTopics(kind, type, factory, options, durability);
+  }
+
+  @Override
+  public <M, E, S> EntityTopics<M, E> durableTopics(
+      String kind,
+      Class<E> type,
+      Class<S> stateType,
+      S initial,
+      BiFunction<Saved<S>, Publisher<E>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options,
+      Durability durability) {
+    return parts.topics.durableTopics(kind, type, stateType, initial, factory, options, durability);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.troupe.topics;
 
+import java.util.function.BiFunction;
+import dev.troupe.log.Saved;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Names;
 import dev.troupe.process.Behavior;
@@ -41,4 +43,33 @@ public interface PubSub {
       KeepAliveOptions options) {
     return entityTopics(kind, type, factory, options, Numbering.FROM_ONE);
   }
+
+  /**
+   * Like {@link #topics}, but a message is accepted and delivered only once it is on disk. Positions
+   * and keys outlive the owner's node, and a restart of all.
+   */
+  <E> Topics<E> durableTopics(String kind, Class<E> type, Durability durability);
+
+  /** Like {@link #entityTopics}, with topics that are durable in the same way. */
+  <M, E> EntityTopics<M, E> durableTopics(
+      String kind,
+      Class<E> type,
+      Function<Publisher<E>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options,
+      Durability durability);
+
+  /**
+   * The same for entities that have a {@linkplain Saved saved state} too. What one handler saves
+   * and publishes is written together when it returns, and not at all if it throws.
+   *
+   * @param initial the state of an id that has saved none
+   */
+  <M, E, S> EntityTopics<M, E> durableTopics(
+      String kind,
+      Class<E> type,
+      Class<S> stateType,
+      S initial,
+      BiFunction<Saved<S>, Publisher<E>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options,
+      Durability durability);
 }

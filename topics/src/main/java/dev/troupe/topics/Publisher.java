@@ -1,15 +1,21 @@
 package dev.troupe.topics;
 
+import java.util.concurrent.CompletableFuture;
 import dev.troupe.process.InvalidMessageException;
 
-/** An entity's own end of its topic. Use it inside the entity's handlers. */
+/**
+ * An entity's own end of its topic. Use it inside the entity's handlers.
+ *
+ * <p>A {@linkplain PubSub#durableTopics durable} topic sends a message and its receipt only once it
+ * is on disk. Until then the position that {@code publish} has returned may yet go to another.
+ */
 public interface Publisher<E> {
   /** The id of the entity and its topic. */
   String id();
 
   /**
    * Gives a message the next position, retains it, and sends it once to each subscribing node. It
-   * never waits, and is never refused.
+   * is never refused, and waits only while 32 MiB of a durable topic are on their way to disk.
    *
    * @throws InvalidMessageException if the message cannot be encoded, or is too large
    */
@@ -31,4 +37,14 @@ public interface Publisher<E> {
    * that one's position.
    */
   void reject(Ticket ticket, String why);
+
+  /**
+   * Completes once all that has been published so far is on disk, with the position of the newest.
+   * Such futures complete in the order in which they were made. That is at once if the topic is not
+   * {@linkplain PubSub#durableTopics durable}.
+   *
+   * @return fails with {@link TopicUnavailableException} if the topic leaves this node first, and
+   *     then those messages may or may not be kept
+   */
+  CompletableFuture<Position> whenDurable();
 }

@@ -1,5 +1,6 @@
 package dev.troupe.topics;
 
+import org.jspecify.annotations.Nullable;
 import dev.troupe.process.Pid;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -35,6 +36,19 @@ public interface Subscribable<E> {
    * @return fails with {@link TopicUnavailableException} within 5 s if the owner is out of reach
    */
   CompletableFuture<Position> head();
+
+  /**
+   * The newest of the retained messages before a position.
+   *
+   * @param before null for the newest of all
+   * @param count the most to return, up to {@link History#MAX_MESSAGES}
+   * @param joinedAt if not null, nothing is returned that was published up to it; see {@link
+   *     From#notBefore}
+   * @return fails with {@link TopicUnavailableException} within 10 s if the owner or the disks are
+   *     out of reach or too busy, or the topic is moving
+   */
+  CompletableFuture<History<E>> history(
+      @Nullable Position before, int count, @Nullable Position joinedAt);
 
   /**
    * Asks the subscribing nodes who has a subscription or a feed just now. Nothing is stored for

@@ -27,4 +27,14 @@ public interface TopicKind<E> {
    * complete}, until the result is cancelled or the process ends.
    */
   Subscription expect(Pid<?> process);
+
+  /**
+   * Passes every message of this kind's topics to an exporter, at least once. Call it on every node
+   * that declares the kind: each exports the topics that it owns. How far a topic has been exported
+   * is stored with it, so an exporter that is added later begins with all that is retained.
+   *
+   * @throws IllegalStateException if the kind is not {@linkplain PubSub#durableTopics durable}, or
+   *     has an exporter on this node
+   */
+  void export(Exporter<E> exporter);
 }

@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
  * that passes for another's. By chance, one post in 70 million million does so in the fullest
  * topic.
  */
-final class KeyHash {
+public final class KeyHash {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final int CHARACTERS_A_WORD = Long.SIZE / Character.SIZE;
 
   private KeyHash() {}
 
-  static long of(@Nullable Key key, long seed) {
+  public static long of(@Nullable Key key, long seed) {
     if (key == null) {
       return Index.NO_KEY;
     }

@@ -1,5 +1,8 @@
 package dev.troupe.topics.log;
 
+import java.util.List;
+import java.nio.ByteBuffer;
+import dev.troupe.log.runtime.LogRecord;
 import dev.troupe.process.Bytes;
 import dev.troupe.topics.Position;
 
@@ -21,5 +24,19 @@ public record LogHeader(Position head, long keySeed, Bytes rows, int retained, l
     if (retained < 0 || retained > rows.length() / ROW_BYTES) {
       throw new IllegalArgumentException("A log retains more messages than it has rows");
     }
+  }
+
+  /** For a log that has only the keys of these records, oldest first, each for so many nanoseconds. */
+  public static LogHeader ofKeys(Position head, long keySeed, List<LogRecord> keyed, long lasts) {
+    long oldest = keyed.isEmpty() ? head.offset() + 1 : keyed.getFirst().offset();
+    long first = Math.max(oldest, head.offset() + 1 - TopicLog.MOST_KEYS);
+    var rows = ByteBuffer.allocate((int) (head.offset() + 1 - first) * ROW_BYTES);
+    for (LogRecord record : keyed) {
+      if (record.offset() >= first) {
+        rows.position((int) (record.offset() - first) * ROW_BYTES);
+        rows.putLong(record.key()).putInt((int) (lasts / 1_000_000));
+      }
+    }
+    return new LogHeader(head, keySeed, Bytes.copyOf(rows.array()), 0, head.offset());
   }
 }

@@ -23,7 +23,11 @@ public final class TopicLog {
    *
    * @param after the offset before the first
    */
-  public record Slice(long after, List<Bytes> messages) {}
+  public record Slice(long after, List<Bytes> messages) {
+    public Extent extent() {
+      return new Extent(after, messages.size(), messages.stream().mapToInt(Bytes::length).sum());
+    }
+  }
 
   /**
    * What a {@link Slice} would hold if it were read now.
@@ -34,6 +38,9 @@ public final class TopicLog {
 
   /** This bounds the header, which a move sends in one piece. */
   private static final int MOST_MESSAGES = 1 << 19;
+
+  /** So many of the newest are kept when the index is full. */
+  static final int MOST_KEYS = MOST_MESSAGES * 3 / 4;
 
   /** A key is known for so long even if its message is evicted, since a retry may still come. */
   private static final long KEY_OUTLASTS_EVICTION = Duration.ofSeconds(15).toNanos();
@@ -122,8 +129,8 @@ public final class TopicLog {
   public Position append(@Nullable Key key, byte[] bytes, int offset, int length, long now) {
     if (index.isFull()) {
       dropEvicted(now);
-      raiseFloor(head - MOST_MESSAGES * 3 / 4);
-      keyFloor = Math.max(keyFloor, head - MOST_MESSAGES * 3 / 4);
+      raiseFloor(head - MOST_KEYS);
+      keyFloor = Math.max(keyFloor, head - MOST_KEYS);
       forgetKeys(now);
       reindex((int) Math.min(MOST_MESSAGES, (head - keyFloor) * 3 / 2 + 2));
     }

@@ -1,5 +1,6 @@
 package dev.troupe.topics.owner;
 
+import dev.troupe.topics.log.TopicLog;
 import dev.troupe.process.NodeId;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.wire.Link;
@@ -21,11 +22,14 @@ final class Attachments {
     final long number;
     boolean paused;
 
-    /** Whether its fetch has a place in one of the link's lines. */
+    /** Whether its fetch has a place in one of the link's lines, or waits for a disk. */
     boolean isInLine;
 
     /** A fetch that has yet to be answered. */
     @Nullable Position fetch;
+
+    /** That fetch's page, if it has had to be read from disk. */
+    TopicLog.@Nullable Slice fromDisk;
 
     /** Whether live work waits for that fetch's page. */
     boolean isUrgent;

@@ -1,5 +1,11 @@
 package dev.troupe.topics.owner;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
+import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.runtime.Staging;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.time.Clock;
@@ -20,16 +26,23 @@ final class EntityPublisher<E> implements Publisher<E> {
   /** Refusing is far cheaper than a fan-out, so the entity's mailbox stays well below its bound. */
   static final int MOST_BACKLOG = 2000;
 
+  /** An entity that publishes unasked waits while so much is on its way to disk. */
+  private static final long MOST_PENDING_BYTES = 32 << 20;
+
   private final OwnedTopic topic;
+  private final Outlet outlet;
+  private final Engine engine;
   private final Codec codec;
   private final Submissions submissions;
   private final Clock clock;
 
-  EntityPublisher(OwnedTopic topic, Codec codec, Submissions submissions, Clock clock) {
+  EntityPublisher(OwnedTopic topic, Outlet outlet, OwnedKind.Parts parts) {
     this.topic = topic;
-    this.codec = codec;
-    this.submissions = submissions;
-    this.clock = clock;
+    this.outlet = outlet;
+    engine = parts.engine();
+    codec = parts.codec();
+    submissions = parts.submissions();
+    clock = engine.clock();
   }
 
   @Override
@@ -39,6 +52,9 @@ final class EntityPublisher<E> implements Publisher<E> {
 
   @Override
   public Position publish(E message) {
+    if (topic.durable() instanceof DurableLog log && log.pendingBytes() > MOST_PENDING_BYTES) {
+      awaitPending();
+    }
     return append(null, message, clock.now());
   }
 
@@ -55,34 +71,108 @@ final class EntityPublisher<E> implements Publisher<E> {
     } else {
       receipt = new Receipt.Accepted(append(ticket.key(), message, now), false);
     }
-    submissions.answer(ticket, receipt);
+    answer(ticket, receipt);
     return receipt;
   }
 
   @Override
   public void reject(Ticket ticket, String why) {
     Objects.requireNonNull(why, "why");
-    submissions.answer(
+    answer(
         ticket,
         findEarlier(ticket, clock.now()) instanceof Position first
             ? new Receipt.Accepted(first, true)
             : new Receipt.Rejected(why));
   }
 
+  @Override
+  public CompletableFuture<Position> whenDurable() {
+    if (topic.durable() == null) {
+      return CompletableFuture.completedFuture(act(topic::lastPublished));
+    }
+    return whenDurable(outlet, outlet == topic ? new CompletableFuture<>() : new Flushing<>());
+  }
+
+  /** A rejection waits too, since it may rest on what is staged or pending. */
+  private void answer(Ticket ticket, Receipt receipt) {
+    if (topic.durable() == null || receipt instanceof Receipt.Overloaded) {
+      submissions.answer(ticket, receipt);
+    } else {
+      var onDisk = new CompletableFuture<Position>();
+      var _ = onDisk.thenRun(() -> submissions.answer(ticket, receipt));
+      var _ = whenDurable(outlet, onDisk);
+    }
+  }
+
   /** The position of the message that has the ticket's key, if the key is known. */
   private @Nullable Position findEarlier(Ticket ticket, long now) {
     return ticket.key() instanceof Key key
-        ? act(() -> Optional.ofNullable(topic.find(key, now))).orElse(null)
+        ? act(() -> Optional.ofNullable(outlet.find(key, now))).orElse(null)
         : null;
   }
 
   private Position append(@Nullable Key key, E message, long now) {
     var frame = new Frame(key, message, codec);
-    return act(() -> topic.publish(key, frame, now));
+    return act(
+        () -> {
+          Position position = outlet.publish(key, frame, now);
+          if (outlet == topic) {
+            topic.commit();
+          }
+          return position;
+        });
+  }
+
+  private void awaitPending() {
+    var over = new Wait();
+    var _ = whenDurable(topic, new CompletableFuture<>()).whenComplete((_, _) -> over.open());
+    engine.await(over, Long.MAX_VALUE / 4); // A commit that takes too long ends this process.
+  }
+
+  private static CompletableFuture<Position> whenDurable(
+      Outlet outlet, CompletableFuture<Position> future) {
+    return act(
+        () -> {
+          outlet.whenDurable(future);
+          return future;
+        });
   }
 
   /** Like a send, this is refused to an entity that has been killed or has lost its lease. */
   private static <T> T act(Supplier<T> effect) {
     return Engine.actWith(Void.class, _ -> effect.get());
+  }
+
+  /** A handler that waited for what it has staged would wait for ever. */
+  private static final class Flushing<T> extends CompletableFuture<T> {
+    @Override
+    public <U> CompletableFuture<U> newIncompleteFuture() {
+      return new Flushing<>();
+    }
+
+    @Override
+    public T join() {
+      flush();
+      return super.join();
+    }
+
+    @Override
+    public T get() throws InterruptedException, ExecutionException {
+      flush();
+      return super.get();
+    }
+
+    @Override
+    public T get(long timeout, TimeUnit unit)
+        throws InterruptedException, ExecutionException, TimeoutException {
+      flush();
+      return super.get(timeout, unit);
+    }
+
+    private void flush() {
+      if (!isDone()) {
+        Staging.flush();
+      }
+    }
   }
 }

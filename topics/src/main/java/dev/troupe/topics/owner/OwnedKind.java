@@ -1,5 +1,13 @@
 package dev.troupe.topics.owner;
 
+import java.util.function.Consumer;
+import java.util.function.BiFunction;
+import java.util.Objects;
+import dev.troupe.process.WorkClass;
+import dev.troupe.topics.wire.Question;
+import dev.troupe.topics.Exporter;
+import dev.troupe.log.runtime.DurableKind;
+import dev.troupe.log.Saved;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.names.resource.Ownership;
 import dev.troupe.names.resource.Release;
@@ -46,8 +54,14 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
   private final Map<String, OwnedTopic> byId = new ConcurrentHashMap<>();
   private final SealedLogs sealedLogs;
   private final Heirs heirs;
+  private final Histories histories = new Histories();
+  private final Exports exports;
+  private final @Nullable DurableKind<?> logs;
 
-  public OwnedKind(String kind, Numbering numbering, Parts parts) {
+  /** The topics are durable if it has {@code logs}. */
+  public OwnedKind(String kind, Numbering numbering, @Nullable DurableKind<?> logs, Parts parts) {
+    this.logs = logs;
+    exports = new Exports(kind, parts);
     this.kind = kind;
     this.numbering = numbering;
     this.parts = parts;
@@ -60,14 +74,39 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
 
   /** For a new run of a topic's entity. */
   public <E> Publisher<E> publisher(OwnedTopic topic) {
-    return new EntityPublisher<>(topic, parts.codec(), parts.submissions(), clock());
+    return new EntityPublisher<>(topic, topic, parts);
+  }
+
+  /** Makes a run of an entity that has a saved state too, in the same {@code logs}. */
+  public <S, E, B> B withSaved(
+      OwnedTopic topic, DurableKind<S> logs, BiFunction<Saved<S>, Publisher<E>, B> factory) {
+    Saved<S> saved = logs.saved(Objects.requireNonNull(topic.durable()).held());
+    var outlet = new StagedOutlet(topic, parts.engine());
+    return factory.apply(saved, new EntityPublisher<>(topic, outlet, parts));
+  }
+
+  public void export(Class<?> type, Exporter<Object> exporter) {
+    exports.start(type, exporter);
+    byId.values().forEach(exports::onNews);
   }
 
   @Override
   public OwnedTopic onHeld(Ownership ownership, @Nullable NodeId previous) {
-    var topic = new OwnedTopic(this, ownership);
+    DurableLog durable = logs == null ? null : new DurableLog(logs, parts, ownership, exports);
+    var topic = new OwnedTopic(this, ownership, durable);
+    if (durable != null) {
+      durable.open(topic, startOfAnEpoch());
+    }
     byId.put(ownership.id(), topic);
     heirs.forget(ownership.id());
+    if (durable == null) {
+      succeed(topic, ownership, previous);
+    }
+    return topic;
+  }
+
+  /** Goes on with the log in the memory of the previous owner, if that can be had. */
+  private void succeed(OwnedTopic topic, Ownership ownership, @Nullable NodeId previous) {
     TopicLog own = sealedLogs.takeBack(ownership.id());
     if (parts.engine().id().equals(previous)) {
       topic.open(own != null ? own : newEpoch());
@@ -76,7 +115,6 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
     } else {
       topic.open(newEpoch());
     }
-    return topic;
   }
 
   @Override
@@ -85,7 +123,9 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
       heirs.put(topic.id(), heir);
     }
     byId.remove(topic.id(), topic);
-    if (log != null && !(release instanceof Release.Unused)) {
+    if (logs != null) {
+      exports.forget(topic);
+    } else if (log != null && !(release instanceof Release.Unused)) {
       sealedLogs.add(topic.id(), log, topic.subscribingNodes(), release instanceof Release.Moved);
     }
   }
@@ -114,6 +154,15 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
 
   public void onCopied(String id, long epoch) {
     sealedLogs.onCopied(id, epoch);
+  }
+
+  public void readHistory(Question.Earlier question, Consumer<Answer> reply) {
+    if (byId.get(question.topic().id()) instanceof OwnedTopic topic) {
+      // Not on the network's thread, and behind live work.
+      parts.engine().execute(WorkClass.RECOVERY, () -> histories.answer(topic, question, reply));
+    } else {
+      reply.accept(new Answer.Unknown());
+    }
   }
 
   public Answer attachedNodes(String id) {
@@ -164,12 +213,15 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
     }
   }
 
+  private long startOfAnEpoch() {
+    return switch (numbering) {
+      case FROM_ONE -> 0;
+      case FROM_TIME_OF_DAY -> parts.links().time().micros();
+    };
+  }
+
   private TopicLog newEpoch() {
-    long start =
-        switch (numbering) {
-          case FROM_ONE -> 0;
-          case FROM_TIME_OF_DAY -> parts.links().time().micros();
-        };
+    long start = startOfAnEpoch();
     return new TopicLog(
         parts.store(), new Position(parts.random().getAsLong(), start), parts.random().getAsLong());
   }

@@ -1,5 +1,8 @@
 package dev.troupe.topics.owner;
 
+import dev.troupe.topics.TopicUnavailableException;
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.names.resource.Ownership;
 import dev.troupe.names.resource.Release;
@@ -32,9 +35,10 @@ import org.jspecify.annotations.Nullable;
  * has one order, since it is sent under the lock.
  *
  * <p>It has no log at first, while it waits for its predecessor's header, and none after it is
- * sealed.
+ * sealed. A durable topic has a {@link DurableLog} too, of which the log in memory is the newest
+ * part.
  */
-public final class OwnedTopic implements Resource {
+public final class OwnedTopic implements Resource, Outlet {
   /** What the topics of one kind share. */
   interface Surroundings {
     String kind();
@@ -50,6 +54,14 @@ public final class OwnedTopic implements Resource {
     void onReleased(OwnedTopic topic, @Nullable TopicLog log, Release release);
   }
 
+  /** The offsets above {@code after}, up to the head. */
+  record Span(long after, Position head) {
+    /** Any other epoch has ended before this span. */
+    long endOf(long epoch) {
+      return epoch == head.epoch() ? head.offset() : after;
+    }
+  }
+
   /** A relay's look-up of the owner may stand in line for a minute. */
   private static final long SETTLES_WITHIN = Duration.ofSeconds(70).toNanos();
 
@@ -61,6 +73,7 @@ public final class OwnedTopic implements Resource {
   private final BriefLock lock = new BriefLock();
   private final Attachments attachments = new Attachments();
   private final long heldSince;
+  private final @Nullable DurableLog durable;
   private @Nullable TopicLog log;
 
   /** An epoch that a relay was in before it attached here. Unless it is the log's, it has ended. */
@@ -75,7 +88,8 @@ public final class OwnedTopic implements Resource {
   private long lastUsed;
   private boolean reportedUnused;
 
-  OwnedTopic(Surroundings surroundings, Ownership ownership) {
+  OwnedTopic(Surroundings surroundings, Ownership ownership, @Nullable DurableLog durable) {
+    this.durable = durable;
     this.surroundings = surroundings;
     this.ownership = ownership;
     id = ownership.id();
@@ -91,21 +105,34 @@ public final class OwnedTopic implements Resource {
     return new TopicName(surroundings.kind(), id());
   }
 
-  /** Begins to serve. Returns false if the name has been lost meanwhile. */
-  boolean open(TopicLog first) {
-    boolean opened =
-        lock.get(
+  @Nullable DurableLog durable() {
+    return durable;
+  }
+
+  void underLock(Runnable action) {
+    lock.run(action);
+  }
+
+  /** Begins to serve, and lets the entity run. */
+  void open(TopicLog first) {
+    if (serve(first)) {
+      ownership.onReady();
+    }
+  }
+
+  /** Serves subscribers from this log. Returns false if the name has been lost meanwhile. */
+  boolean serve(TopicLog first) {
+    return lock.get(
             () -> {
               if (!isSealed) {
+                boolean isFirst = log == null;
                 log = first;
+                if (isFirst) {
                 Arrays.stream(attachments.all()).forEach(each -> sendHead(each, first));
+                }
               }
               return !isSealed;
             });
-    if (opened) {
-      ownership.onReady();
-    }
-    return opened;
   }
 
   /** The offset that is to be copied from the predecessor next, or 0 if none is. */
@@ -123,11 +150,12 @@ public final class OwnedTopic implements Resource {
         });
   }
 
-  /** The position of the message with this key, if the key is known. */
-  @Nullable Position find(Key key, long now) {
+  @Override
+  public @Nullable Position find(Key key, long now) {
     lock.lock();
     try {
-      return openLog().find(key, now);
+      Position position = openLog().find(key, now);
+      return position == null && durable != null ? durable.findPending(key) : position;
     } finally {
       lock.unlock();
     }
@@ -137,7 +165,7 @@ public final class OwnedTopic implements Resource {
   Receipt.@Nullable Overloaded refusal(long now) {
     lock.lock();
     try {
-      if (attachments.areMostlyPaused()) {
+      if (attachments.areMostlyPaused() || (durable != null && durable.held().isOverloaded())) {
         return new Receipt.Overloaded();
       }
       if (pace == null && ++requests >= Pace.FIRST_REQUESTS) {
@@ -149,23 +177,93 @@ public final class OwnedTopic implements Resource {
     }
   }
 
-  Position publish(@Nullable Key key, Frame frame, long now) {
+  /** A durable topic only stages it, until {@link #commit}. */
+  @Override
+  public Position publish(@Nullable Key key, Frame frame, long now) {
     lock.lock();
     try {
-      Position position =
-          openLog().append(key, frame.bytes(), Frame.HEADER_BYTES, frame.entryLength(), now);
-      frame.setPosition(id(), position);
-      onUsed(now);
-      for (Attachment attachment : attachments.all()) {
-        if (!attachment.paused && !attachment.link.offer(attachment.number, frame)) {
-          pause(attachment);
-          attachment.link.whenClear(Lane.LIVE, () -> lock.run(() -> resume(attachment)));
-        }
-      }
-      return position;
+      var _ = openLog();
+      return durable == null ? deliver(key, frame, now) : durable.append(key, frame);
     } finally {
       lock.unlock();
     }
+  }
+
+  void commit() {
+    if (durable != null) {
+      durable.held().release();
+    }
+  }
+
+  /** Under the lock: gives a message the next position, and sends it to the relays. */
+  Position deliver(@Nullable Key key, Frame frame, long now) {
+    Position position =
+        openLog().append(key, frame.bytes(), Frame.HEADER_BYTES, frame.entryLength(), now);
+    frame.setPosition(id(), position);
+    onUsed(now);
+    for (Attachment attachment : attachments.all()) {
+      if (!attachment.paused && !attachment.link.offer(attachment.number, frame)) {
+        pause(attachment);
+        attachment.link.whenClear(Lane.LIVE, () -> lock.run(() -> resume(attachment)));
+      }
+    }
+    return position;
+  }
+
+  /** In a durable topic that may be beyond the head. */
+  Position lastPublished() {
+    return lock.get(
+        () -> {
+          Position head = openLog().head();
+          return durable == null ? head : durable.last();
+        });
+  }
+
+  @Override
+  public void whenDurable(CompletableFuture<Position> future) {
+    lock.run(
+        () -> {
+          var _ = openLog();
+          Objects.requireNonNull(durable).whenDurable(future);
+        });
+  }
+
+  /** What may be retained of the present epoch. Null unless the head can be trusted. */
+  @Nullable Span span() {
+    return lock.get(
+        () -> log != null && ownership.isValid() ? new Span(floorOf(log), log.head()) : null);
+  }
+
+  /** Null if there is nothing to export. */
+  @Nullable Span unexported() {
+    return lock.get(
+        () ->
+            log != null && durable != null && durable.exported() < log.head().offset()
+                ? new Span(durable.exported(), log.head())
+                : null);
+  }
+
+  void onExported(long through) {
+    lock.run(
+        () -> {
+          if (log != null && durable != null) {
+            durable.onExported(through);
+          }
+        });
+  }
+
+  /**
+   * Consecutive messages up to {@code through} at most, which is not beyond the head. They begin
+   * later than asked if the first are retained no longer.
+   */
+  CompletableFuture<TopicLog.Slice> read(long after, long through, int enoughBytes) {
+    TopicLog.Slice inMemory = lock.get(() -> readMemory(after, through, enoughBytes));
+    if (inMemory == null) {
+      return CompletableFuture.failedFuture(new TopicUnavailableException(name() + " is moving"));
+    }
+    return durable != null && inMemory.after() > after
+        ? durable.read(after, through, enoughBytes)
+        : CompletableFuture.completedFuture(inMemory);
   }
 
   void onMessage(Link from, TopicMessage.ToOwner message) {
@@ -237,6 +335,9 @@ public final class OwnedTopic implements Resource {
               isSealed = true;
               expected = attachedOrExpected();
               log = null;
+              if (durable != null) {
+                durable.close(release);
+              }
               for (Attachment attachment : attachments.all()) {
                 attachment.link.send(new TopicMessage.Ended(attachment.number, heir, lost));
               }
@@ -286,6 +387,7 @@ public final class OwnedTopic implements Resource {
       case TopicMessage.Pause _ when known != null -> pause(known);
       case TopicMessage.Fetch fetch when known != null -> {
         known.fetch = fetch.after();
+        known.fromDisk = null;
         known.isUrgent = fetch.isUrgent();
         known.enoughBytes = fetch.enoughBytes();
         if (!known.isInLine) {
@@ -312,8 +414,23 @@ public final class OwnedTopic implements Resource {
 
   private void sendHead(Attachment attachment, TopicLog log) {
     var succession =
-        hasEnded(earlierEpoch) ? new Update.Succession(earlierEpoch, log.floor()) : null;
+        hasEnded(earlierEpoch) ? new Update.Succession(earlierEpoch, floorOf(log)) : null;
     attachment.link.send(new TopicMessage.Head(attachment.number, log.head(), succession));
+  }
+
+  /** No message of the epoch up to this offset is retained. */
+  private long floorOf(TopicLog log) {
+    return durable == null ? log.floor() : durable.began();
+  }
+
+  private TopicLog.@Nullable Slice readMemory(long after, long through, int enoughBytes) {
+    if (log == null
+        || !(log.extentAfter(new Position(log.head().epoch(), after), enoughBytes)
+            instanceof TopicLog.Extent extent)) {
+      return null;
+    }
+    long from = Math.min(extent.after(), through);
+    return log.read(new TopicLog.Extent(from, (int) Math.min(extent.count(), through - from), 0));
   }
 
   /** For an epoch that a relay has seen. While there is no log yet, any may have ended. */
@@ -338,10 +455,15 @@ public final class OwnedTopic implements Resource {
         || attachments.find(link, attachment.number) == null) {
       return 0;
     }
-    TopicLog.Extent extent = measure(open, attachment.fetch, attachment.enoughBytes);
+    TopicLog.Extent extent =
+        attachment.fromDisk instanceof TopicLog.Slice read
+            ? read.extent()
+            : measure(open, attachment.fetch, attachment.enoughBytes);
     if (extent == null) {
-      attachment.fetch = null;
-      link.send(new TopicMessage.NotYet(attachment.number));
+      putOff(attachment);
+      return 0;
+    }
+    if (attachment.fromDisk == null && turnsToDisk(attachment, attachment.fetch, open, extent)) {
       return 0;
     }
     boolean reachesHead =
@@ -367,10 +489,44 @@ public final class OwnedTopic implements Resource {
     return 0;
   }
 
+  private static void putOff(Attachment attachment) {
+    attachment.fetch = null;
+    attachment.link.send(new TopicMessage.NotYet(attachment.number));
+  }
+
+  /** Begins to read what a fetch needs before the messages in memory, if it may be on disk. */
+  private boolean turnsToDisk(
+      Attachment attachment, Position asked, TopicLog log, TopicLog.Extent inMemory) {
+    if (durable == null || asked.equals(TopicMessage.Fetch.HEAD_ONLY)) {
+      return false;
+    }
+    Position head = log.head();
+    boolean isValid = asked.epoch() == head.epoch() && asked.offset() <= head.offset();
+    long after = Math.max(durable.began(), isValid ? asked.offset() : 0);
+    if (after >= inMemory.after()) {
+      return false;
+    }
+    attachment.isInLine = true;
+    int bytes = Math.clamp(attachment.enoughBytes, 1, TopicLog.LARGEST_PAGE);
+    durable.read(
+        after, inMemory.after(), bytes, slice -> lock.run(() -> onRead(attachment, asked, slice)));
+    return true;
+  }
+
+  private void onRead(Attachment attachment, Position asked, TopicLog.@Nullable Slice slice) {
+    if (asked.equals(attachment.fetch)) {
+      attachment.fromDisk = slice;
+      if (slice == null) {
+        putOff(attachment);
+      }
+    }
+    onTurn(attachment, null);
+  }
+
   /**
    * If the lease has run out meanwhile, the head cannot be trusted, and the relay must ask anew.
    */
-  private int onTurn(Attachment attachment, Link.Line line) {
+  private int onTurn(Attachment attachment, Link.@Nullable Line line) {
     attachment.isInLine = false;
     if (!isSealed && !ownership.isValid()) {
       detachIf(each -> each == attachment);
@@ -389,11 +545,13 @@ public final class OwnedTopic implements Resource {
       Attachment attachment, Lane lane, TopicLog log, TopicLog.Extent extent) {
     Position head = log.head();
     var after = new Position(head.epoch(), extent.after());
+    TopicLog.Slice slice = attachment.fromDisk != null ? attachment.fromDisk : log.read(extent);
     attachment.fetch = null;
+    attachment.fromDisk = null;
     attachment.link.send(
         lane,
         new TopicMessage.Page(
-            attachment.number, after, head.offset(), log.read(extent).messages()));
+            attachment.number, after, head.offset(), slice.messages()));
   }
 
   private void detachIf(Predicate<Attachment> gone) {
@@ -413,6 +571,7 @@ public final class OwnedTopic implements Resource {
    */
   private boolean isInUse() {
     return !attachments.isEmpty()
+        || (durable != null && log != null && durable.hasWorkLeft())
         || surroundings.clock().now() - lastUsed
             < Math.max(KEPT_AT_LEAST, surroundings.retention());
   }

@@ -1,5 +1,9 @@
 package dev.troupe.topics.runtime;
 
+import java.util.function.Consumer;
+import dev.troupe.topics.wire.Question;
+import dev.troupe.topics.Exporter;
+import dev.troupe.topics.History;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.Kept;
 import dev.troupe.process.Pid;
@@ -31,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("unchecked") // Below this, messages are untyped. Decoding checks their class.
 record DeclaredTopics<M, E>(
     KeepAlive<M> entities,
+    Class<E> type,
+    Consumer<Exporter<Object>> exports,
     RelayKind relays,
     OwnedKind.Parts parts,
     OpenRequests requests,
@@ -51,6 +57,11 @@ record DeclaredTopics<M, E>(
   @Override
   public Subscription expect(Pid<?> process) {
     return relays.expect(process);
+  }
+
+  @Override
+  public void export(Exporter<E> exporter) {
+    exports.accept((Exporter<Object>) Objects.requireNonNull(exporter, "exporter"));
   }
 
   /** The same object, since subscribers that share it share their messages. */
@@ -79,6 +90,20 @@ record DeclaredTopics<M, E>(
     @Override
     public CompletableFuture<Position> head() {
       return kind.requests.add(kind.relays.head(id()).thenApply(HeadRequest.Reply::head));
+    }
+
+    @Override
+    public CompletableFuture<History<E>> history(
+        @Nullable Position before, int count, @Nullable Position joinedAt) {
+      var name = new TopicName(kind.entities.kind(), id());
+      var request =
+          new HistoryRequest(
+              kind.parts, kind.type, new Question.Earlier(name, before, count, joinedAt));
+      return kind.requests.add(
+          kind.relays
+              .head(id())
+              .thenCompose(reply -> request.ask(reply.owner()))
+              .thenApply(page -> (History<E>) page));
     }
 
     @Override

@@ -68,6 +68,8 @@ record Dispatcher(
     switch (question) {
       case Question.Adopt _ -> kind.owned().handOver(id, reply);
       case Question.Copy copy -> kind.owned().readBackFrom(id, copy.newest(), reply);
+      case Question.Earlier earlier ->
+          kind.owned().readHistory(earlier, answer -> lists.send(reply, answer));
       case Question.ListNodes _ -> lists.send(reply, kind.owned().attachedNodes(id));
       case Question.ListSubscribers list ->
           kind.relays().listSubscribers(list, answer -> lists.send(reply, answer));

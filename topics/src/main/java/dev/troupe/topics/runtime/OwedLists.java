@@ -1,5 +1,6 @@
 package dev.troupe.topics.runtime;
 
+import dev.troupe.process.Bytes;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.topics.wire.Answer;
 import dev.troupe.topics.wire.Link;
@@ -8,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
- * Sends the answers to other nodes' {@linkplain Survey surveys} as fast as their links take them.
+ * Sends pages of history and the answers to {@linkplain Survey surveys} as fast as their links take them.
  * If too many wait, an answer is {@link Answer.Unknown}, which costs the asker its list and not its
  * stream. Thread-safe.
  *
@@ -56,6 +57,7 @@ final class OwedLists {
               .sum();
       case Answer.Nodes(var nodes, _) ->
           nodes.stream().mapToInt(node -> BYTES_OF_A_NODE + node.name().length()).sum();
+      case Answer.Earlier page -> page.messages().stream().mapToInt(Bytes::length).sum();
       default -> 0;
     };
   }

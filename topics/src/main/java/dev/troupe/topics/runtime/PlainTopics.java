@@ -1,5 +1,7 @@
 package dev.troupe.topics.runtime;
 
+import dev.troupe.topics.Exporter;
+import dev.troupe.topics.History;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
@@ -44,6 +46,11 @@ record PlainTopics<E>(EntityTopics<PlainEntity.Publish, E> topics, Class<E> type
     return topics.expect(process);
   }
 
+  @Override
+  public void export(Exporter<E> exporter) {
+    topics.export(exporter);
+  }
+
   private record Handle<E>(EntityTopic<PlainEntity.Publish, E> topic, Class<E> type, Codec codec)
       implements Topic<E> {
     @Override
@@ -65,6 +72,12 @@ record PlainTopics<E>(EntityTopics<PlainEntity.Publish, E> topics, Class<E> type
     @Override
     public CompletableFuture<Position> head() {
       return topic.head();
+    }
+
+    @Override
+    public CompletableFuture<History<E>> history(
+        @Nullable Position before, int count, @Nullable Position joinedAt) {
+      return topic.history(before, count, joinedAt);
     }
 
     @Override

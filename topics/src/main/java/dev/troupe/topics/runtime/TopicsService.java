@@ -1,5 +1,14 @@
 package dev.troupe.topics.runtime;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.function.BiFunction;
+import dev.troupe.topics.Exporter;
+import dev.troupe.topics.Durability;
+import dev.troupe.process.Bytes;
+import dev.troupe.log.runtime.LogService;
+import dev.troupe.log.runtime.DurableKind;
+import dev.troupe.log.Saved;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.view.View;
@@ -61,6 +70,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
 
   private final OwnedKind.Parts parts;
   private final Resources names;
+  private final Supplier<LogService> logs;
   private final RelayTable relays;
   private final SharedSurveys surveys;
   private final Door door;
@@ -70,6 +80,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
   /**
    * Takes the topics' channel, before the node goes on the network.
    *
+   * @param logs is asked only for a durable kind
    * @param random gives numbers that nobody can guess, from any thread
    * @param timeOfDay gives the milliseconds since 1970
    */
@@ -79,10 +90,12 @@ public final class TopicsService implements PubSub, AutoCloseable {
       Supplier<Optional<View>> view,
       Codec codec,
       Resources names,
+      Supplier<LogService> logs,
       Retention retention,
       LongSupplier random,
       LongSupplier timeOfDay) {
     this.names = names;
+    this.logs = logs;
     var links =
         new Links(
             engine,
@@ -124,8 +137,66 @@ public final class TopicsService implements PubSub, AutoCloseable {
       KeepAliveOptions options,
       Numbering numbering) {
     Objects.requireNonNull(factory, "factory");
+    Objects.requireNonNull(numbering, "numbering");
+    return declare(
+        kind, type, options, numbering, null, (owned, topic) -> factory.apply(owned.publisher(topic)));
+  }
+
+  @Override
+  public <E> Topics<E> durableTopics(String kind, Class<E> type, Durability durability) {
+    EntityTopics<PlainEntity.Publish, E> topics =
+        durableTopics(
+            kind, type, publisher -> PlainEntity.of(publisher, type, parts.codec()), PLAIN, durability);
+    return new PlainTopics<>(topics, type, parts.codec());
+  }
+
+  @Override
+  public <M, E> EntityTopics<M, E> durableTopics(
+      String kind,
+      Class<E> type,
+      Function<Publisher<E>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options,
+      Durability durability) {
+    Objects.requireNonNull(factory, "factory");
+    return declare(
+        kind,
+        type,
+        options,
+        durability.numbering(),
+        logs.get().durableKind(kind, Bytes.class, Bytes.EMPTY, durability.age(), durability.bytes()),
+        (owned, topic) -> factory.apply(owned.publisher(topic)));
+  }
+
+  @Override
+  public <M, E, S> EntityTopics<M, E> durableTopics(
+      String kind,
+      Class<E> type,
+      Class<S> stateType,
+      S initial,
+      BiFunction<Saved<S>, Publisher<E>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options,
+      Durability durability) {
+    Objects.requireNonNull(factory, "factory");
+    DurableKind<S> stored =
+        logs.get().durableKind(kind, stateType, initial, durability.age(), durability.bytes());
+    return declare(
+        kind,
+        type,
+        options,
+        durability.numbering(),
+        stored,
+        (owned, topic) -> owned.withSaved(topic, stored, factory));
+  }
+
+  private <M, E> EntityTopics<M, E> declare(
+      String kind,
+      Class<E> type,
+      KeepAliveOptions options,
+      Numbering numbering,
+      @Nullable DurableKind<?> stored,
+      BiFunction<OwnedKind, OwnedTopic, Behavior<M>> behaviors) {
     parts.codec().register(type);
-    var owned = new OwnedKind(kind, Objects.requireNonNull(numbering, "numbering"), parts);
+    var owned = new OwnedKind(kind, numbering, stored, parts);
     var local =
         new LocalKind(
             owned,
@@ -136,9 +207,10 @@ public final class TopicsService implements PubSub, AutoCloseable {
     try {
       KeepAlive<M> entities =
           names.<M, OwnedTopic>keepAlive(
-              kind, owned, topic -> factory.apply(owned.publisher(topic)), options);
+              kind, owned, topic -> behaviors.apply(owned, topic), options);
       sweepLater(owned);
-      return new DeclaredTopics<>(entities, local.relays(), parts, requests, surveys);
+      Consumer<Exporter<Object>> exports = exporter -> export(owned, type, stored, exporter);
+      return new DeclaredTopics<>(entities, type, exports, local.relays(), parts, requests, surveys);
     } catch (RuntimeException refused) {
       kinds.remove(kind, local);
       throw refused;
@@ -173,6 +245,17 @@ public final class TopicsService implements PubSub, AutoCloseable {
   public void close() {
     parts.submissions().abandonAll();
     requests.close();
+  }
+
+  private void export(
+      OwnedKind owned, Class<?> type, @Nullable DurableKind<?> stored, Exporter<Object> exporter) {
+    if (stored == null) {
+      throw new IllegalStateException(
+          "To export the kind '%s', declare it with durableTopics".formatted(owned.kind()));
+    }
+    owned.export(type, exporter);
+    new ExportPatrol(owned.kind(), stored, names, parts.engine())
+        .visit((int) parts.random().getAsLong());
   }
 
   private void sweepLater(OwnedKind kind) {

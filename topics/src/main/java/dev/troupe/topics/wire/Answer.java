@@ -1,5 +1,6 @@
 package dev.troupe.topics.wire;
 
+import dev.troupe.topics.Position;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.topics.log.LogHeader;
@@ -20,6 +21,9 @@ public sealed interface Answer {
       implements Answer {}
 
   record Messages(List<Bytes> newestFirst) implements Answer {}
+
+  /** The messages that follow {@code after}, and whether there are older ones. */
+  record Earlier(Position after, List<Bytes> messages, boolean more) implements Answer {}
 
   /**
    * The nodes that are attached, or were until the owner lost them a moment ago.

@@ -1,5 +1,6 @@
 package dev.troupe.topics.wire;
 
+import org.jspecify.annotations.Nullable;
 import dev.troupe.topics.Position;
 import java.util.Set;
 
@@ -15,6 +16,10 @@ public sealed interface Question {
 
   /** Asks for {@link Answer.Messages}, from this position backwards. */
   record Copy(TopicName topic, Position newest) implements OfAnHeir {}
+
+  /** Asks the owner for {@link Answer.Earlier}; see {@link dev.troupe.topics.Subscribable#history}. */
+  record Earlier(TopicName topic, @Nullable Position before, int count, @Nullable Position limit)
+      implements Question {}
 
   /** Asks the owner for {@link Answer.Nodes}. */
   record ListNodes(TopicName topic) implements Question {}

@@ -1,5 +1,6 @@
 package dev.troupe.topics.simulation;
 
+import dev.troupe.log.runtime.LogService;
 import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.cluster.simulation.SimulatedNode;
@@ -43,6 +44,7 @@ final class TopicsNode {
             node::view,
             processes.remote().codec(),
             whole.resources(),
+            () -> node.part(LogService.class),
             cluster.retention,
             cluster.simulation().random()::nextLong,
             () -> 0);

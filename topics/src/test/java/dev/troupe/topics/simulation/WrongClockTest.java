@@ -1,5 +1,6 @@
 package dev.troupe.topics.simulation;
 
+import dev.troupe.log.runtime.LogService;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.SimulatedNode;
@@ -100,6 +101,7 @@ class WrongClockTest {
             node::view,
             processes.remote().codec(),
             whole.resources(),
+            () -> node.part(LogService.class),
             TopicCluster.AMPLE,
             random::nextLong,
             () -> atStart.plusNanos(processes.engine().nanoTime() - began).toMillis());

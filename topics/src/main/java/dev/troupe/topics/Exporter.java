@@ -1,0 +1,17 @@
+package dev.troupe.topics;
+
+import java.util.List;
+
+/** Copies the messages of a kind of durable topic elsewhere; see {@link TopicKind#export}. */
+@FunctionalInterface
+public interface Exporter<E> {
+  /**
+   * Stores a batch, and returns once it is safe. It may block. If it throws, it gets the same
+   * messages again after a pause. A node makes one call at a time, but calls on different nodes may
+   * overlap, even for one topic.
+   *
+   * @param events of any number of topics, and in order for each. They are {@link Event.Published},
+   *     or an {@link Event.Gap} for messages that were deleted first or cannot be decoded.
+   */
+  void export(List<Event<E>> events) throws Exception;
+}

@@ -1,0 +1,22 @@
+package dev.troupe.topics;
+
+import java.util.List;
+
+/**
+ * One page of a topic's {@linkplain Subscribable#history earlier messages}.
+ *
+ * @param messages oldest first. Those that this node cannot decode are left out, and it logs why.
+ * @param more whether older ones can be had, by asking for those before the first of these
+ */
+public record History<E>(List<Event.Published<E>> messages, boolean more) {
+  /** The most messages that a page may be asked for. */
+  public static final int MAX_MESSAGES = 1000;
+
+  /** A page has no older message than the one that takes it to so many bytes. */
+  public static final int ENOUGH_BYTES = 256 << 10;
+
+  /** Makes the list immutable. */
+  public History {
+    messages = List.copyOf(messages);
+  }
+}

@@ -1,0 +1,240 @@
+package dev.troupe.topics.owner;
+
+import java.util.function.Consumer;
+import dev.troupe.cluster.protocol.Intake;
+import dev.troupe.log.runtime.DurableKind;
+import dev.troupe.log.runtime.HeldLog;
+import dev.troupe.log.runtime.LogRecord;
+import dev.troupe.log.runtime.Tip;
+import dev.troupe.names.resource.Ownership;
+import dev.troupe.names.resource.Release;
+import dev.troupe.process.WorkClass;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.TopicUnavailableException;
+import dev.troupe.topics.log.KeyHash;
+import dev.troupe.topics.log.LogHeader;
+import dev.troupe.topics.log.TopicLog;
+import dev.troupe.topics.wire.Frame;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A durable topic's messages on disk, and those on their way there. Its topic guards it.
+ *
+ * <p>Invariant: a message enters the topic's {@link TopicLog}, and so is seen by subscribers, heads
+ * and receipts, only once it is acknowledged. Any sooner, and one position could come to mean two
+ * messages.
+ */
+@SuppressWarnings("NullAway.Init") // The held log needs its listener first.
+final class DurableLog implements HeldLog.Listener {
+  private record Pending(long offset, @Nullable Key key, Frame frame) {}
+
+  private record Waiter(Position position, CompletableFuture<Position> future) {}
+
+  /** A new owner reads no more of its predecessors' keys, counted back from the newest. */
+  private static final Duration KEYS_READ_BACK = Duration.ofSeconds(60);
+
+  private final DurableKind<?> kind;
+  private final OwnedKind.Parts parts;
+  private final Ownership ownership;
+  private final Exports exports;
+
+  /** Takes the work off the logs' one thread, and keeps it in order. */
+  private final Intake steps;
+
+  private final Queue<Pending> pending = new ArrayDeque<>(1);
+  private final Map<Key, Position> pendingKeys = new HashMap<>(0);
+  private final Queue<Waiter> waiters = new ArrayDeque<>(1);
+  private OwnedTopic topic;
+  private HeldLog held;
+  private Position last;
+  private long exported;
+  private volatile long pendingBytes;
+
+  DurableLog(DurableKind<?> kind, OwnedKind.Parts parts, Ownership ownership, Exports exports) {
+    this.kind = kind;
+    this.parts = parts;
+    this.ownership = ownership;
+    this.exports = exports;
+    steps = new Intake(step -> parts.engine().execute(WorkClass.LIVE, step));
+  }
+
+  /** If the topic is new, its first message follows the offset {@code start}. */
+  void open(OwnedTopic its, long start) {
+    topic = its;
+    its.underLock(() -> held = kind.open(ownership, start, this));
+  }
+
+  HeldLog held() {
+    return held;
+  }
+
+  /** That of the newest message, be it acknowledged or not. */
+  Position last() {
+    return last;
+  }
+
+  /** The offset before the first of the present epoch. */
+  long began() {
+    return held.tip().began();
+  }
+
+  /** Any thread may ask. */
+  long pendingBytes() {
+    return pendingBytes;
+  }
+
+  boolean hasWorkLeft() {
+    return !pending.isEmpty() || (exports.isOn() && exported < last.offset());
+  }
+
+  /** The offset through which an exporter has returned. */
+  long exported() {
+    return exported;
+  }
+
+  void onExported(long through) {
+    if (through > exported) {
+      exported = through;
+      held.mark(through);
+    }
+  }
+
+  @Nullable Position findPending(Key key) {
+    return pendingKeys.get(key);
+  }
+
+  /** It is written after the next {@link HeldLog#release}. */
+  Position append(@Nullable Key key, Frame frame) {
+    long hash = KeyHash.of(key, held.tip().keySeed());
+    long offset = held.append(hash, frame.bytes(), Frame.HEADER_BYTES, frame.entryLength());
+    if (pending.isEmpty()) {
+      ownership.beginWrite();
+    }
+    pending.add(new Pending(offset, key, frame));
+    pendingBytes = pendingBytes + frame.entryLength();
+    last = new Position(last.epoch(), offset);
+    if (key != null) {
+      pendingKeys.put(key, last);
+    }
+    return last;
+  }
+
+  /** Futures complete in the order of these calls, and never under the topic's lock. */
+  void whenDurable(CompletableFuture<Position> future) {
+    waiters.add(new Waiter(last, future));
+    if (pending.isEmpty()) {
+      long offset = last.offset();
+      steps.add(() -> deliverThrough(offset));
+    }
+  }
+
+  /** Consecutive messages, as many as are enough. It needs no lock, and completes on a worker. */
+  CompletableFuture<TopicLog.Slice> read(long after, long through, int enoughBytes) {
+    return kind.read(ownership.id(), held.tip(), after, through, enoughBytes)
+        .whenCompleteAsync((_, _) -> {}, parts.engine())
+        .thenApply(
+            found ->
+                new TopicLog.Slice(
+                    found.after(), found.all().stream().map(LogRecord::payload).toList()));
+  }
+
+  /** The same for a caller that holds the lock. {@code then} runs later, with null for a failure. */
+  void read(long after, long through, int enoughBytes, Consumer<TopicLog.@Nullable Slice> then) {
+    var _ =
+        read(after, through, enoughBytes)
+            .whenCompleteAsync((slice, _) -> then.accept(slice), parts.engine());
+  }
+
+  void close(Release release) {
+    held.onReleased(release);
+    if (!pending.isEmpty()) {
+      ownership.endWrite();
+    }
+    pending.clear();
+    pendingKeys.clear();
+    if (!waiters.isEmpty()) {
+      List<Waiter> failed = List.copyOf(waiters);
+      waiters.clear();
+      steps.add(() -> fail(failed));
+    }
+  }
+
+  @Override
+  public void onOpened(Tip tip) {
+    steps.add(() -> serve(tip));
+  }
+
+  @Override
+  public void onAcknowledged(Tip tip) {
+    steps.add(() -> deliverThrough(tip.last()));
+  }
+
+  /** Subscribers are served at once. The entity must first be able to tell a retry. */
+  private void serve(Tip tip) {
+    var head = new Position(tip.epoch(), tip.last());
+    last = head;
+    exported = tip.mark();
+    if (!topic.serve(new TopicLog(parts.store(), head, tip.keySeed()))) {
+      return;
+    }
+    exports.onNews(topic);
+    var span = Duration.ofNanos(Math.min(KEYS_READ_BACK.toNanos(), parts.store().age()));
+    var _ =
+        kind.recentKeys(ownership.id(), tip, span)
+            .whenCompleteAsync(
+                (keyed, failure) -> {
+                  if (failure == null) {
+                    topic.open(new TopicLog(parts.store(), headerOf(head, tip.keySeed(), keyed)));
+                  } else {
+                    ownership.giveUp();
+                  }
+                },
+                parts.engine());
+  }
+
+  /** Their time begins anew, since nobody could retry while the topic had no owner. */
+  private LogHeader headerOf(Position head, long seed, List<LogRecord> keyed) {
+    return LogHeader.ofKeys(head, seed, keyed, parts.store().age());
+  }
+
+  private void deliverThrough(long offset) {
+    var done = new ArrayList<Waiter>();
+    topic.underLock(
+        () -> {
+          long now = parts.engine().clock().now();
+          boolean hadAny = !pending.isEmpty();
+          while (pending.peek() instanceof Pending next && next.offset() <= offset) {
+            pending.remove();
+            pendingKeys.remove(next.key());
+            pendingBytes = pendingBytes - next.frame().entryLength();
+            Position position = topic.deliver(next.key(), next.frame(), now);
+            assert position.offset() == next.offset() : "memory and disk count alike";
+          }
+          while (waiters.peek() instanceof Waiter next && next.position().offset() <= offset) {
+            done.add(waiters.remove());
+          }
+          if (hadAny && pending.isEmpty()) {
+            ownership.endWrite();
+          }
+        });
+    done.forEach(waiter -> waiter.future().complete(waiter.position()));
+    exports.onNews(topic);
+  }
+
+  private void fail(List<Waiter> failed) {
+    var failure =
+        new TopicUnavailableException(
+            "Topic %s has left this node, so its last messages may or may not be kept"
+                .formatted(topic.name()));
+    failed.forEach(waiter -> waiter.future().completeExceptionally(failure));
+  }
+}

@@ -1,0 +1,174 @@
+package dev.troupe.topics.owner;
+
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
+import dev.troupe.process.schedule.BriefLock;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Exporter;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.log.TopicLog;
+import dev.troupe.topics.wire.Entry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes the messages of the durable topics of one kind that this node owns to an {@link Exporter},
+ * in batches across those topics. Thread-safe.
+ *
+ * <p>Invariant: a topic's stored mark rises only to an offset through which an exporter has
+ * returned. So whoever owns the topic next goes on from there, and may repeat but never skips.
+ */
+final class Exports {
+  private static final Logger LOG = LoggerFactory.getLogger(Exports.class);
+  private static final int TOPICS_A_BATCH = 1024;
+  private static final int BYTES_A_BATCH = 4 << 20;
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
+  private static final int MOST_DOUBLINGS = 7;
+
+  private record Next() {}
+
+  /** What follows a topic's {@code mark}. */
+  private record Share(OwnedTopic topic, Position mark, TopicLog.Slice slice) {}
+
+  private final String kind;
+  private final OwnedKind.Parts parts;
+  private final BriefLock lock = new BriefLock();
+
+  /** The topics that may have something to export, in turn. */
+  private final SequencedSet<OwnedTopic> due = new LinkedHashSet<>();
+
+  private volatile @Nullable Pid<Next> pump;
+  private boolean isPumping;
+
+  Exports(String kind, OwnedKind.Parts parts) {
+    this.kind = kind;
+    this.parts = parts;
+  }
+
+  synchronized void start(Class<?> type, Exporter<Object> exporter) {
+    if (pump != null) {
+      throw new IllegalStateException("The kind '" + kind + "' has an exporter on this node");
+    }
+    pump = parts.engine().spawn(new Pump(type, exporter));
+  }
+
+  boolean isOn() {
+    return pump != null;
+  }
+
+  void onNews(OwnedTopic topic) {
+    if (pump instanceof Pid<Next> process && lock.get(() -> addAndMustWake(topic))) {
+      process.send(new Next());
+    }
+  }
+
+  void forget(OwnedTopic topic) {
+    lock.run(() -> due.remove(topic));
+  }
+
+  private boolean addAndMustWake(OwnedTopic topic) {
+    due.add(topic);
+    boolean wasResting = !isPumping;
+    isPumping = true;
+    return wasResting;
+  }
+
+  private List<OwnedTopic> takeDue() {
+    var taken = new ArrayList<OwnedTopic>();
+    while (!due.isEmpty() && taken.size() < TOPICS_A_BATCH) {
+      taken.add(due.removeFirst());
+    }
+    isPumping = !taken.isEmpty();
+    return taken;
+  }
+
+  /** A process, so that the exporter may block. */
+  private final class Pump implements Behavior<Next> {
+    private final Class<?> type;
+    private final Exporter<Object> exporter;
+    private int failures;
+
+    Pump(Class<?> type, Exporter<Object> exporter) {
+      this.type = type;
+      this.exporter = exporter;
+    }
+
+    @Override
+    public void onMessage(Context<Next> self, Next next) {
+      List<OwnedTopic> topics = lock.get(Exports.this::takeDue);
+      if (topics.isEmpty()) {
+        return;
+      }
+      var reads = new ArrayList<CompletableFuture<Share>>();
+      for (OwnedTopic topic : topics) {
+        if (topic.unexported() instanceof OwnedTopic.Span(long mark, Position head)) {
+          var from = new Position(head.epoch(), mark);
+          reads.add(
+              topic
+                  .read(mark, head.offset(), BYTES_A_BATCH / topics.size())
+                  .exceptionally(_ -> new TopicLog.Slice(mark, List.of()))
+                  .thenApply(slice -> new Share(topic, from, slice)));
+        }
+      }
+      self.onComplete(
+          CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)),
+          _ -> export(self, reads.stream().map(CompletableFuture::join).toList()));
+    }
+
+    private void export(Context<Next> self, List<Share> shares) {
+      var events = new ArrayList<Event<Object>>();
+      shares.forEach(share -> decode(share, events));
+      boolean hasProgressed = shares.isEmpty() || (!events.isEmpty() && hand(events));
+      for (Share share : shares) {
+        if (hasProgressed) {
+          share.topic().onExported(share.slice().after() + share.slice().messages().size());
+        }
+        onNews(share.topic());
+      }
+      if (hasProgressed) {
+        failures = 0;
+        self.pid().send(new Next());
+      } else {
+        long times = 1L << Math.min(failures++, MOST_DOUBLINGS);
+        self.sendAfter(FIRST_PAUSE.multipliedBy(times), new Next());
+      }
+    }
+
+    /** Whatever the exporter throws, this process must live to try again. */
+    private boolean hand(List<Event<Object>> events) {
+      try {
+        exporter.export(List.copyOf(events));
+        return true;
+      } catch (Throwable failure) {
+        LOG.warn("The exporter of '{}' has failed, and will get its batch again", kind, failure);
+        return false;
+      }
+    }
+
+    private void decode(Share share, List<Event<Object>> events) {
+      String id = share.topic().id();
+      long epoch = share.mark().epoch();
+      long offset = share.slice().after();
+      if (offset > share.mark().offset()) {
+        events.add(new Event.Gap<>(id, new Position(epoch, offset), Event.Cause.EVICTED));
+      }
+      for (Bytes message : share.slice().messages()) {
+        var position = new Position(epoch, ++offset);
+        events.add(
+            new Entry(position, message.toArray()).open(id, type, parts.codec())
+                    instanceof Event.Published<Object> published
+                ? published
+                : new Event.Gap<>(id, position, Event.Cause.UNREADABLE));
+      }
+    }
+  }
+}

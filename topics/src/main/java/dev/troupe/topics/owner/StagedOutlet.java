@@ -1,0 +1,93 @@
+package dev.troupe.topics.owner;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.Staging;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.TopicUnavailableException;
+import dev.troupe.topics.wire.Frame;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds back what a handler publishes until it returns, so that this shares one commit with what
+ * it saves. It belongs to one run of an entity.
+ */
+final class StagedOutlet extends Staging implements Outlet {
+  private record Message(@Nullable Key key, Frame frame) {}
+
+  private final OwnedTopic topic;
+  private final Engine engine;
+  private final @Nullable Pid<?> entity = Engine.currentProcess();
+  private final List<Message> messages = new ArrayList<>();
+  private final Map<Key, Position> byKey = new HashMap<>();
+  private final List<CompletableFuture<Position>> waiting = new ArrayList<>();
+
+  /** Inside the new process. */
+  StagedOutlet(OwnedTopic topic, Engine engine) {
+    this.topic = topic;
+    this.engine = engine;
+  }
+
+  @Override
+  public @Nullable Position find(Key key, long now) {
+    requireEntity();
+    return byKey.get(key) instanceof Position staged ? staged : topic.find(key, now);
+  }
+
+  @Override
+  public Position publish(@Nullable Key key, Frame frame, long now) {
+    requireEntity();
+    Position last = topic.lastPublished();
+    request();
+    messages.add(new Message(key, frame));
+    var position = new Position(last.epoch(), last.offset() + messages.size());
+    if (key != null) {
+      byKey.put(key, position);
+    }
+    return position;
+  }
+
+  @Override
+  public void whenDurable(CompletableFuture<Position> future) {
+    requireEntity();
+    request();
+    waiting.add(future);
+  }
+
+  @Override
+  protected void release() {
+    long now = engine.clock().now();
+    messages.forEach(message -> topic.publish(message.key(), message.frame(), now));
+    topic.commit();
+    waiting.forEach(topic::whenDurable);
+    clear();
+  }
+
+  @Override
+  protected void discard() {
+    var failure =
+        new TopicUnavailableException(
+            "A handler of %s has failed, and so has published nothing".formatted(topic.name()));
+    waiting.forEach(future -> engine.execute(() -> future.completeExceptionally(failure)));
+    clear();
+  }
+
+  private void clear() {
+    messages.clear();
+    byKey.clear();
+    waiting.clear();
+  }
+
+  private void requireEntity() {
+    if (Engine.currentProcess() != entity) {
+      throw new IllegalStateException(
+          "Use the Publisher of %s only inside its entity's handlers".formatted(topic.name()));
+    }
+  }
+}
