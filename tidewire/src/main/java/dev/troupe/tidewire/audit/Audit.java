@@ -114,9 +114,13 @@ public final class Audit {
   private void checkRoom(int room, History history) {
     long skew = circumstances.skewMicros();
     var posts = new KnownPosts(history);
+    boolean isDurable = world.workload().hasDurablePosts();
+    if (isDurable && posts.beginnings().size() > 1) {
+      findings.violation("A durable room began a new epoch", posts.beginnings());
+    }
     var members =
         new MembershipAudit(world, hosting, circumstances, explanations, findings, room, history);
-    var deliveries = new DeliveryAudit(skew, posts, explanations, findings);
+    var deliveries = new DeliveryAudit(skew, isDurable, posts, explanations, findings);
     var joins = new JoinAudit(skew, posts, explanations, findings);
     var signals = new SignalAudit(world, hosting, skew, posts, explanations, findings);
     new PostAudit(impact, explanations, members, findings).check(history, posts);

@@ -13,9 +13,9 @@ import java.util.List;
  *
  * <p>A post that it did not get while its user was a member is <em>missed</em>. That is
  * <em>signalled</em> if a gap covers it, and <em>lost</em> if the client was promised it and never
- * told otherwise.
+ * told otherwise. If posts are durable, none may be missed at all.
  */
-record DeliveryAudit(long skew, KnownPosts posts, Explanations explanations, Findings findings) {
+record DeliveryAudit(long skew, boolean isDurable, KnownPosts posts, Explanations explanations, Findings findings) {
   static final String LATE_SIGNAL = "P2: a signal took more than 5 s";
 
   /** A post is owed to members who stay this long, and a loss is signalled within it. */
@@ -35,7 +35,11 @@ record DeliveryAudit(long skew, KnownPosts posts, Explanations explanations, Fin
         timeline,
         post -> {
           if (membership.isSurelyInside(post.due(), post.answered() + FIVE_SECONDS)) {
-            counts[judgeMissed(timeline, post, recordedFrom).ordinal()]++;
+            Count verdict = judgeMissed(timeline, post, recordedFrom);
+            counts[verdict.ordinal()]++;
+            if (isDurable && verdict != Count.UNAUDITED) {
+              findings.violation("A client missed a durable post", List.of(post, timeline));
+            }
           }
         });
     for (Count kind : List.of(Count.LOST, Count.SIGNALLED, Count.UNPROMISED, Count.UNAUDITED)) {

@@ -1,5 +1,7 @@
 package dev.troupe.tidewire.chat;
 
+import org.jspecify.annotations.Nullable;
+import dev.troupe.topics.History;
 import dev.troupe.cluster.view.Horizon;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.Colocator;
@@ -27,7 +29,6 @@ import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.EntityTopics;
-import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Subscribers;
 import dev.troupe.topics.Topics;
@@ -68,16 +69,17 @@ public final class Chat {
   /** A drain dismisses all clients in this time, which leaves slack in the minute that it has. */
   public static final Duration TO_DISMISS_ALL = Duration.ofSeconds(30);
 
+  /** How long a server keeps posts on disk, unless it is told otherwise. */
+  public static final Duration KEEP_POSTS = Duration.ofHours(1);
+
   /** About as fast as other nodes can sign clients in, beside their other work. */
   private static final Duration BETWEEN_DISMISSALS = Duration.ofMillis(1);
 
   /** Long enough for a recovery to end, and for a client that only looks in to leave. */
-  private static final Duration BEFORE_A_MOVE = Duration.ofSeconds(15);
+  public static final Duration BEFORE_A_MOVE = Duration.ofSeconds(15);
 
   private static final Duration TO_ENROLL = Duration.ofMinutes(1);
-  private static final Duration PASSIVATE_ROOMS_AFTER = Duration.ofMinutes(15);
   private static final int MAX_SESSIONS = 5_000_000;
-  private static final String ROOM = "room";
   private static final String USER = "user";
   private static final String ROOMS_OF = "rooms/";
 
@@ -120,6 +122,14 @@ public final class Chat {
 
   /** The same, with a user following its sessions once there has been calm for so long. */
   public Chat(Node node, RestartLimit limit, Hooks hooks, Duration beforeAMove) {
+    this(node, limit, hooks, beforeAMove, Duration.ZERO);
+  }
+
+  /**
+   * The same, with each post on disk before it is accepted, and kept there for {@code keepPosts}.
+   * With zero, as by the other constructors, posts are only in memory. All nodes must choose alike.
+   */
+  public Chat(Node node, RestartLimit limit, Hooks hooks, Duration beforeAMove, Duration keepPosts) {
     this.node = node;
     this.hooks = hooks;
     admission = node.admission();
@@ -134,13 +144,7 @@ public final class Chat {
             .withRestartLimit(limit)
             .withLimitForAll(NO_SHARED_LIMIT)
             .withRest(new Backoff(limit.period(), limit.period().multipliedBy(8), 0));
-    rooms =
-        node.entityTopics(
-            ROOM,
-            Post.class,
-            topic -> new Room(topic, hooks),
-            options.withIdleTimeout(PASSIVATE_ROOMS_AFTER),
-            Numbering.FROM_TIME_OF_DAY);
+    rooms = Room.declare(node, hooks, options, keepPosts);
     signals = node.topics("signals", Signals.Signal.class);
     backend = new Backend(node, this);
     // A user belongs with its sessions, so a new node gets users as it gets clients.
@@ -210,6 +214,12 @@ public final class Chat {
   /** The process of a room, for placing or inspecting it. */
   public Kept<?> room(String name) {
     return rooms.entities().get(name);
+  }
+
+  /** A page of a room's earlier posts; see {@link dev.troupe.topics.Subscribable#history}. */
+  public CompletableFuture<History<Post>> history(
+      String room, @Nullable Position before, int count, @Nullable Position joinedAt) {
+    return rooms.get(room).history(before, count, joinedAt);
   }
 
   /** The process of a user, for placing or inspecting it. */

@@ -1,5 +1,7 @@
 package dev.troupe.tidewire.chat;
 
+import java.util.Optional;
+import dev.troupe.topics.Exporter;
 import dev.troupe.topics.Position;
 import java.util.concurrent.CompletableFuture;
 
@@ -7,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 public interface Hooks {
   /** Anybody may join and watch, members may post and list, and nothing is stored. */
   static Hooks none() {
-    return new Hooks() {};
+    return new NoHooks();
   }
 
   /**
@@ -49,7 +51,15 @@ public interface Hooks {
 
   /**
    * Runs in the room, once for each post and in their order. The post has been sent and accepted by
-   * then, so if the node dies its last posts may not get here.
+   * then, so if the room crashes or its node dies, its last posts may not get here.
    */
   default void onPublished(String room, Position position, Post post) {}
+
+  /**
+   * Gets every post at least once and in batches, whatever fails, such as for an archive. It is
+   * asked for once, as the node starts, and needs posts to be kept on disk.
+   */
+  default Optional<Exporter<Post>> exporter() {
+    return Optional.empty();
+  }
 }

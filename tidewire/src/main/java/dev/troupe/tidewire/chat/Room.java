@@ -1,5 +1,13 @@
 package dev.troupe.tidewire.chat;
 
+import java.util.function.Function;
+import java.time.Duration;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Numbering;
+import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Durability;
+import dev.troupe.node.Node;
+import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
@@ -11,9 +19,34 @@ import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Ticket;
 
 /** Puts a room's posts in order. It keeps nothing, so it may crash, move or be passivated. */
-record Room(Publisher<Post> topic, Hooks hooks) implements Behavior<Room.Publish> {
+record Room(Publisher<Post> topic, Hooks hooks, boolean isDurable) implements Behavior<Room.Publish> {
   /** A post whose session has found its author to be a member. */
   record Publish(Post post, Ticket ticket) {}
+
+  private static final String KIND = "room";
+  private static final Duration PASSIVATE_AFTER = Duration.ofMinutes(15);
+
+  /** So that a few rooms cannot use up the budget of disk that all share. */
+  private static final long MOST_BYTES_KEPT = 1L << 30;
+
+  /** The rooms are durable unless {@code keepPosts} is zero. */
+  static EntityTopics<Publish, Post> declare(
+      Node node, Hooks hooks, KeepAliveOptions shared, Duration keepPosts) {
+    KeepAliveOptions options = shared.withIdleTimeout(PASSIVATE_AFTER);
+    Function<Publisher<Post>, Room> factory = topic -> new Room(topic, hooks, !keepPosts.isZero());
+    var numbering = Numbering.FROM_TIME_OF_DAY;
+    EntityTopics<Publish, Post> rooms =
+        keepPosts.isZero()
+            ? node.entityTopics(KIND, Post.class, factory, options, numbering)
+            : node.durableTopics(
+                KIND,
+                Post.class,
+                factory,
+                options,
+                new Durability(keepPosts, MOST_BYTES_KEPT, numbering));
+    hooks.exporter().ifPresent(rooms::export);
+    return rooms;
+  }
 
   /** What the client is told of its post. */
   static Answer answer(long tag, Receipt receipt) {
@@ -32,8 +65,18 @@ record Room(Publisher<Post> topic, Hooks hooks) implements Behavior<Room.Publish
     if (!hooks.mayPost(topic.id(), post)) {
       topic.reject(request.ticket(), "forbidden");
     } else if (topic.publish(post, request.ticket()) instanceof Receipt.Accepted accepted
-        && !accepted.repeat()) {
-      hooks.onPublished(topic.id(), accepted.position(), post);
+        && !accepted.repeat()
+        && !(hooks instanceof NoHooks)) {
+      announce(self, accepted.position(), post);
+    }
+  }
+
+  private void announce(Context<Publish> self, Position position, Post post) {
+    if (isDurable) {
+      self.onComplete(
+          topic.whenDurable(), _ -> hooks.onPublished(topic.id(), position, post), _ -> {});
+    } else {
+      hooks.onPublished(topic.id(), position, post);
     }
   }
 }

@@ -20,8 +20,15 @@ final class WorkloadOptions {
   @Option(names = "--duration", paramLabel = "SECONDS", description = "Replaces duration_s.")
   @Nullable Double duration;
 
+  // With this no accepted post is lost, as with 'serve', and the audit excuses no gap. It is off
+  // because the peers that read the same workloads keep posts in memory. Use it to size a real chat
+  // node (journal/durable-topics.md).
+  @Option(names = "--durable", description = "Sets durable_posts: each post is on disk before it is accepted.")
+  boolean isDurable;
+
   WorkloadFile read() {
     WorkloadFile file = WorkloadFile.read(path);
+    file = isDurable ? file.withFlag("durable_posts") : file;
     file = rate == null ? file : file.with("messages_per_node_s", rate);
     file = warmup == null ? file : file.with("warmup_s", warmup);
     return duration == null ? file : file.with("duration_s", duration);

@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.load;
 
+import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.cluster.NodeEvent;
 import dev.troupe.cluster.OpenFiles;
 import dev.troupe.node.Node;
@@ -53,7 +54,7 @@ public final class LoadedNode {
     this.files = files;
     World world = new World(workload);
     Workload.RestartLimit limit = workload.restartLimit();
-    Chat chat = new Chat(node, new RestartLimit(limit.max(), duration(limit.within())));
+    Chat chat = new Chat(node, new RestartLimit(limit.max(), duration(limit.within())), Hooks.none(), Chat.BEFORE_A_MOVE, workload.hasDurablePosts() ? Chat.KEEP_POSTS : Duration.ZERO);
     Witness witness =
         new Witness(world, plan.index(), !plan.oneClock(), clock::micros, files.ledger());
     // On separate machines each node has its own, so that merging their folders overwrites nothing.

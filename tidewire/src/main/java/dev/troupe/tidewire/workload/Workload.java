@@ -30,6 +30,7 @@ public record Workload(
     double maxPostsPerRoom,
     double presenceWatchedShare,
     boolean ignoresRetryAfter,
+    boolean hasDurablePosts,
     RestartLimit restartLimit,
     OptionalInt coresPerNode,
     OptionalInt memoryMibPerNode,

@@ -57,6 +57,11 @@ public final class WorkloadFile {
     return new WorkloadFile(json.deepCopy().put(field, value));
   }
 
+  /** This file with a flag set, as the command line asks. */
+  public WorkloadFile withFlag(String field) {
+    return new WorkloadFile(json.deepCopy().put(field, true));
+  }
+
   /** The same world and traffic, with nothing done to them: a control. */
   public WorkloadFile withoutEvents() {
     ObjectNode calm = json.deepCopy();
@@ -99,6 +104,7 @@ public final class WorkloadFile {
             fields.positive("max_posts_per_room_s", Double.POSITIVE_INFINITY),
             fields.share("presence_watched_share", 0),
             fields.flag("ignore_retry_after"),
+            fields.flag("durable_posts"),
             restartLimit(fields.object("restart_limit")),
             optional(fields, "cores_per_node", 1),
             optional(fields, "memory_mib_per_node", 256),
