@@ -1,7 +1,5 @@
 package dev.troupe.node;
 
-import java.util.function.BiFunction;
-import dev.troupe.topics.Durability;
 import dev.troupe.cluster.Cluster;
 import dev.troupe.log.Saved;
 import dev.troupe.names.KeepAlive;
@@ -27,6 +25,7 @@ import dev.troupe.process.supervision.Supervisor;
 import dev.troupe.process.supervision.SupervisorSpec;
 import dev.troupe.state.State;
 import dev.troupe.topics.AdmissionControl;
+import dev.troupe.topics.Durability;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Publisher;
@@ -38,6 +37,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -1,10 +1,10 @@
 package dev.troupe.topics;
 
-import java.util.function.BiFunction;
 import dev.troupe.log.Saved;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Names;
 import dev.troupe.process.Behavior;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** The cluster's topics, as seen from one node. */
@@ -45,8 +45,8 @@ public interface PubSub {
   }
 
   /**
-   * Like {@link #topics}, but a message is accepted and delivered only once it is on disk. Positions
-   * and keys outlive the owner's node, and a restart of all.
+   * Like {@link #topics}, but a message is accepted and delivered only once it is on disk.
+   * Positions and keys outlive the owner's node, and a restart of all.
    */
   <E> Topics<E> durableTopics(String kind, Class<E> type, Durability durability);
 

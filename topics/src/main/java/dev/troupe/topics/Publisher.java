@@ -1,7 +1,7 @@
 package dev.troupe.topics;
 
-import java.util.concurrent.CompletableFuture;
 import dev.troupe.process.InvalidMessageException;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * An entity's own end of its topic. Use it inside the entity's handlers.

@@ -1,9 +1,9 @@
 package dev.troupe.topics;
 
-import org.jspecify.annotations.Nullable;
 import dev.troupe.process.Pid;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What subscribers see of a topic. None of it starts the topic's entity. Thread-safe. */
 public interface Subscribable<E> {

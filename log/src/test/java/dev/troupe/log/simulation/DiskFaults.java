@@ -30,6 +30,7 @@ public final class DiskFaults {
 
   private final Set<String> restarted = new TreeSet<>();
   private int losses;
+  private int mostLost = 2;
   private boolean healed;
   private boolean isBeyondThePromise;
 
@@ -41,6 +42,12 @@ public final class DiskFaults {
   DiskFaults(Simulation simulation, Function<SimulatedNode, LogProtocol> protocols) {
     this.simulation = simulation;
     this.protocols = protocols;
+  }
+
+  /** For a scenario whose checks can never be void. */
+  public DiskFaults losingOneAtATime() {
+    mostLost = 1;
+    return this;
   }
 
   /** With the load. */
@@ -80,7 +87,7 @@ public final class DiskFaults {
   public boolean mayLose(Machine machine) {
     boolean bearsTwo =
         simulation.machines().size() >= Group.SEATS && newestView().isPresent() && allHaveFive();
-    boolean bearable = lost.contains(machine.name()) || lost.size() < (bearsTwo ? 2 : 1);
+    boolean bearable = lost.contains(machine.name()) || lost.size() < (bearsTwo ? mostLost : 1);
     if (bearable) {
       lost.add(machine.name());
       losses++;

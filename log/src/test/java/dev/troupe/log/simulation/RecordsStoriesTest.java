@@ -289,6 +289,12 @@ class RecordsStoriesTest {
     public void onReady() {}
 
     @Override
+    public void beginWrite() {}
+
+    @Override
+    public void endWrite() {}
+
+    @Override
     public void giveUp() {}
 
     @Override

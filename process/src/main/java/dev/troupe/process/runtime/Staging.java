@@ -1,6 +1,7 @@
 package dev.troupe.process.runtime;
 
 import java.util.Objects;
+
 /**
  * Effects that a handler leaves for when it has returned. Unlike a {@link Pause}, its process does
  * not wait for them.

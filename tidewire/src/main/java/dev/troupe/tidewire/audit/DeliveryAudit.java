@@ -15,7 +15,8 @@ import java.util.List;
  * <em>signalled</em> if a gap covers it, and <em>lost</em> if the client was promised it and never
  * told otherwise. If posts are durable, none may be missed at all.
  */
-record DeliveryAudit(long skew, boolean isDurable, KnownPosts posts, Explanations explanations, Findings findings) {
+record DeliveryAudit(
+    long skew, boolean isDurable, KnownPosts posts, Explanations explanations, Findings findings) {
   static final String LATE_SIGNAL = "P2: a signal took more than 5 s";
 
   /** A post is owed to members who stay this long, and a loss is signalled within it. */

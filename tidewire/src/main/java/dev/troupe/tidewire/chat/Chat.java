@@ -1,7 +1,5 @@
 package dev.troupe.tidewire.chat;
 
-import org.jspecify.annotations.Nullable;
-import dev.troupe.topics.History;
 import dev.troupe.cluster.view.Horizon;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.Colocator;
@@ -29,6 +27,7 @@ import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.History;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Subscribers;
 import dev.troupe.topics.Topics;
@@ -38,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The chat service on one node. Users and rooms run once in the whole cluster and outlive their
@@ -129,7 +129,8 @@ public final class Chat {
    * The same, with each post on disk before it is accepted, and kept there for {@code keepPosts}.
    * With zero, as by the other constructors, posts are only in memory. All nodes must choose alike.
    */
-  public Chat(Node node, RestartLimit limit, Hooks hooks, Duration beforeAMove, Duration keepPosts) {
+  public Chat(
+      Node node, RestartLimit limit, Hooks hooks, Duration beforeAMove, Duration keepPosts) {
     this.node = node;
     this.hooks = hooks;
     admission = node.admission();

@@ -1,8 +1,8 @@
 package dev.troupe.tidewire.chat;
 
-import java.util.Optional;
 import dev.troupe.topics.Exporter;
 import dev.troupe.topics.Position;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A deployment's own rules and storage. Every node has one, which many processes call at once. */

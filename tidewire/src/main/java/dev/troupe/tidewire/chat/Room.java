@@ -1,25 +1,26 @@
 package dev.troupe.tidewire.chat;
 
-import java.util.function.Function;
-import java.time.Duration;
-import dev.troupe.topics.Position;
-import dev.troupe.topics.Numbering;
-import dev.troupe.topics.EntityTopics;
-import dev.troupe.topics.Durability;
-import dev.troupe.node.Node;
 import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.topics.Durability;
+import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Numbering;
+import dev.troupe.topics.Position;
 import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Ticket;
+import java.time.Duration;
+import java.util.function.Function;
 
 /** Puts a room's posts in order. It keeps nothing, so it may crash, move or be passivated. */
-record Room(Publisher<Post> topic, Hooks hooks, boolean isDurable) implements Behavior<Room.Publish> {
+record Room(Publisher<Post> topic, Hooks hooks, boolean isDurable)
+    implements Behavior<Room.Publish> {
   /** A post whose session has found its author to be a member. */
   record Publish(Post post, Ticket ticket) {}
 

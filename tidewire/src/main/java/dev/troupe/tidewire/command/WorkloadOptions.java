@@ -23,7 +23,9 @@ final class WorkloadOptions {
   // With this no accepted post is lost, as with 'serve', and the audit excuses no gap. It is off
   // because the peers that read the same workloads keep posts in memory. Use it to size a real chat
   // node (journal/durable-topics.md).
-  @Option(names = "--durable", description = "Sets durable_posts: each post is on disk before it is accepted.")
+  @Option(
+      names = "--durable",
+      description = "Sets durable_posts: each post is on disk before it is accepted.")
   boolean isDurable;
 
   WorkloadFile read() {

@@ -1,6 +1,5 @@
 package dev.troupe.tidewire.load;
 
-import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.cluster.NodeEvent;
 import dev.troupe.cluster.OpenFiles;
 import dev.troupe.node.Node;
@@ -8,6 +7,7 @@ import dev.troupe.node.NodeBuilder;
 import dev.troupe.process.Pid;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.gateway.Gateway;
 import dev.troupe.tidewire.report.Result;
 import dev.troupe.tidewire.witness.Witness;
@@ -54,7 +54,13 @@ public final class LoadedNode {
     this.files = files;
     World world = new World(workload);
     Workload.RestartLimit limit = workload.restartLimit();
-    Chat chat = new Chat(node, new RestartLimit(limit.max(), duration(limit.within())), Hooks.none(), Chat.BEFORE_A_MOVE, workload.hasDurablePosts() ? Chat.KEEP_POSTS : Duration.ZERO);
+    Chat chat =
+        new Chat(
+            node,
+            new RestartLimit(limit.max(), duration(limit.within())),
+            Hooks.none(),
+            Chat.BEFORE_A_MOVE,
+            workload.hasDurablePosts() ? Chat.KEEP_POSTS : Duration.ZERO);
     Witness witness =
         new Witness(world, plan.index(), !plan.oneClock(), clock::micros, files.ledger());
     // On separate machines each node has its own, so that merging their folders overwrites nothing.

@@ -1,10 +1,10 @@
 package dev.troupe.topics.log;
 
-import java.util.List;
-import java.nio.ByteBuffer;
 import dev.troupe.log.runtime.LogRecord;
 import dev.troupe.process.Bytes;
 import dev.troupe.topics.Position;
+import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * All that a topic's next owner needs to go on publishing in the same epoch.
@@ -26,7 +26,9 @@ public record LogHeader(Position head, long keySeed, Bytes rows, int retained, l
     }
   }
 
-  /** For a log that has only the keys of these records, oldest first, each for so many nanoseconds. */
+  /**
+   * For a log that has only the keys of these records, oldest first, each for so many nanoseconds.
+   */
   public static LogHeader ofKeys(Position head, long keySeed, List<LogRecord> keyed, long lasts) {
     long oldest = keyed.isEmpty() ? head.offset() + 1 : keyed.getFirst().offset();
     long first = Math.max(oldest, head.offset() + 1 - TopicLog.MOST_KEYS);

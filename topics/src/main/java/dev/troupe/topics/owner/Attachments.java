@@ -1,8 +1,8 @@
 package dev.troupe.topics.owner;
 
-import dev.troupe.topics.log.TopicLog;
 import dev.troupe.process.NodeId;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.wire.Link;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.troupe.topics.owner;
 
-import java.util.function.Consumer;
 import dev.troupe.cluster.protocol.Intake;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,7 +147,9 @@ final class DurableLog implements HeldLog.Listener {
                     found.after(), found.all().stream().map(LogRecord::payload).toList()));
   }
 
-  /** The same for a caller that holds the lock. {@code then} runs later, with null for a failure. */
+  /**
+   * The same for a caller that holds the lock. {@code then} runs later, with null for a failure.
+   */
   void read(long after, long through, int enoughBytes, Consumer<TopicLog.@Nullable Slice> then) {
     var _ =
         read(after, through, enoughBytes)

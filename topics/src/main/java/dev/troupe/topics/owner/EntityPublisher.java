@@ -1,13 +1,9 @@
 package dev.troupe.topics.owner;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.CompletableFuture;
-import dev.troupe.process.schedule.Wait;
-import dev.troupe.process.runtime.Staging;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.Staging;
+import dev.troupe.process.schedule.Wait;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
@@ -18,6 +14,10 @@ import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.wire.Frame;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,5 @@
 package dev.troupe.topics.owner;
 
-import dev.troupe.topics.TopicUnavailableException;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.names.resource.Ownership;
 import dev.troupe.names.resource.Release;
@@ -14,6 +11,7 @@ import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
+import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.owner.Attachments.Attachment;
@@ -26,6 +24,8 @@ import dev.troupe.topics.wire.TopicName;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -123,16 +123,16 @@ public final class OwnedTopic implements Resource, Outlet {
   /** Serves subscribers from this log. Returns false if the name has been lost meanwhile. */
   boolean serve(TopicLog first) {
     return lock.get(
-            () -> {
-              if (!isSealed) {
-                boolean isFirst = log == null;
-                log = first;
-                if (isFirst) {
-                Arrays.stream(attachments.all()).forEach(each -> sendHead(each, first));
-                }
-              }
-              return !isSealed;
-            });
+        () -> {
+          if (!isSealed) {
+            boolean isFirst = log == null;
+            log = first;
+            if (isFirst) {
+              Arrays.stream(attachments.all()).forEach(each -> sendHead(each, first));
+            }
+          }
+          return !isSealed;
+        });
   }
 
   /** The offset that is to be copied from the predecessor next, or 0 if none is. */
@@ -549,9 +549,7 @@ public final class OwnedTopic implements Resource, Outlet {
     attachment.fetch = null;
     attachment.fromDisk = null;
     attachment.link.send(
-        lane,
-        new TopicMessage.Page(
-            attachment.number, after, head.offset(), slice.messages()));
+        lane, new TopicMessage.Page(attachment.number, after, head.offset(), slice.messages()));
   }
 
   private void detachIf(Predicate<Attachment> gone) {

@@ -15,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back what a handler publishes until it returns, so that this shares one commit with what
- * it saves. It belongs to one run of an entity.
+ * Holds back what a handler publishes until it returns, so that this shares one commit with what it
+ * saves. It belongs to one run of an entity.
  */
 final class StagedOutlet extends Staging implements Outlet {
   private record Message(@Nullable Key key, Frame frame) {}

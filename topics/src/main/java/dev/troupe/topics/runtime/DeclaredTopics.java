@@ -1,9 +1,5 @@
 package dev.troupe.topics.runtime;
 
-import java.util.function.Consumer;
-import dev.troupe.topics.wire.Question;
-import dev.troupe.topics.Exporter;
-import dev.troupe.topics.History;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.Kept;
 import dev.troupe.process.Pid;
@@ -12,8 +8,10 @@ import dev.troupe.process.runtime.Engine;
 import dev.troupe.topics.EntityTopic;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Event;
+import dev.troupe.topics.Exporter;
 import dev.troupe.topics.Feed;
 import dev.troupe.topics.From;
+import dev.troupe.topics.History;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
@@ -25,9 +23,11 @@ import dev.troupe.topics.Update;
 import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.relay.HeadRequest;
 import dev.troupe.topics.relay.RelayKind;
+import dev.troupe.topics.wire.Question;
 import dev.troupe.topics.wire.TopicName;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -9,9 +9,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
- * Sends pages of history and the answers to {@linkplain Survey surveys} as fast as their links take them.
- * If too many wait, an answer is {@link Answer.Unknown}, which costs the asker its list and not its
- * stream. Thread-safe.
+ * Sends pages of history and the answers to {@linkplain Survey surveys} as fast as their links take
+ * them. If too many wait, an answer is {@link Answer.Unknown}, which costs the asker its list and
+ * not its stream. Thread-safe.
  *
  * <p>Unlike a page, an answer is made before it waits. A survey counts on its nodes looking at
  * about the same time, or it could miss a subscriber that moves between them.

@@ -1,15 +1,15 @@
 package dev.troupe.topics.runtime;
 
-import dev.troupe.topics.Exporter;
-import dev.troupe.topics.History;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
 import dev.troupe.topics.EntityTopic;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Event;
+import dev.troupe.topics.Exporter;
 import dev.troupe.topics.Feed;
 import dev.troupe.topics.From;
+import dev.troupe.topics.History;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;

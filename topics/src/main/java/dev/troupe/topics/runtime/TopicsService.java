@@ -1,24 +1,21 @@
 package dev.troupe.topics.runtime;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import java.util.function.BiFunction;
-import dev.troupe.topics.Exporter;
-import dev.troupe.topics.Durability;
-import dev.troupe.process.Bytes;
-import dev.troupe.log.runtime.LogService;
-import dev.troupe.log.runtime.DurableKind;
-import dev.troupe.log.Saved;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.view.View;
+import dev.troupe.log.Saved;
+import dev.troupe.log.runtime.DurableKind;
+import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.process.Behavior;
+import dev.troupe.process.Bytes;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.topics.AdmissionControl;
+import dev.troupe.topics.Durability;
 import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Exporter;
 import dev.troupe.topics.Numbering;
 import dev.troupe.topics.PubSub;
 import dev.troupe.topics.Publisher;
@@ -37,10 +34,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One node's topics. Thread-safe. */
 public final class TopicsService implements PubSub, AutoCloseable {
@@ -139,14 +139,23 @@ public final class TopicsService implements PubSub, AutoCloseable {
     Objects.requireNonNull(factory, "factory");
     Objects.requireNonNull(numbering, "numbering");
     return declare(
-        kind, type, options, numbering, null, (owned, topic) -> factory.apply(owned.publisher(topic)));
+        kind,
+        type,
+        options,
+        numbering,
+        null,
+        (owned, topic) -> factory.apply(owned.publisher(topic)));
   }
 
   @Override
   public <E> Topics<E> durableTopics(String kind, Class<E> type, Durability durability) {
     EntityTopics<PlainEntity.Publish, E> topics =
         durableTopics(
-            kind, type, publisher -> PlainEntity.of(publisher, type, parts.codec()), PLAIN, durability);
+            kind,
+            type,
+            publisher -> PlainEntity.of(publisher, type, parts.codec()),
+            PLAIN,
+            durability);
     return new PlainTopics<>(topics, type, parts.codec());
   }
 
@@ -163,7 +172,8 @@ public final class TopicsService implements PubSub, AutoCloseable {
         type,
         options,
         durability.numbering(),
-        logs.get().durableKind(kind, Bytes.class, Bytes.EMPTY, durability.age(), durability.bytes()),
+        logs.get()
+            .durableKind(kind, Bytes.class, Bytes.EMPTY, durability.age(), durability.bytes()),
         (owned, topic) -> factory.apply(owned.publisher(topic)));
   }
 
@@ -210,7 +220,8 @@ public final class TopicsService implements PubSub, AutoCloseable {
               kind, owned, topic -> behaviors.apply(owned, topic), options);
       sweepLater(owned);
       Consumer<Exporter<Object>> exports = exporter -> export(owned, type, stored, exporter);
-      return new DeclaredTopics<>(entities, type, exports, local.relays(), parts, requests, surveys);
+      return new DeclaredTopics<>(
+          entities, type, exports, local.relays(), parts, requests, surveys);
     } catch (RuntimeException refused) {
       kinds.remove(kind, local);
       throw refused;

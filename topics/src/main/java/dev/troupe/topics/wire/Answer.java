@@ -1,8 +1,8 @@
 package dev.troupe.topics.wire;
 
-import dev.troupe.topics.Position;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
+import dev.troupe.topics.Position;
 import dev.troupe.topics.log.LogHeader;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package dev.troupe.topics.wire;
 
-import org.jspecify.annotations.Nullable;
 import dev.troupe.topics.Position;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What one node asks another. Each may be answered with {@link Answer.Unknown}. */
 public sealed interface Question {
@@ -17,7 +17,9 @@ public sealed interface Question {
   /** Asks for {@link Answer.Messages}, from this position backwards. */
   record Copy(TopicName topic, Position newest) implements OfAnHeir {}
 
-  /** Asks the owner for {@link Answer.Earlier}; see {@link dev.troupe.topics.Subscribable#history}. */
+  /**
+   * Asks the owner for {@link Answer.Earlier}; see {@link dev.troupe.topics.Subscribable#history}.
+   */
   record Earlier(TopicName topic, @Nullable Position before, int count, @Nullable Position limit)
       implements Question {}
 

@@ -41,7 +41,8 @@ class OwnedTopicTest {
     var topic =
         new OwnedTopic(
             stub(OwnedTopic.Surroundings.class, Map.of("clock", clock)),
-            stub(Ownership.class, Map.of("id", "hall", "isValid", false, "isLost", isLost)), null);
+            stub(Ownership.class, Map.of("id", "hall", "isValid", false, "isLost", isLost)),
+            null);
 
     topic.onMessage(
         stub(Link.class, Map.of("send", true)),
@@ -60,7 +61,8 @@ class OwnedTopicTest {
     var topic =
         new OwnedTopic(
             stub(OwnedTopic.Surroundings.class, Map.of("clock", clock, "retention", 0L)),
-            stub(Ownership.class, Map.of("id", "hall", "isValid", true)), null);
+            stub(Ownership.class, Map.of("id", "hall", "isValid", true)),
+            null);
     topic.open(new TopicLog(new LogStore(Retention.DEFAULT, clock), new Position(7, 0), 1));
     now = Duration.ofMinutes(1).toNanos();
     assertThat(topic.needsName()).isFalse();

@@ -53,6 +53,9 @@ final class Epilogue {
     cluster.checkAtRest();
     for (TopicName topic : topics) {
       check(!cluster.publications(topic).mayYetPublish(), "a message to %s is on its way", topic);
+      if (cluster.excuses.isDurable) {
+        cluster.archive.checkAllIsExported(topic);
+      }
       check(
           cluster.forwarders(topic).stream().allMatch(Forwarder::hasBeenFed),
           "a new forwarder of %s has yet to subscribe",
@@ -75,6 +78,9 @@ final class Epilogue {
     long expected =
         cluster.forwarders(topic).size()
             + readers.stream().filter(DirectSubscriber.class::isInstance).count();
+    if (cluster.excuses.isDurable) {
+      pending.add(cluster.archive.readAll(anyNode(), topic, null));
+    }
     pending.add(cluster.head(anyNode(), topic).thenAccept(head -> checkAllAreAt(head, readers)));
     pending.add(
         TopicsNode.of(anyNode())

@@ -5,7 +5,11 @@ import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
+import dev.troupe.log.runtime.LogService;
+import dev.troupe.log.runtime.LogStatus;
+import dev.troupe.log.simulation.LogDisk;
 import dev.troupe.names.simulation.node.WholeNode;
+import dev.troupe.state.disk.MemoryStorage.Condition;
 import dev.troupe.topics.Retention;
 import java.time.Duration;
 
@@ -23,12 +27,16 @@ final class Excuses {
 
   private static final long KEYS_LAST = Duration.ofSeconds(15).toNanos();
 
+  /** If so, nothing excuses the loss of a message or of an epoch. */
+  final boolean isDurable;
+
   private final Simulation simulation;
   private final Retention retention;
   private long disturbedAt;
   private boolean onlyPlannedEvents;
 
-  Excuses(Simulation simulation, Retention retention) {
+  Excuses(Simulation simulation, Retention retention, boolean isDurable) {
+    this.isDurable = isDurable;
     this.simulation = simulation;
     this.retention = retention;
   }
@@ -79,6 +87,9 @@ final class Excuses {
    * failed. Nothing has been copied while the entity that published it still runs.
    */
   boolean mayBeGone(Attempt message) {
+    if (isDurable) {
+      return false;
+    }
     long publishedAt = message.publishedAtOrAfter();
     boolean mayHaveMoved = message.publishedBy == null || !message.publishedBy.hasNotEnded();
     return retention.bytes() < AMPLE_BYTES
@@ -90,11 +101,13 @@ final class Excuses {
   boolean mayHaveLostItsKey(Attempt message) {
     long publishedAt = message.publishedAtOrAfter();
     return isTooOld(publishedAt)
-        || (simulation.now() - publishedAt >= KEYS_LAST * 0.98 && mayBeGone(message));
+        || (simulation.now() - publishedAt >= KEYS_LAST * 0.98
+            && (retention.bytes() < AMPLE_BYTES || mayBeGone(message)));
   }
 
   private boolean isWell(Machine machine) {
     if (!machine.isRunning()
+        || (isDurable && !hasSoundLogs(machine))
         || machine.node().isPaused()
         || !WholeNode.of(machine.node()).isReady()) {
       return false;
@@ -103,6 +116,13 @@ final class Excuses {
     return view.members().size() == simulation.machines().size()
         && simulation.nodes().stream().map(SimulatedNode::id).allMatch(view::holds)
         && view.groups().stream().noneMatch(group -> awaitsOperator(view, group));
+  }
+
+  private static boolean hasSoundLogs(Machine machine) {
+    LogStatus status = machine.node().part(LogService.class).status();
+    return LogDisk.of(machine).condition() == Condition.SOUND
+        && status.seatsMerging() == 0
+        && !status.diskFailing();
   }
 
   /** With most of its seats replaced and unconfirmed, a group must grant no names. */

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * is published at most once, a key once while it is retained, and each request gets one true
  * receipt in time.
  *
- * <p>An entity reports each message as it publishes it. What a plain topic has published is learnt
- * from its receipts and its subscribers.
+ * <p>An entity reports each message as it publishes it. What a plain or a durable topic has
+ * published is learnt from its receipts and its subscribers.
  */
 final class Publications {
   /** The API says "about 3 s". */
@@ -60,6 +60,7 @@ final class Publications {
   private final Set<Position> given = new HashSet<>();
   private final Map<SimulatedNode, Position> handledOn = new HashMap<>();
   private @Nullable Attempt newestOfTheEntity;
+  private @Nullable Position firstNamed;
 
   Publications(Simulation simulation, Excuses excuses, TopicName name) {
     this.simulation = simulation;
@@ -120,7 +121,7 @@ final class Publications {
   /** A subscriber or a receipt says that the request has this position. */
   void onSeen(Attempt attempt, Position position) {
     check(
-        !name.hasEntity() || attempt.position != null,
+        !isReported() || attempt.position != null,
         "%s is said to be at %s, but its entity never published it",
         attempt,
         position);
@@ -226,10 +227,11 @@ final class Publications {
 
   /** The topic has named a position, which must exist. */
   void onPositionGiven(Position position) {
+    checkEpochLasts(position);
     epoch(position.epoch());
     given.add(position);
     check(
-        !name.hasEntity() || position.offset() <= head(position.epoch()),
+        !isReported() || position.offset() <= head(position.epoch()),
         "%s has never been at %s",
         name,
         position);
@@ -256,6 +258,25 @@ final class Publications {
     return attempts.get(Math.max(0, attempts.size() - 1 - back)).position;
   }
 
+  /** The highest known offset of a durable topic. */
+  long newestOffset() {
+    return firstNamed == null ? 0 : head(firstNamed.epoch());
+  }
+
+  private boolean isReported() {
+    return name.hasEntity() && !excuses.isDurable;
+  }
+
+  private void checkEpochLasts(Position position) {
+    firstNamed = firstNamed != null ? firstNamed : position;
+    check(
+        !excuses.isDurable || firstNamed.epoch() == position.epoch(),
+        "the durable %s has gone from %s to %s",
+        name,
+        firstNamed,
+        position);
+  }
+
   private Epoch epoch(long number) {
     return epochs.computeIfAbsent(number, _ -> new Epoch(simulation.now()));
   }
@@ -263,6 +284,7 @@ final class Publications {
   private void learn(Attempt attempt, Position position) {
     simulation.count("messages published");
     check(attempt.position == null, "%s is at %s and at %s", attempt, attempt.position, position);
+    checkEpochLasts(position);
     attempt.position = position;
     attempt.knownAt = simulation.now();
     Epoch epoch = epoch(position.epoch());

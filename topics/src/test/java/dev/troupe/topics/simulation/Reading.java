@@ -219,7 +219,7 @@ final class Reading {
   }
 
   private boolean hasACause(Event.Gap<Post> gap) {
-    if (position == null) {
+    if (position == null || excuses.isDurable) {
       return false;
     }
     if (position.epoch() == gap.position().epoch()) {

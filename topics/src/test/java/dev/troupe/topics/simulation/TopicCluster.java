@@ -5,8 +5,11 @@ import static dev.troupe.cluster.simulation.Violation.check;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.log.Saved;
+import dev.troupe.log.simulation.SavingNode;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.process.Behavior;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.topics.From;
@@ -52,6 +55,7 @@ public final class TopicCluster {
 
   final Retention retention;
   final Excuses excuses;
+  final Archive archive;
   final SimulatedCluster nodes;
   private final Simulation simulation;
   private final Map<TopicName, Publications> topics = new LinkedHashMap<>();
@@ -61,9 +65,15 @@ public final class TopicCluster {
   private final Map<NodeId, SimulatedNode> forwardersNodes = new HashMap<>();
 
   TopicCluster(Simulation simulation, Duration repairAfter, Retention retention) {
+    this(simulation, repairAfter, retention, false);
+  }
+
+  TopicCluster(
+      Simulation simulation, Duration repairAfter, Retention retention, boolean isDurable) {
+    archive = new Archive(this, simulation);
     this.simulation = simulation;
     this.retention = retention;
-    excuses = new Excuses(simulation, retention);
+    excuses = new Excuses(simulation, retention, isDurable);
     nodes =
         new SimulatedCluster(
             simulation,
@@ -71,6 +81,9 @@ public final class TopicCluster {
             whole -> {
               SimulatedNode node = whole.simulated();
               excuses.onRestart();
+              if (isDurable) {
+                SavingNode.install(simulation, whole);
+              }
               node.attach(new TopicsNode(this, whole));
               node.attach(new Author(simulation, node));
             });
@@ -79,8 +92,17 @@ public final class TopicCluster {
 
   /** Starts a cluster for a story, and waits until it is ready. */
   public static TopicCluster start(long seed, int nodes, Retention retention) {
+    return start(seed, nodes, retention, false);
+  }
+
+  /** The same with durable topics, which keep all on disk. {@code retention} is for the memory. */
+  public static TopicCluster startDurable(long seed, int nodes, Retention retention) {
+    return start(seed, nodes, retention, true);
+  }
+
+  private static TopicCluster start(long seed, int nodes, Retention retention, boolean isDurable) {
     var simulation = new Simulation(seed);
-    var cluster = new TopicCluster(simulation, Duration.ofMinutes(10), retention);
+    var cluster = new TopicCluster(simulation, Duration.ofMinutes(10), retention, isDurable);
     simulation.start(cluster.nodes, nodes);
     cluster.nodes.awaitReady();
     return cluster;
@@ -266,9 +288,12 @@ public final class TopicCluster {
     return topics.computeIfAbsent(topic, _ -> new Publications(simulation, excuses, topic));
   }
 
-  Room newRoom(SimulatedNode node, TopicName topic, Publisher<Post> publisher) {
+  Behavior<Room.Request> newRoom(
+      SimulatedNode node, TopicName topic, Publisher<Post> publisher, @Nullable Saved<Long> count) {
     entityStarts.merge(topic, 1, Integer::sum);
-    return new Room(simulation, node, publications(topic), publisher);
+    return excuses.isDurable
+        ? new DurableRoom(simulation, publications(topic), publisher, count)
+        : new Room(simulation, node, publications(topic), publisher);
   }
 
   private <S extends Subscriber> S awaitLive(S subscriber) {

@@ -1,24 +1,30 @@
 package dev.troupe.topics.simulation;
 
-import dev.troupe.log.runtime.LogService;
 import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.SimulatedProcesses;
+import dev.troupe.log.Saved;
+import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.simulation.node.WholeNode;
+import dev.troupe.process.Behavior;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Processes;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.topics.Durability;
 import dev.troupe.topics.EntityTopic;
 import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Subscribable;
 import dev.troupe.topics.TopicKind;
 import dev.troupe.topics.Topics;
 import dev.troupe.topics.runtime.TopicsService;
 import dev.troupe.topics.simulation.TopicName.Kind;
 import java.time.Duration;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The topics of one start of a simulated node, with the kinds that the application declares. */
 final class TopicsNode {
@@ -26,6 +32,7 @@ final class TopicsNode {
 
   private static final KeepAliveOptions OPTIONS =
       KeepAliveOptions.DEFAULT.withRestartLimit(new RestartLimit(1000, Duration.ofSeconds(1)));
+  private static final Durability FOR_GOOD = Durability.DEFAULT.withBytes(Long.MAX_VALUE);
 
   final TopicsService service;
   final Topics<Post> news;
@@ -51,9 +58,17 @@ final class TopicsNode {
     whole
         .cluster()
         .register(Room.Request.class, Forwarder.Request.class, ForwardedReader.Message.class);
-    news = service.topics(Kind.NEWS.name(), Post.class);
+    news =
+        cluster.excuses.isDurable
+            ? service.durableTopics(Kind.NEWS.name(), Post.class, FOR_GOOD)
+            : service.topics(Kind.NEWS.name(), Post.class);
     rooms = declare(cluster, Kind.ROOM, OPTIONS);
     carts = declare(cluster, Kind.CART, OPTIONS.withIdleTimeout(IDLE_TIMEOUT));
+    if (cluster.excuses.isDurable) {
+      for (Kind kind : Kind.values()) {
+        kind(kind).export(events -> cluster.archive.export(kind, events));
+      }
+    }
   }
 
   static TopicsNode of(SimulatedNode node) {
@@ -107,11 +122,26 @@ final class TopicsNode {
 
   private EntityTopics<Room.Request, Post> declare(
       TopicCluster cluster, Kind kind, KeepAliveOptions options) {
-    return service.entityTopics(
+    Function<Publisher<Post>, Behavior<Room.Request>> plain =
+        it -> newRoom(cluster, kind, it, null);
+    if (!cluster.excuses.isDurable) {
+      return service.entityTopics(kind.name(), Post.class, plain, options);
+    } else if (kind == Kind.CART) {
+      return service.durableTopics(kind.name(), Post.class, plain, options, FOR_GOOD);
+    }
+    return service.durableTopics(
         kind.name(),
         Post.class,
-        publisher ->
-            cluster.newRoom(whole.simulated(), new TopicName(kind, publisher.id()), publisher),
-        options);
+        Long.class,
+        0L,
+        (count, it) -> newRoom(cluster, kind, it, count),
+        options,
+        FOR_GOOD);
+  }
+
+  private Behavior<Room.Request> newRoom(
+      TopicCluster cluster, Kind kind, Publisher<Post> publisher, @Nullable Saved<Long> count) {
+    return cluster.newRoom(
+        whole.simulated(), new TopicName(kind, publisher.id()), publisher, count);
   }
 }

@@ -9,6 +9,7 @@ import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Group;
+import dev.troupe.log.simulation.DiskFaults;
 import dev.troupe.names.simulation.node.LastingFaults;
 import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.topics.Retention;
@@ -57,12 +58,26 @@ public final class TopicsScenario implements Scenario {
   private final Audience audience;
   private final Epilogue epilogue;
   private final LastingFaults lastingFaults;
+  private final @Nullable DiskFaults disks;
   private @Nullable SimulatedNode draining;
   private boolean loaded;
   private boolean healed;
 
   /** A scenario for one simulation. */
   public TopicsScenario(Simulation simulation) {
+    this(simulation, null);
+  }
+
+  /**
+   * The same with durable topics on disks that fail too. No gap is excused, and the {@link Archive}
+   * reads all that is published once more.
+   */
+  public static TopicsScenario durable(Simulation simulation) {
+    return new TopicsScenario(simulation, new DiskFaults(simulation).losingOneAtATime());
+  }
+
+  private TopicsScenario(Simulation simulation, @Nullable DiskFaults disks) {
+    this.disks = disks;
     this.simulation = simulation;
     faults = simulation.pick(List.of(Faults.PLANNED, Faults.LASTING, Faults.RANDOM, Faults.RANDOM));
     simulation.count("seeds with faults: " + faults);
@@ -73,7 +88,13 @@ public final class TopicsScenario implements Scenario {
             Duration.ofSeconds(simulation.pick(List.of(5, 20, 60))));
     cluster =
         new TopicCluster(
-            simulation, Duration.ofSeconds(simulation.pick(List.of(5, 20, 60))), retention);
+            simulation,
+            Duration.ofSeconds(simulation.pick(List.of(5, 20, 60))),
+            retention,
+            disks != null);
+    if (disks != null) {
+      cluster.nodes.losesDisksOnlyIf(disks::mayLose);
+    }
     activity =
         new Activity(
             simulation, node -> !isPlanned() || (node != draining && WholeNode.of(node).isReady()));
@@ -86,6 +107,9 @@ public final class TopicsScenario implements Scenario {
 
   @Override
   public void boot(SimulatedNode node) {
+    if (disks != null) {
+      disks.onBoot(node);
+    }
     cluster.nodes.boot(node);
   }
 
@@ -110,6 +134,14 @@ public final class TopicsScenario implements Scenario {
     }
     new Publishing(cluster, activity).start(PUBLISHED);
     audience.start();
+    if (disks != null) {
+      if (faults == Faults.RANDOM) {
+        disks.start();
+      }
+      cluster.archive.failExports(simulation.pick(List.of(0.0, 0.2, 0.9)));
+      activity.every(
+          Duration.ofMillis(500), node -> cluster.archive.browse(node, simulation.pick(PUBLISHED)));
+    }
     activity.every(Duration.ofMillis(simulation.pick(List.of(200, 2_000))), this::move);
     List<TopicName> entities = PUBLISHED.stream().filter(TopicName::hasEntity).toList();
     activity.every(
@@ -133,6 +165,10 @@ public final class TopicsScenario implements Scenario {
     healed = true;
     activity.end();
     lastingFaults.end();
+    if (disks != null) {
+      disks.onHealed();
+      cluster.archive.failExports(0);
+    }
     cluster.nodes.onHealed();
   }
 

@@ -1,10 +1,10 @@
 package dev.troupe.topics.simulation;
 
-import dev.troupe.log.runtime.LogService;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.SimulatedProcesses;
+import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;

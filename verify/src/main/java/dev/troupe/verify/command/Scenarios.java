@@ -72,6 +72,7 @@ final class Scenarios {
     all.put("reminders", RemindersScenario::new);
     all.put("versions", VersionsScenario::new);
     all.put("topics", TopicsScenario::new);
+    all.put("durable-topics", TopicsScenario::durable);
     return all;
   }
 }

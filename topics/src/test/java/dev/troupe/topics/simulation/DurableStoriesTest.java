@@ -1,0 +1,176 @@
+package dev.troupe.topics.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.log.simulation.LogDisk;
+import dev.troupe.state.disk.MemoryStorage.Condition;
+import dev.troupe.topics.From;
+import dev.troupe.topics.History;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Receipt;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DurableStoriesTest {
+  private static final TopicName LOBBY = TopicName.room("lobby");
+  private static final TopicName CART = TopicName.cart("ada");
+  private static final Key KEY = new Key("ada", "1");
+
+  @Test
+  void aDeathGivesNoGapAndNoRepeat() {
+    var cluster = TopicCluster.startDurable(1, 5, TopicCluster.AMPLE);
+    cluster.place(LOBBY, 1);
+    Subscriber ada = cluster.subscribe(2, LOBBY, From.now());
+    var first = (Receipt.Accepted) cluster.post(0, LOBBY, KEY, "hello");
+
+    cluster.machine(1).kill();
+    cluster.simulation().runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.post(0, LOBBY, KEY, "hello"))
+        .isEqualTo(new Receipt.Accepted(first.position(), true));
+    cluster.post(0, LOBBY, "again");
+    cluster.awaitRest();
+    assertThat(ada.transcript()).containsExactly("Live", "hello", "Suspended", "Live", "again");
+  }
+
+  @Test
+  void positionsAndKeysOutliveALongPowerCut() {
+    var cluster = TopicCluster.startDurable(2, 3, TopicCluster.AMPLE);
+    Position seen = cluster.post(0, LOBBY, "seen");
+    var missed = (Receipt.Accepted) cluster.post(0, LOBBY, KEY, "missed");
+
+    cluster.simulation().machines().forEach(Machine::kill);
+    cluster.simulation().runFor(Duration.ofMinutes(5));
+    cluster.simulation().machines().forEach(Machine::start);
+    cluster.nodes.awaitReady();
+
+    assertThat(cluster.subscribe(1, LOBBY, From.after(seen)).transcript())
+        .containsExactly("missed", "Live");
+    assertThat(cluster.post(2, LOBBY, KEY, "missed"))
+        .isEqualTo(new Receipt.Accepted(missed.position(), true));
+  }
+
+  @Test
+  void nobodySeesAPostThatIsNotOnDisk() {
+    var cluster = TopicCluster.startDurable(3, 3, TopicCluster.AMPLE);
+    Subscriber ada = cluster.subscribe(2, CART, From.now());
+    cluster.post(0, CART, "kept");
+
+    cluster.simulation().machines().forEach(it -> LogDisk.of(it).become(Condition.NOT_SYNCING));
+    var first = cluster.submit(cluster.machine(0).node(), CART, KEY, "in doubt");
+
+    assertThat(cluster.post(1, CART, KEY, "in doubt")).isEqualTo(new Receipt.Unconfirmed());
+    assertThat(cluster.await(first)).isEqualTo(new Receipt.Unconfirmed());
+    assertThat(ada.transcript()).containsExactly("Live", "kept");
+  }
+
+  @Test
+  void aMoveWaitsForWhatIsOnItsWayToDisk() {
+    var cluster = TopicCluster.startDurable(4, 3, TopicCluster.AMPLE);
+    cluster.place(CART, 0);
+    Subscriber ada = cluster.subscribe(2, CART, From.now());
+    cluster.post(0, CART, "first");
+
+    cluster.simulation().machines().forEach(it -> LogDisk.of(it).become(Condition.NOT_SYNCING));
+    for (String text : List.of("in flight", "waiting")) {
+      cluster.announce(cluster.machine(0).node(), CART, text);
+      cluster.simulation().runFor(Duration.ofMillis(50));
+    }
+    var moved = cluster.startMove(CART, 1);
+    cluster.simulation().runFor(Duration.ofMillis(500));
+    cluster.simulation().machines().forEach(it -> LogDisk.of(it).become(Condition.SOUND));
+
+    assertThat(cluster.await(moved)).isTrue();
+    cluster.post(0, CART, "last");
+    cluster.awaitRest();
+    assertThat(ada.transcript()).containsExactly("Live", "first", "in flight", "waiting", "last");
+  }
+
+  @Test
+  void aSubscriberIsServedFromDiskWhatMemoryHasDropped() {
+    var cluster = TopicCluster.startDurable(5, 3, TopicCluster.AMPLE);
+    Position seen = cluster.post(0, LOBBY, "seen");
+    cluster.post(0, LOBBY, "old");
+    cluster.simulation().runFor(Duration.ofSeconds(70));
+    cluster.post(0, LOBBY, "new");
+
+    assertThat(cluster.subscribe(1, LOBBY, From.after(seen)).transcript())
+        .containsExactly("old", "new", "Live");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void historyGoesBackByPagesToTheJoin(boolean isDurable) {
+    var cluster =
+        isDurable
+            ? TopicCluster.startDurable(6, 3, TopicCluster.AMPLE)
+            : TopicCluster.start(6, 3, TopicCluster.AMPLE);
+    cluster.place(LOBBY, 0);
+    Position joined = cluster.post(0, LOBBY, "secret");
+    cluster.post(0, LOBBY, "a", "b", "c", "d");
+    cluster.move(LOBBY, 1);
+    cluster.simulation().runFor(Duration.ofSeconds(1));
+    var lobby = cluster.topic(2, LOBBY);
+
+    History<Post> newest = cluster.await(lobby.history(null, 2, joined));
+    Position from = newest.messages().getFirst().position();
+
+    assertThat(brief(newest)).isEqualTo("more [c, d]");
+    assertThat(brief(cluster.await(lobby.history(from, 2, joined)))).isEqualTo("[a, b]");
+    assertThat(brief(cluster.await(lobby.history(from, 9, null)))).isEqualTo("[secret, a, b]");
+    assertThat(brief(cluster.await(lobby.history(joined, 9, joined)))).isEqualTo("[]");
+    assertThat(brief(cluster.await(lobby.history(new Position(7, 99), 9, joined)))).isEqualTo("[]");
+    assertThatIllegalArgumentException().isThrownBy(() -> lobby.history(null, 0, null));
+  }
+
+  @Test
+  void aPageOfLargeMessagesHasTheNewestOnes() {
+    var cluster = TopicCluster.startDurable(7, 3, TopicCluster.AMPLE);
+    String large = "x".repeat(100_000);
+    Position last = cluster.post(0, CART, "small", large, large, large, large, large, "small");
+
+    History<Post> page = cluster.await(cluster.topic(1, CART).history(null, 50, null));
+
+    assertThat(page.messages()).hasSizeBetween(1, 4);
+    assertThat(page.messages().getLast().position()).isEqualTo(last);
+    cluster.await(cluster.archive.readAll(cluster.machine(1).node(), CART, null));
+  }
+
+  @Test
+  void aTopicThatNobodyUsesIsExportedAfterItsNodeHasDied() {
+    var cluster = TopicCluster.startDurable(8, 3, TopicCluster.AMPLE);
+    cluster.archive.failExports(1);
+    cluster.place(CART, 1);
+    cluster.post(1, CART, "a", "b");
+    cluster.simulation().runFor(Duration.ofSeconds(5));
+
+    cluster.machine(1).kill();
+    cluster.archive.failExports(0);
+
+    cluster
+        .simulation()
+        .runUntil(Duration.ofMinutes(2), () -> cluster.archive.exportedOf(CART) == 2);
+    assertThat(cluster.entityStarts(CART)).isEqualTo(1);
+  }
+
+  @Test
+  void onlyADurableKindCanBeExported() {
+    var cluster = TopicCluster.start(9, 3, TopicCluster.AMPLE);
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> TopicsNode.of(cluster.machine(0).node()).news.export(_ -> {}))
+        .withMessageContaining("durableTopics");
+  }
+
+  private static String brief(History<Post> page) {
+    return (page.more() ? "more " : "")
+        + page.messages().stream().map(it -> it.message().text()).toList();
+  }
+}
