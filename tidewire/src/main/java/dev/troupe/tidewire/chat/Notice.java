@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Reason;
+import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
 import java.util.List;
@@ -53,6 +54,14 @@ public sealed interface Notice {
    *     or users are still being started
    */
   record Members(long tag, List<String> users, int total, boolean complete) implements Answer {}
+
+  /**
+   * Earlier posts, oldest first. There may be fewer than were asked for.
+   *
+   * @param more whether there are older ones that the user may read
+   */
+  record History(long tag, String room, List<Event.Published<Post>> posts, boolean more)
+      implements Answer {}
 
   /**
    * The request had no effect.

@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.chat;
 
 import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,23 @@ public sealed interface Request extends SessionMessage {
 
   /** Ends a {@link Listen}. */
   record Unlisten(String room) implements Request {}
+
+  /**
+   * Asks for a page of a room's earlier posts, but none from before the user's join.
+   *
+   * @param before null for the newest
+   */
+  record History(long tag, String room, @Nullable Position before, int limit) implements Request {
+    /** The most posts that a page may be asked for. */
+    public static final int MAX_LIMIT = 200;
+
+    /** Refuses a limit that is out of range. */
+    public History {
+      if (limit < 1 || limit > MAX_LIMIT) {
+        throw new IllegalArgumentException("Ask for 1 to " + MAX_LIMIT + " posts");
+      }
+    }
+  }
 
   /** Ends the session. Open requests are no longer answered. */
   record Close() implements Request {}

@@ -84,6 +84,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private @Nullable Signals signals;
   private @Nullable SignIn signIn;
   private @Nullable Omitted omitted;
+  private @Nullable Scrollback scrollback;
 
   /** The user's last list. Null while the session waits for a whole one that it has asked for. */
   private @Nullable Map<String, Position> listed;
@@ -130,6 +131,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
         change(self, tag, room, false);
       }
       case Change.Expired(var room) -> Objects.requireNonNull(changes.get(room)).expire();
+      case Request.History request -> scrollBack(self, request);
       case Request.ListMembers(long tag, var room) -> listMembers(self, tag, room);
       case Request.Watch(var other) -> watches().add(self, other, client);
       case Request.Unwatch(var other) -> watches().remove(other);
@@ -366,6 +368,18 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       submitter = new Submitter(self, chat, client, reader);
     }
     return submitter;
+  }
+
+  private void scrollBack(Context<SessionMessage> self, Request.History request) throws Exception {
+    if (!admitsMember(self, request.tag(), request.room())) {
+      return;
+    }
+    if (scrollback == null) {
+      scrollback =
+          new Scrollback(
+              self, chat, client, room -> isSignedIn() && listed != null ? listed.get(room) : null);
+    }
+    scrollback.add(request);
   }
 
   private void flushPosts() throws Exception {

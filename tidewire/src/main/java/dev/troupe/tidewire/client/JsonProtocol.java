@@ -78,6 +78,10 @@ public record JsonProtocol(UnaryOperator<String> tokens) implements Protocol {
           typed("post", say.tag(), say.room()).put("text", say.text()).put("key", say.key());
       case Request.Join(long tag, var room) -> typed("join", tag, room);
       case Request.Leave(long tag, var room) -> typed("leave", tag, room);
+      case Request.History(long tag, var room, var before, int limit) ->
+          typed("history", tag, room)
+              .put("before", Objects.toString(before, null))
+              .put("limit", limit);
       case Request.ListMembers(long tag, var room) -> typed("members", tag, room);
       case Request.Watch(var user) -> typed("watch").put("user", user);
       case Request.Unwatch(var user) -> typed("unwatch").put("user", user);

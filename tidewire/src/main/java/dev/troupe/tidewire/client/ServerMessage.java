@@ -28,7 +28,7 @@ record ServerMessage(JsonNode json) {
   }
 
   /** The gateway does not pass on a post's tag. */
-  private Event<Post> post() {
+  private Event.Published<Post> post() {
     String author = text("author");
     Key key = json.has("key") ? new Key(author, text("key")) : null;
     return new Event.Published<>(text("room"), numbered(), key, new Post(author, text("text"), 0));
@@ -43,6 +43,12 @@ record ServerMessage(JsonNode json) {
       case "presence" -> new Notice.Online(text("user"), number("sessions"));
       case "watch_refused" -> new Notice.WatchRefused(text("user"));
       case "done" -> new Notice.Done(id());
+      case "history" ->
+          new Notice.History(
+              id(),
+              text("room"),
+              json.required("posts").valueStream().map(it -> new ServerMessage(it).post()).toList(),
+              flag("more"));
       case "members" -> new Notice.Members(id(), texts("users"), number("total"), flag("complete"));
       case "refused" ->
           new Notice.Refused(

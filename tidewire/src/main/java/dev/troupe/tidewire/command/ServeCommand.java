@@ -65,6 +65,13 @@ final class ServeCommand implements Callable<Integer> {
   Path apiKey = Path.of("tidewire.api-key");
 
   @Option(
+      names = "--keep-posts",
+      paramLabel = "SECONDS",
+      description =
+          "How long posts stay on disk, within the setting log-disk-mb. With 0 on all nodes they are only in memory, and can be lost. Default: ${DEFAULT-VALUE}.")
+  long keepPostsSeconds = Chat.KEEP_POSTS.toSeconds();
+
+  @Option(
       names = "--hooks",
       paramLabel = "JAR",
       description = "A jar that provides Hooks as a service: who may do what, and storage.")
@@ -72,6 +79,10 @@ final class ServeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, MalformedURLException {
+    if (keepPostsSeconds < 0) {
+      throw new IllegalArgumentException("--keep-posts takes 0 or more seconds");
+    }
+    var keepPosts = Duration.ofSeconds(keepPostsSeconds);
     Hooks hooks = hooks();
     Server server =
         Server.start(
@@ -79,7 +90,7 @@ final class ServeCommand implements Callable<Integer> {
             tokens.tokens(),
             socket(listen),
             Limits.DEFAULT.withFramesPerSecond(framesPerSecond),
-            node -> withApi(new Chat(node, Server.RESTARTS, hooks)));
+            node -> withApi(new Chat(node, Server.RESTARTS, hooks, Chat.BEFORE_A_MOVE, keepPosts)));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> closeGatewayLast(server)));
     CompletableFuture<Integer> status =
         server.node().whenStopped().handle((_, failure) -> failure == null ? 0 : NODE_FAILED);

@@ -30,6 +30,7 @@ final class Inbound {
   private static final List<String> POST_FIELDS =
       List.of("type", "id", "room", "text", "data", "key");
 
+  private static final int USUAL_PAGE = 50;
   private static final Pattern SHAPE_OF_A_POSITION = Pattern.compile("([0-9a-f]{16}-)[0-9]+");
 
   /** With slack for rooms that the user has left while the client was away. */
@@ -161,6 +162,7 @@ final class Inbound {
       case "join" -> new Request.Join(tag(), name("room"));
       case "leave" -> new Request.Leave(tag(), name("room"));
       case "post" -> post(now);
+      case "history" -> history();
       case "members" -> new Request.ListMembers(tag(), name("room"));
       case "watch" -> new Request.Watch(name("user"));
       case "unwatch" -> new Request.Unwatch(name("user"));
@@ -169,7 +171,7 @@ final class Inbound {
       case "unlisten" -> new Request.Unlisten(name("room"));
       default ->
           throw new Invalid(
-              "'type' must be join, leave, post, members, watch, unwatch, signal, listen, unlisten, refresh or ping");
+              "'type' must be join, leave, post, history, members, watch, unwatch, signal, listen, unlisten, refresh or ping");
     };
   }
 
@@ -183,6 +185,22 @@ final class Inbound {
   private Request.Say post(long now) throws Invalid {
     allowOnly(POST_FIELDS);
     return new Request.Say(tag(), name("room"), text(), data(), key(), now);
+  }
+
+  private Request.History history() throws Invalid {
+    JsonNode limit = json.path("limit");
+    int count = limit.isIntegralNumber() ? limit.intValueOpt().orElse(0) : 0;
+    if (!json.hasNonNull("limit")) {
+      count = USUAL_PAGE;
+    } else if (count < 1 || count > Request.History.MAX_LIMIT) {
+      throw new Invalid("'limit' must be a whole number from 1 to " + Request.History.MAX_LIMIT);
+    }
+    try {
+      Position before = json.hasNonNull("before") ? Position.parse(string("before")) : null;
+      return new Request.History(tag(), name("room"), before, count);
+    } catch (IllegalArgumentException _) {
+      throw new Invalid("'before' must be a position, as a post gave it");
+    }
   }
 
   long tag() throws Invalid {

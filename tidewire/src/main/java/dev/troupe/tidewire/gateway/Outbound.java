@@ -4,6 +4,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.topics.Event;
+import dev.troupe.topics.Key;
 import java.util.Locale;
 import java.util.OptionalLong;
 import tools.jackson.databind.json.JsonMapper;
@@ -40,19 +41,7 @@ final class Outbound {
   static byte[] event(Event<Post> event) {
     return JSON.writeValueAsBytes(
         switch (event) {
-          case Event.Published<Post>(var room, var position, var key, var post) -> {
-            ObjectNode frame =
-                typed("post")
-                    .put("room", room)
-                    .put("number", position.offset())
-                    .put("position", position.toString())
-                    .put("author", post.author())
-                    .put("text", post.text());
-            if (post.data() != null) {
-              frame.putRawValue("data", new RawValue(post.data()));
-            }
-            yield key == null ? frame : frame.put("key", key.id());
-          }
+          case Event.Published<Post> published -> post(published);
           case Event.Live<Post>(var room, var position) ->
               typed("live").put("room", room).put("position", position.toString());
           // A client that does not know 'lost' must still learn that the room is out of reach.
@@ -77,6 +66,21 @@ final class Outbound {
     return JSON.writeValueAsBytes(error);
   }
 
+  private static ObjectNode post(Event.Published<Post> published) {
+    Post post = published.message();
+    ObjectNode frame =
+        typed("post")
+            .put("room", published.topic())
+            .put("number", published.position().offset())
+            .put("position", published.position().toString())
+            .put("author", post.author())
+            .put("text", post.text());
+    if (post.data() != null) {
+      frame.putRawValue("data", new RawValue(post.data()));
+    }
+    return published.key() instanceof Key key ? frame.put("key", key.id()) : frame;
+  }
+
   private static ObjectNode answer(Notice.Answer answer) {
     return switch (answer) {
       case Notice.Accepted(_, var position, boolean repeat) ->
@@ -85,6 +89,11 @@ final class Outbound {
               .put("position", position.toString())
               .put("repeat", repeat);
       case Notice.Done _ -> typed("done");
+      case Notice.History(_, var room, var posts, boolean more) -> {
+        ObjectNode page = typed("history").put("room", room);
+        page.putArray("posts").addAll(posts.stream().map(Outbound::post).toList());
+        yield page.put("more", more);
+      }
       case Notice.Members(_, var users, int total, boolean complete) ->
           typed("members").putPOJO("users", users).put("total", total).put("complete", complete);
       case Notice.Refused(_, var why, long millis) -> {

@@ -4,6 +4,7 @@ import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Hooks;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.function.Function;
@@ -13,10 +14,15 @@ public record Server(Node node, Chat chat, Gateway gateway) implements AutoClose
   /** The limit for each room, user and session. */
   public static final RestartLimit RESTARTS = new RestartLimit(5, Duration.ofSeconds(10));
 
-  /** Starts it, without waiting for the cluster. */
+  /** Starts it with durable posts, without waiting for the cluster. */
   public static Server start(
       NodeBuilder settings, Tokens tokens, InetSocketAddress address, Limits limits) {
-    return start(settings, tokens, address, limits, node -> new Chat(node, RESTARTS));
+    return start(
+        settings,
+        tokens,
+        address,
+        limits,
+        node -> new Chat(node, RESTARTS, Hooks.none(), Chat.BEFORE_A_MOVE, Chat.KEEP_POSTS));
   }
 
   /** The same, around a chat service that the caller makes. */

@@ -39,7 +39,7 @@ final class Causes {
 
   static Answer answer(Notice.Answer notice) {
     return switch (notice) {
-      case Notice.Accepted _, Notice.Done _, Notice.Members _ -> Answer.ACCEPTED;
+      case Notice.Accepted _, Notice.Done _, Notice.Members _, Notice.History _ -> Answer.ACCEPTED;
       case Notice.Unconfirmed _ -> Answer.UNCONFIRMED;
       case Notice.Refused refused ->
           switch (refused.why()) {
