@@ -57,7 +57,7 @@ public final class Keeper {
   final Mover mover;
   final Successions successions;
   private final Map<String, Kind> kinds = new LinkedHashMap<>();
-  private List<Load> offered = List.of();
+  private Question.Offer offered = new Question.Offer(List.of(), true);
   private long nextOffer;
   private boolean draining;
   private boolean closing;
@@ -190,7 +190,7 @@ public final class Keeper {
       case Question.AwaitName(String name) -> successions.onAwaitName(asker, name);
       case Question.IsCalm(long view) -> asker.reply(calm.isSeenHere(view) ? Plain.YES : Plain.NO);
       case Question.AwaitStarts _ -> bookkeeper.afterStarts(() -> asker.reply(Plain.YES));
-      case Question.Offer(List<Load> loads) -> market.onOffer(asker.node(), loads);
+      case Question.Offer offer -> market.onOffer(asker.node(), offer);
     }
   }
 
@@ -255,7 +255,8 @@ public final class Keeper {
     restarts.tick();
     givingUp.tick();
     latecomers.tick();
-    if (site.now() >= nextOffer && !draining && offered.stream().anyMatch(this::isStale)) {
+    if (offered.canClaim() != holder.canClaim()
+        || (site.now() >= nextOffer && offered.kinds().stream().anyMatch(this::isStale))) {
       offer();
     }
   }
@@ -404,17 +405,18 @@ public final class Keeper {
   }
 
   private void offer() {
-    offered =
+    List<Load> loads =
         draining
             ? List.of()
             : kinds.values().stream().map(kind -> new Load(kind.name, kind.running())).toList();
+    offered = new Question.Offer(loads, holder.canClaim());
     nextOffer = site.now() + BETWEEN_OFFERS;
     market.onOffer(site.self(), offered);
     site.peers().stream().filter(peer -> !peer.equals(site.self())).forEach(this::sendOffer);
   }
 
   private void sendOffer(NodeId peer) {
-    site.tell(peer, new Question.Offer(offered));
+    site.tell(peer, offered);
   }
 
   private boolean isStale(Load load) {

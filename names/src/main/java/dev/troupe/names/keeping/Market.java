@@ -5,6 +5,7 @@ import dev.troupe.names.lock.Holder;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.Question.Load;
+import dev.troupe.names.wire.Question.Offer;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,14 +19,16 @@ import org.jspecify.annotations.Nullable;
 final class Market {
   private static final class Stall {
     final NodeId node;
+    final boolean canClaim;
 
     /** As the node last said, and what this node has sent it since. */
     int load;
 
     boolean open;
 
-    Stall(NodeId node, int load) {
+    Stall(NodeId node, boolean canClaim, int load) {
       this.node = node;
+      this.canClaim = canClaim;
       this.load = load;
     }
   }
@@ -47,13 +50,16 @@ final class Market {
   }
 
   /** Replaces what a node offers. */
-  void onOffer(NodeId node, List<Load> loads) {
+  void onOffer(NodeId node, Offer offer) {
     absences.remove(node.name());
     byKind.values().forEach(stalls -> stalls.removeIf(stall -> stall.node.equals(node)));
-    for (Load load : loads) {
-      var stall = new Stall(node, load.count());
-      stall.open = isOpen(node);
+    for (Load load : offer.kinds()) {
+      var stall = new Stall(node, offer.canClaim(), load.count());
+      stall.open = isOpen(stall);
       byKind.computeIfAbsent(load.kind(), _ -> new ArrayList<>()).add(stall);
+    }
+    if (!offer.canClaim()) {
+      site.abandonRequests(node);
     }
   }
 
@@ -66,7 +72,7 @@ final class Market {
                         .anyMatch(stall -> stall.node.equals(node)))
             .toList();
     if (!kinds.isEmpty()) {
-      onOffer(node, List.of());
+      onOffer(node, new Offer(List.of(), true));
       absences.put(node.name(), new Absence(kinds, site.now() + TO_COME_BACK));
     }
   }
@@ -76,7 +82,7 @@ final class Market {
     for (List<Stall> stalls : byKind.values()) {
       for (Stall stall : stalls) {
         boolean wasOpen = stall.open;
-        stall.open = isOpen(stall.node);
+        stall.open = isOpen(stall);
         if (wasOpen && !stall.open) {
           site.abandonRequests(stall.node);
         }
@@ -173,8 +179,11 @@ final class Market {
     return site.hasView() && site.view().members().containsKey(node);
   }
 
-  private boolean isOpen(NodeId node) {
-    return site.hasView() && site.view().holds(node) && holder.isResponsive(node);
+  private boolean isOpen(Stall stall) {
+    return stall.canClaim
+        && site.hasView()
+        && site.view().holds(stall.node)
+        && holder.isResponsive(stall.node);
   }
 
   private static long score(String name, NodeId node) {

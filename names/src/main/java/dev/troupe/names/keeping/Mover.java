@@ -250,7 +250,7 @@ final class Mover {
   }
 
   private void onGivenAway(Ward ward, NodeId heir, Slot slot) {
-    awaitArrival(ward, heir, keeper.site.now() + TO_ARRIVE, slot::free);
+    escort(ward, heir, keeper.site.now() + TO_ARRIVE, slot::free);
     String name = ward.name();
     keeper.site.after(
         BEFORE_TAKING_BACK,
@@ -258,8 +258,8 @@ final class Mover {
   }
 
   /**
-   * A new node can be too slow to win a name, and yet answer often enough for the wardens to go on
-   * choosing it. If it wins after all, this node's claim gives way.
+   * A new node can take seconds to win a name, and yet be quick enough to go on offering to
+   * host it. If it wins after all, this node's claim gives way.
    */
   private void takeBackIfDown(String name, Sighting sighting) {
     if (isOnItsWay(sighting) && !(sighting instanceof Sighting.Busy)) {
@@ -282,7 +282,7 @@ final class Mover {
   }
 
   /**
-   * Like {@link #awaitArrival}, but summons another host if the heir drains, dies or falls silent
+   * Awaits the arrival, and summons another host if the heir drains, dies or falls behind
    * before it has the name. The wardens would leave a dormant name until the cluster is calm, and
    * by then this node has gone, with what the name's resource had.
    */
@@ -311,20 +311,6 @@ final class Mover {
       return next;
     }
     return heir;
-  }
-
-  private void awaitArrival(Ward ward, NodeId heir, long deadline, Runnable then) {
-    Consumer<Sighting> onSighting =
-        sighting -> {
-          if (isOnItsWay(sighting)
-              && keeper.market.hosts(heir, ward.kind.name)
-              && keeper.site.now() <= deadline) {
-            awaitArrival(ward, heir, deadline, then);
-          } else {
-            then.run();
-          }
-        };
-    keeper.site.after(BETWEEN_LOOKS, () -> keeper.directory.lookUp(ward.name(), false, onSighting));
   }
 
   /** A name that is vacant and no orphan is not expected anywhere: its process has ended. */

@@ -118,6 +118,15 @@ public final class Holder {
     return leases.isResponsive(node);
   }
 
+  /**
+   * Whether at least half of the nodes that this one has a stream to seem to answer it. One that
+   * lacks cores reads their answers too late, and wins no name, though they still hear from it.
+   */
+  public boolean canClaim() {
+    List<NodeId> peers = site.peers();
+    return 2 * peers.stream().filter(leases::isResponsive).count() >= peers.size();
+  }
+
   public void onRenewed(NodeId from, NamesMessage.Renewed renewed) {
     leases.onRenewed(from, renewed);
   }

@@ -71,8 +71,8 @@ public sealed interface Question {
    */
   record AwaitName(String name) implements ToKeeper {}
 
-  /** These are the kinds that I will host from now on. */
-  record Offer(List<Load> kinds) implements ToKeeper {}
+  /** These are the kinds that I will host from now on. Send me none while I cannot claim. */
+  record Offer(List<Load> kinds, boolean canClaim) implements ToKeeper {}
 
   /** Have all members of the view of this number been in touch with you for a while? */
   record IsCalm(long view) implements ToKeeper {}

@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Placement;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -37,9 +36,7 @@ class SlowNewNodeTest {
     }
   }
 
-  /** Only a share is taken back. */
   @Test
-  @KnownBug("O4")
   void soDoesOneThatADrainSendsThere() {
     for (long seed = 1; seed <= 25; seed++) {
       new Story(seed).drainWhileANewNodeStarves();

@@ -129,7 +129,7 @@ class CrowdsTest implements Scenario {
     simulation.runUntil(ofSeconds(10), () -> won == orphans);
     simulation.runFor(ofSeconds(2));
     // It offers to host lamps, and never gets round to one.
-    var offer = new Question.Offer(List.of(new Question.Load("lamp", 0)));
+    var offer = new Question.Offer(List.of(new Question.Load("lamp", 0)), true);
     on(HEIR, heir -> heir.site.peers().forEach(peer -> heir.site.tell(peer, offer)));
     summoned.clear();
 
