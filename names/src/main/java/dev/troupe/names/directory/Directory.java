@@ -119,7 +119,7 @@ public final class Directory {
   }
 
   /** Removes a resident that holds its name. See {@link Holder#handOver}. */
-  public void handOver(Resident resident, NodeId heir, Runnable then) {
+  public void handOver(Resident resident, NodeId heir, Consumer<Boolean> then) {
     Hold hold = resident.hold();
     resident.hold = null;
     remove(resident, Parting.ABANDON);

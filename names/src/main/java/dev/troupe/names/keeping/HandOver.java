@@ -64,9 +64,9 @@ final class HandOver implements Succession {
     return true;
   }
 
-  /** The name has been released to the heir. */
-  void complete() {
-    tellHeir(Plain.YES);
+  /** The name has been released. Unless it is reserved, another node may run the entity next. */
+  void complete(boolean isReserved) {
+    tellHeir(isReserved ? Plain.YES : Plain.NO);
   }
 
   @Override

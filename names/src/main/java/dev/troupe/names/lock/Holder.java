@@ -78,10 +78,10 @@ public final class Holder {
 
   /**
    * Gives up a hold that was won, and has the replicas reserve the name for {@code heir} for one
-   * lease. {@code then} runs once a majority has done so, or cannot. A claim that the heir made
-   * earlier could be refused, and would undo the reservation when it is withdrawn.
+   * lease. {@code then} hears whether a majority has done so. A claim that the heir made earlier
+   * could be refused, and would undo the reservation when it is withdrawn.
    */
-  public void handOver(Hold hold, NodeId heir, Runnable then) {
+  public void handOver(Hold hold, NodeId heir, Consumer<Boolean> then) {
     hold.shard.handOver(hold, heir, then);
   }
 

@@ -137,10 +137,10 @@ final class Shard {
   }
 
   /** See {@link Holder#handOver}. */
-  void handOver(Hold hold, NodeId heir, Runnable then) {
+  void handOver(Hold hold, NodeId heir, Consumer<Boolean> then) {
     hold.backing.seats.forEach(seat -> sign(hold, seat, heir));
     remove(hold);
-    poll(hold, Verb.ABANDON, true, _ -> then.run());
+    poll(hold, Verb.ABANDON, true, then);
   }
 
   /** Forgets a name, and tells whether it was held until a majority had done so. */

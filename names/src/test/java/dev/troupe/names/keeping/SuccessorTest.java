@@ -345,7 +345,7 @@ class SuccessorTest {
     var minority = List.of(cluster().machine(OLD), cluster().machine(HEIR));
     var majority = IntStream.of(0, 3, 4).mapToObj(cluster()::machine).toList();
     cluster().simulation().network().cut(List.of(minority, majority));
-    runFor(ofSeconds(6));
+    runFor(ofSeconds(4));
 
     assertThat(down).isCompletedWithValue(Reason.NO_CONNECTION);
     assertThat(handled).isEmpty();
