@@ -20,16 +20,13 @@ import org.jspecify.annotations.Nullable;
  * Hands kept processes to other nodes, a few at a time: all in a drain, a share after a join.
  *
  * <p>A drain stops processes no faster than their heirs start them, since what waits for a process
- * that runs nowhere expires in the end.
+ * that runs nowhere expires in the end. See {@link DrainWindow}.
  *
  * <p>A share is never urgent, and its heir's code is cold. So it goes only as fast as the heir gets
  * the processes running, and not at all while the cluster recovers from a loss.
  */
 final class Mover {
   private static final int MOVES_AT_ONCE = 256;
-
-  /** So many processes of a drain may be stopping, or be yet to start on their heirs. */
-  private static final int DRAINING_AT_ONCE = 2048;
 
   /** So many processes of its share are on their way to a new node, from all others together. */
   private static final int ARRIVING_AT_ONCE = 128;
@@ -100,6 +97,7 @@ final class Mover {
   /** Those that a drain has handed over, and that have not been seen on another node yet. */
   private int arriving;
 
+  private DrainWindow window = new DrainWindow(0, 0);
   private long restUntil;
   private boolean stepDue;
 
@@ -200,6 +198,7 @@ final class Mover {
           .wards()
           .filter(ward -> hosted.contains(ward.kind))
           .forEach(ward -> planned.add(new Move(ward, null)));
+      window = new DrainWindow(planned.size(), keeper.site.now());
     }
     if (keeper.wards().noneMatch(ward -> offered.contains(ward.kind))
         && keeper.kinds().stream().allMatch(Kind::isDrained)) {
@@ -245,7 +244,7 @@ final class Mover {
 
   private int mostAtOnce(Move move) {
     return move.heir() == null
-        ? Math.min(MOVES_AT_ONCE, DRAINING_AT_ONCE - arriving)
+        ? Math.min(MOVES_AT_ONCE, window.size() - arriving)
         : Math.max(1, ARRIVING_AT_ONCE / members.size());
   }
 
@@ -258,8 +257,8 @@ final class Mover {
   }
 
   /**
-   * A new node can take seconds to win a name, and yet be quick enough to go on offering to
-   * host it. If it wins after all, this node's claim gives way.
+   * A new node can take seconds to win a name, and yet be quick enough to go on offering to host
+   * it. If it wins after all, this node's claim gives way.
    */
   private void takeBackIfDown(String name, Sighting sighting) {
     if (isOnItsWay(sighting) && !(sighting instanceof Sighting.Busy)) {
@@ -271,20 +270,22 @@ final class Mover {
   private void onLeft(Ward ward, NodeId heir, Slot slot) {
     arriving++;
     slot.free();
+    long leftAt = keeper.site.now();
     escort(
         ward,
         heir,
-        keeper.site.now() + TO_ARRIVE,
+        leftAt + TO_ARRIVE,
         () -> {
+          window.onArrival(ward.kind.name, leftAt, keeper.site.now());
           arriving--;
           stepSoon();
         });
   }
 
   /**
-   * Awaits the arrival, and summons another host if the heir drains, dies or falls behind
-   * before it has the name. The wardens would leave a dormant name until the cluster is calm, and
-   * by then this node has gone, with what the name's resource had.
+   * Awaits the arrival, and summons another host if the heir drains, dies or falls behind before it
+   * has the name. The wardens would leave a dormant name until the cluster is calm, and by then
+   * this node has gone, with what the name's resource had.
    */
   private void escort(Ward ward, NodeId heir, long deadline, Runnable then) {
     Consumer<Sighting> onSighting =
