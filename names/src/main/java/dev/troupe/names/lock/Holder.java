@@ -25,26 +25,31 @@ public final class Holder {
   /** For how long the replicas reserve a name that has been {@linkplain #handOver handed over}. */
   public static final Duration RESERVATION = Duration.ofNanos(Terms.AT_REPLICA);
 
+  private static final long LATE_TICK = Terms.UNRESPONSIVE / 2;
+
   private final Site site;
   private final Leases leases;
   private final Map<Integer, Shard> shards = new LinkedHashMap<>();
   private final Set<Hold> undecided = new LinkedHashSet<>();
   private boolean reseatDue;
   private int unreportedLosses;
+  private long tickedAt;
+  private int lateTicks;
   private volatile long allValidUntil;
 
   public Holder(Site site) {
     this.site = site;
+    tickedAt = site.now();
     leases = new Leases(site, this::reseatSoon);
   }
 
   /**
    * Claims the owner's name, of which this node must have no other hold.
    *
-   * @return null if a majority is out of reach, in which case nothing was sent
+   * @return null if a majority is out of reach or this node is starved. Nothing was sent then
    */
   public @Nullable Hold claim(Hold.Owner owner) {
-    if (!site.hasView()) {
+    if (!site.hasView() || !canClaim()) {
       return null;
     }
     Shard shard = shards.computeIfAbsent(site.view().shardOf(owner.name()), this::newShard);
@@ -119,12 +124,12 @@ public final class Holder {
   }
 
   /**
-   * Whether at least half of the nodes that this one has a stream to seem to answer it. One that
-   * lacks cores reads their answers too late, and wins no name, though they still hear from it.
+   * False while this node is starved, so that tick after tick is late. It would take many seconds
+   * over a claim and a start, and keep the name from the others meanwhile. They cannot tell, since
+   * they still hear from it.
    */
   public boolean canClaim() {
-    List<NodeId> peers = site.peers();
-    return 2 * peers.stream().filter(leases::isResponsive).count() >= peers.size();
+    return lateTicks < 2;
   }
 
   public void onRenewed(NodeId from, NamesMessage.Renewed renewed) {
@@ -151,6 +156,8 @@ public final class Holder {
   /** Renews the leases and counts them. It is brief, and nothing may delay it. */
   public void tickLeases() {
     long now = site.now();
+    lateTicks = now - tickedAt > LATE_TICK ? lateTicks + 1 : 0;
+    tickedAt = now;
     leases.tick(now);
     if (!leases.takeNews() && now < allValidUntil) {
       return;
@@ -195,7 +202,7 @@ public final class Holder {
     Ballot ballot = hold.ballot;
     if (ballot == null) {
       boundValidityBy(hold);
-    } else if (!hold.shard.hasMajorityWithout(ballot.refusals, now)) {
+    } else if (!canClaim() || !hold.shard.hasMajorityWithout(ballot.refusals, now)) {
       hold.owner.onRefused();
     } else if (hold.isValid(now) && hasHeardEnough(hold, ballot, now)) {
       undecided.remove(hold);

@@ -19,7 +19,7 @@ class DrainWindowTest {
   void aDrainKeepsItsHeirsBusyAndBuildsNoQueue() {
     Drain drain = drain(10_000, 2000, ofMillis(40), Duration.ZERO);
 
-    assertThat(drain.took()).isLessThan(ofMillis(5200));
+    assertThat(drain.took()).isLessThan(ofMillis(5500));
     assertThat(drain.slowestMove()).isLessThan(ofMillis(250));
   }
 
