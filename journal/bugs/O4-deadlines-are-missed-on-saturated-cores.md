@@ -24,9 +24,9 @@
 - Its read of the ledger sometimes took 5 s, in 7 seeds of 60, while a second read was quick. Why the first is slow was not traced.
 - A node whose thread of the names ran only once a second could never claim, since each of its leases looked silent to it. Yet the wardens kept choosing it, and a process ran nowhere for 17 s.
 
-**Fix.** A claim waits for the seats in reach, for one lease at most, if they may be all that is missing to tell that the process should run. A read of the ledger that has taken 1.5 s is made once more. And a node that has given a process to a new one claims it again if it runs nowhere after 2 s.
+**Fix.** A claim waits for the seats in reach, for one lease at most, if they may be all that is missing to tell that the process should run. A read of the ledger that has taken 1.5 s is made once more. And a starved node claims no names, and tells the others to [send it no processes](../pacing-a-drain.md#a-starved-heir).
 
 **Test.** `SlowNewNodeTest#aProcessThatIsGivenToASlowNewNodeRunsAgainWithinFiveSeconds` and `#soDoesOneThatItCannotEvenClaim`. Their stories took 11.6 and 17 s without the fix. With it, the longest in 100 seeds of the first was 3.5 s. The runs on saturated cores were not repeated.
-`#soDoesOneThatADrainSendsThere` is marked as expected to fail: a process that a drain sends to such a node still runs nowhere for 17 s. Only a share is taken back, and the wardens still do not pass over an heir that cannot claim. O5 has a test of its own. The other rows have none, and have shown only on real nodes with saturated cores.
+`#soDoesOneThatADrainSendsThere` took up to 17 s, and now 3.0 s at most in 300 seeds. O5 has a test of its own. The other rows have none, and have shown only on real nodes with saturated cores.
 
 **Cost.** One more look-up for each process of a share, and up to twice the reads of a slow ledger. If a few replicas wrongly remember a process and others have just gone silent, its start can wait 2.5 s.

@@ -32,7 +32,6 @@ final class Mover {
   private static final int ARRIVING_AT_ONCE = 128;
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(40);
-  private static final Duration BEFORE_TAKING_BACK = Duration.ofSeconds(2);
   private static final long TO_ARRIVE = Duration.ofSeconds(5).toNanos();
   private static final long AFTER_A_LOSS = Duration.ofSeconds(15).toNanos();
 
@@ -234,7 +233,8 @@ final class Mover {
       if (heir != null && keeper.market.hosts(heir, ward.kind.name)) {
         var slot = new Slot();
         if (move.heir() != null && ward.isRunning()) {
-          ward.moveIfAble(heir, slot::free, _ -> onGivenAway(ward, heir, slot));
+          ward.moveIfAble(
+              heir, slot::free, _ -> escort(ward, heir, keeper.site.now() + TO_ARRIVE, slot::free));
         } else {
           ward.moveTo(heir, slot::free, _ -> onLeft(ward, heir, slot));
         }
@@ -246,25 +246,6 @@ final class Mover {
     return move.heir() == null
         ? Math.min(MOVES_AT_ONCE, window.size() - arriving)
         : Math.max(1, ARRIVING_AT_ONCE / members.size());
-  }
-
-  private void onGivenAway(Ward ward, NodeId heir, Slot slot) {
-    escort(ward, heir, keeper.site.now() + TO_ARRIVE, slot::free);
-    String name = ward.name();
-    keeper.site.after(
-        BEFORE_TAKING_BACK,
-        () -> keeper.directory.lookUp(name, false, sighting -> takeBackIfDown(name, sighting)));
-  }
-
-  /**
-   * A new node can take seconds to win a name, and yet be quick enough to go on offering to host
-   * it. If it wins after all, this node's claim gives way.
-   */
-  private void takeBackIfDown(String name, Sighting sighting) {
-    if (isOnItsWay(sighting) && !(sighting instanceof Sighting.Busy)) {
-      keeper.site.tell(
-          keeper.site.self(), new Question.Summon(name, Question.Purpose.REVIVE, true));
-    }
   }
 
   private void onLeft(Ward ward, NodeId heir, Slot slot) {

@@ -1,0 +1,44 @@
+# Pacing a drain
+
+## The problem
+A scaled-down rolling restart [had become worse](checking-the-redesigns.md#what-the-main-job-lost) than at `54a85b3e`: 232 to 601 posts refused for 35, and 7.7 to 9.8 s of recovery for 4.3.
+The suspects were the successor's round trips, the horizon's views and the wait for outboxes. The timelines showed none of them.
+
+The clients' ledgers were counted by second, node and cause, beside samples of the draining node's threads. Four nodes with two cores each had 5,000 users and 8,000 messages a second each, and two were drained in turn.
+
+- In both versions all the suspensions fell into the four seconds in which the second node's entities moved.
+- A drain kept 2,048 moves in flight, and these cores do about 2,000 a second. So each step of a move stood in a queue of about a second, in the lane that posts use too. Sessions ran out of their 2 s of grace.
+- Each move in flight is looked up every 40 ms, so a longer queue also made more work.
+- What was new is that the queue is noticed. The door refused 57 posts as `OVERLOADED`, where there were none before, and that is all of the rise in refusals. The readers' deadline added 801 `TIMEOUT`s, of a rise of 916 suspensions.
+
+Both did what they should. The queue was the fault.
+
+## The options
+One run each, on cores that ran nothing else.
+
+| | Refused | Suspensions | p99, ms | Slowest, ms | Sign-in p99, ms | Recovery, s | The moves took, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `54a85b3e` | 48 | 3,742 | 428 | 3,785 | 2,114 | 4.7 | about 4 |
+| `d8134bce` | 95 | 4,658 | 463 | 3,719 | 1,794 | 4.9 | about 4 |
+| Always 128 at once | 0 | 0 | 91 | 2,392 | 1,458 | nothing broke | about 7 |
+| **64 to 2,048, by how long moves take** | 0 | 0 | 69 | 387 | 212 | nothing broke | about 5 |
+
+A fixed number is wrong for some machine or distance: 128 in 40 ms would cap every drain at 3,200 a second. It is `DrainWindow` with both bounds set to 128.
+The window grows by one with each move that took at most 60 ms longer than its kind's quickest, and shrinks by one with each other.
+
+**The cost.** A drain now gives way to other work, and under overload it would crawl, while a node has a minute after SIGTERM. So the window also grows whenever the drain is behind a schedule of 30 s, and is then what it was before.
+That was added after the runs above.
+
+## A starved heir
+A node whose thread runs once a second answers often enough to be chosen, and is too slow to win a name ([O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md)). Only a new node's share used to be taken back, after 2 s.
+
+| In `SlowNewNodeTest`'s drain | Seeds in which a process ran nowhere for over 5 s | The longest, s |
+| --- | --- | --- |
+| Before | 8 of 100 | 17.2 |
+| Take back what a drain sends, too | Not built: it leaves `moveTo` and the orphans of a dead node | |
+| A node says that it cannot claim while most of its leases look silent | 1 of 100, and 2 of 100 for a share that is not taken back | 8.0 |
+| **After two ticks in a row that are half a second late, it says so and claims nothing** | 0 of 300 | 3.0 |
+
+The third failed where the node's clock ran slow: at 996 ms no lease looked silent, so it won names late and took seconds more to start them. One late tick does not count, since a collection or a pause is over when it is noticed.
+Taking back is deleted. Without it the longest waits for a share are 3.0 s (starved) and 3.7 s (slow packets), in 300 seeds each.
+**The cost** is that a cluster whose nodes all starve like that starts nothing until one has a tick on time.
