@@ -29,6 +29,20 @@ The window grows by one with each move that took at most 60 ms longer than its k
 **The cost.** A drain now gives way to other work, and under overload it would crawl, while a node has a minute after SIGTERM. So the window also grows whenever the drain is behind a schedule of 30 s, and is then what it was before.
 That was added after the runs above.
 
+## At full size
+One run each. Nothing was lost in any. Neither the old pace nor `54a85b3e` was run at this size.
+
+| Workload | Cores | Audit | Refused | Failed | p99, ms | Recovery, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `rolling-restart` | 30 | Passed, with no gap | 9,795 | 0 | 161 | 5.6 |
+| `shapes/faults-during-moves` | 30 | Passed | 34,505 | 71 | 7,012 | 10.3 |
+| `rolling-restart` | 20 | **Failed**: 8 losses of a node that no event explains | 288,349 | 89,763 | 8,716 | 43.7 |
+| `shapes/faults-during-moves` | 12 | **Failed**: 9,984 late signals, 28 unexplained gaps, and **one client got posts again** | 587,507 | 553,087 | 17,826 | 47.8 |
+
+With 30 cores each node stopped about 33 s after its drain began. The first four drains interrupted nobody, and the last two did for 5 s.
+The failed runs came first, side by side, on a host that kept their cores waiting for 1,857 s. They had fewer than the four cores a node that these workloads need, and the second was 90% busy in calm.
+That explains lateness and not a repeat, which is untraced: its ledger was not kept.
+
 ## A starved heir
 A node whose thread runs once a second answers often enough to be chosen, and is too slow to win a name ([O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md)). Only a new node's share used to be taken back, after 2 s.
 

@@ -37,6 +37,8 @@ A process that has ended closes its mailbox and dies when the outbox is empty, s
 | It sends to one | 1.9 to 2.5 ms | 2.1 to 5.9 ms |
 | It makes first publishes to 2,000 groups | 532 to 710 ms | 50 to 73 ms |
 
+On a quiet machine, at `e4a2ae6a`, a cached send by name took 102 to 110 ns in six runs, against 104 to 119 before. So it is no slower.
+
 The simulator runs no two threads at once. So three real nodes in one JVM ran for 40 s with assertions on: three threads and 40,113 short-lived processes sent by an entity's name, a registered name, a group and a pid, while 40 entities were passivated and asked to move 3,860 times.
 All 5,117,672 messages arrived once and in order, each process ended normally, and the slowest took 172 ms. That was run once, and is not among the tests.
 
