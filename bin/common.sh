@@ -33,7 +33,7 @@ build() (
   # not measured. It is off because it would run stale code after an edit. Set it where a built tree was copied, so that
   # its files' times mean nothing. No journal entry is about it.
   if [ -f "$stamp" ] && { [ -n "${TROUPE_PREBUILT:-}" ] || [ -z "$(find "$root"/pom.xml "$root"/*/pom.xml \
-    "$root"/*/src/$sources -newer "$stamp" -print -quit)" ]; }; then
+    "$root"/*/src/$sources "$root"/clients/*/src -newer "$stamp" -print -quit)" ]; }; then
     return
   fi
   echo "Building $1 ..." >&2

@@ -76,6 +76,19 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <!-- The demo's page uses the JavaScript client as it is. -->
+      <resource>
+        <directory>../clients/javascript/src</directory>
+        <targetPath>dev/troupe/tidewire/demo/page/client</targetPath>
+        <includes>
+          <include>*.js</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

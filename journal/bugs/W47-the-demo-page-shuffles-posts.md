@@ -8,7 +8,7 @@
 
 **Fix.** A room's post is sent only when the one before it has its final answer, whichever that is. A post's 20 s of patience run from when it was written, and each is tried at least once. At most 100 posts wait, and a further one is refused as `too_fast`.
 
-**Test.** `DemoTest#aRoomsPostsGoOneAfterAnotherAndOnlySoManyWait`, which failed without the fix. It stages the answers, so it does not depend on the timing of an outage.
+**Test.** `DemoTest#aRoomsPostsGoOneAfterAnotherAndOnlySoManyWait`, which failed without the fix. It stages the answers, so it does not depend on the timing of an outage. It has moved with the code, to `clients/javascript/test/client.test.js`.
 
 **What failed on the way.** Nothing.
 

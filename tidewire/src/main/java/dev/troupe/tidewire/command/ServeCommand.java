@@ -123,6 +123,7 @@ final class ServeCommand implements Callable<Integer> {
     }
     var loader =
         new URLClassLoader(new URL[] {hooksJar.toUri().toURL()}, Hooks.class.getClassLoader());
+    Thread.currentThread().setContextClassLoader(loader); // The node's workers inherit it.
     String problem =
         "%s is missing, or does not name its class in META-INF/services/%s"
             .formatted(hooksJar, Hooks.class.getName());

@@ -56,6 +56,13 @@ final class Bot implements WebSocket.Listener, AutoCloseable {
     }
   }
 
+  synchronized void type(String room) throws InterruptedException {
+    if (!over && live.contains(room)) {
+      send(
+          Map.of("type", "signal", "id", ++requests, "room", room, "data", Map.of("typing", true)));
+    }
+  }
+
   /** Returns whether the room has accepted it. */
   synchronized boolean post(String room, String text) throws InterruptedException {
     if (over || !live.contains(room)) {

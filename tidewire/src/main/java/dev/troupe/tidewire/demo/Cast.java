@@ -113,6 +113,9 @@ final class Cast implements AutoCloseable {
   }
 
   private void say(String room, Line line) throws InterruptedException {
+    if (bots.get(line.speaker()) instanceof Bot typist) {
+      typist.type(room);
+    }
     Thread.sleep((long) line.text().length() * MILLIS_PER_CHARACTER);
     while (!(bots.get(line.speaker()) instanceof Bot bot && bot.post(room, line.text()))) {
       Thread.sleep(BETWEEN_LOOKS);

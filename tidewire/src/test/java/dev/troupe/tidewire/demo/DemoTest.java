@@ -2,6 +2,7 @@ package dev.troupe.tidewire.demo;
 
 import static dev.troupe.tidewire.demo.Browser.PATIENCE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -144,45 +146,72 @@ class DemoTest {
     }
   }
 
-  /** W47. The link's answers are staged, so no node takes part in the posts. */
+  /** A second client's node is killed in the midst of its posts. The room's node lives. */
   @Test
   @Order(4)
-  void aRoomsPostsGoOneAfterAnotherAndOnlySoManyWait(@TempDir Path profile) throws IOException {
+  void postsComeOnceAndInOrderThroughAKillAndCanBeScrolledBackTo(@TempDir Path profile)
+      throws IOException {
     try (var browser = new Browser(profile)) {
       browser.newTab();
+      visit(browser, "eli");
+      browser.enter("#join input", "ferry");
+      browser.see("#room-name", "ferry");
+      say(browser, "aboard");
+      String home = browser.see("#room-state", "runs on ").replace("runs on ", "");
+      String script =
+          """
+          import('/client/index.js').then(async ({Tidewire}) => {
+            const {ticket} = await import('/site.js');
+            const url = async () => (await ticket('fay')).url;
+            const {token} = await ticket('fay');
+            for (;;) { // Each that stays makes the room's node a less likely choice.
+              window.fay = new Tidewire({url, token, patienceMs: 90000});
+              const {node} = await new Promise(resolve => fay.on('signed_in', resolve));
+              if (node !== '%s') return node;
+            }
+          })\
+          """;
+      String doomed = browser.evaluate(script.formatted(home)).asString();
+
+      browser.evaluate(
+          "window.typing = setInterval(() => fay.signal('ferry', {typing: true}), 200)");
+      browser.evaluate("void fay.join('ferry')");
+      browser.see("#typing", "fay is typing");
+      browser.evaluate(
+          """
+          import('/site.js').then(({call}) => {
+            clearInterval(typing);
+            Object.assign(window, {heard: [], closes: 0});
+            fay.on('post', ({text}) => heard.push(text) === 10 && call('kill', {node: '%s'}));
+            fay.on('gap', ({lost}) => lost && heard.push('a gap'));
+            fay.on('reconnecting', () => closes++);
+            (async () => {
+              let posts = 0;
+              while (!closes || posts < 120) await fay.post('ferry', `${posts++}`);
+              await fay.post('ferry', 'ashore');
+              window.posts = posts;
+            })();
+          })\
+          """
+              .formatted(doomed));
+
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () -> browser.evaluate("'posts' in window && heard.includes('ashore')").asBoolean());
+      int posts = browser.evaluate("posts").asInt();
+      String all = IntStream.range(0, posts).mapToObj(it -> it + ",").collect(joining()) + "ashore";
+      assertThat(browser.evaluate("heard.join()").asString()).isEqualTo(all);
+      browser.click("[aria-label='Start " + doomed + "']");
+      browser.see("#tally", "5 of 5");
+
       browser.open(page);
-
-      var seen =
-          browser.evaluate(
-              """
-              import('/link.js').then(async ({Link}) => {
-                const link = new Link('eli', () => {});
-                const setbacks = {
-                  one: [{type: 'refused', reason: 'unavailable'}, {type: 'unconfirmed'}],
-                  two: [{type: 'refused', reason: 'too_long'}],
-                };
-                const asked = [];
-                link.ask = async ({type, text}) => {
-                  if (type === 'post') asked.push(text);
-                  return setbacks[text]?.shift() ?? {type: 'accepted'};
-                };
-                const posts = ['one', 'two', 'three'].map(text => link.post('attic', text));
-                const answers = await Promise.all([...posts, link.post('cellar', 'elsewhere')]);
-                const order = asked.join(' ');
-                const flood = await Promise.all(Array.from({length: 101}, () => link.post('attic', 'more')));
-                const later = await link.post('attic', 'later');
-                return {
-                  order,
-                  answers: [...answers, later].map(answer => answer.type).join(' '),
-                  refused: flood.filter(answer => answer.reason === 'too_fast').length,
-                };
-              })\
-              """);
-
-      assertThat(seen.path("order").asString()).isEqualTo("one elsewhere one one two three");
-      assertThat(seen.path("answers").asString())
-          .isEqualTo("accepted refused accepted accepted accepted");
-      assertThat(seen.path("refused").asInt()).isEqualTo(1);
+      browser.see(".post p", "ashore");
+      assertThat(browser.texts(".post p")).doesNotContain("aboard");
+      await()
+          .atMost(PATIENCE)
+          .until(() -> browser.evaluate("($('#log').scrollTop = -1e6, !!$('.start'))").asBoolean());
+      assertThat(String.join(",", browser.texts(".post p"))).isEqualTo("aboard," + all);
     }
   }
 

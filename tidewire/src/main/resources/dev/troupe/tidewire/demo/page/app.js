@@ -1,45 +1,56 @@
 // The chat's side of the page.
+import {Tidewire} from "./client/index.js";
 import {Cluster} from "./cluster.js";
 import {avatar, element, find} from "./dom.js";
-import {Link} from "./link.js";
 import {Room} from "./room.js";
+import {ticket} from "./site.js";
 
 const CREATURES = ["otter", "puffin", "narwhal", "seal", "tern", "orca", "walrus", "heron", "manta", "plover"];
 const MOST_WATCHED = 100;
 const REFRESH_MILLIS = 2000;
+const TYPING_EVERY_MILLIS = 2000;
+const PIXELS_LOADED_AHEAD = 300;
+const HOPELESS = ["invalid", "forbidden", "too_many_rooms", "too_fast", "closed"];
 const REFUSALS = {overloaded: "the room is too busy", too_fast: "you are sending too fast"};
 
 const draw = below => Math.floor(Math.random() * below);
 const me = (sessionStorage.user ??= `${CREATURES[draw(CREATURES.length)]}-${10 + draw(90)}`);
 const rooms = new Map();
-/** Rooms that are yet to be joined, which is tried until it is done. */
+/** Rooms that are being joined. */
 const wanted = new Set();
 /** How many sessions each watched user has, or null if the node has refused the watch. */
 const presence = new Map();
 let chosenName = sessionStorage.room;
+let suggested = [];
 let signedIn = false;
+let shown;
+let typedAt = -Infinity;
 
 const cluster = new Cluster(showHeader);
-const link = new Link(me, notice => {
-  notices[notice.type]?.(notice);
-  show();
+const chat = new Tidewire({
+  url: async () => {
+    const {url, rooms: names} = await ticket(me);
+    suggested = names;
+    return url;
+  },
+  token: async () => (await ticket(me)).token,
 });
 
-const chosen = () => rooms.get(chosenName) ?? rooms.get(link.suggested[0]) ?? rooms.values().next().value;
+const chosen = () => rooms.get(chosenName) ?? rooms.get(suggested[0]) ?? rooms.values().next().value;
 
 const notices = {
   signed_in({node, rooms: names}) {
     signedIn = true;
     cluster.mine = node;
     // A room with a position may be known only beyond a cut. If the user has left it, a `left` says so.
-    [...rooms.keys()].filter(name => !names.includes(name) && !link.hasPositionIn(name)).forEach(room => notices.left({room}));
+    const positions = new Map(chat.snapshot().positions);
+    [...rooms.keys()].filter(name => !names.includes(name) && !positions.has(name)).forEach(room => notices.left({room}));
     names.forEach(enter);
-    if (!names.length && sessionStorage.welcomed !== me) link.suggested.forEach(name => wanted.add(name));
+    if (!names.length && sessionStorage.welcomed !== me) suggested.forEach(join);
     sessionStorage.welcomed = me;
     refresh();
   },
   live({room}) {
-    wanted.delete(room);
     enter(room).regain();
     listMembers(rooms.get(room));
   },
@@ -50,10 +61,10 @@ const notices = {
   },
   gap: ({room, lost, reason}) => enter(room).suspend("This room was out of reach.", lost && reason),
   interrupted: () => signOut("Your user’s process was out of reach."),
-  closed() {
+  reconnecting() {
     signOut("Your connection was lost.");
     cluster.mine = null;
-    presence.clear();
+    presence.forEach((_, user) => presence.set(user, 0));
   },
   left({room}) {
     rooms.get(room)?.entry.remove();
@@ -61,7 +72,12 @@ const notices = {
   },
   presence: ({user, sessions}) => presence.has(user) && presence.set(user, sessions),
   watch_refused: ({user}) => presence.has(user) && presence.set(user, null),
+  signal: ({room, author, data}) => author !== me && data.typing && rooms.get(room)?.typing(author, showHeader),
 };
+for (const [type, handle] of Object.entries(notices)) {
+  chat.on(type, handle);
+  chat.on(type, show);
+}
 
 function signOut(why) {
   signedIn = false;
@@ -71,7 +87,7 @@ function signOut(why) {
 function enter(name) {
   if (!rooms.has(name)) {
     rooms.set(name, new Room(name, () => choose(name)));
-    const rank = room => (link.suggested.includes(room) ? link.suggested.indexOf(room) : link.suggested.length);
+    const rank = room => (suggested.includes(room) ? suggested.indexOf(room) : suggested.length);
     const names = [...rooms.keys()].sort((one, other) => rank(one) - rank(other) || one.localeCompare(other));
     find("#rooms").replaceChildren(...names.map(each => rooms.get(each).entry));
   }
@@ -86,30 +102,62 @@ function choose(name) {
 }
 
 function refresh() {
-  if (!signedIn) return;
-  wanted.forEach(async room => {
-    const answer = await link.ask({type: "join", room});
-    if (answer.type === "done" || ["invalid", "too_many_rooms"].includes(answer.reason)) wanted.delete(room);
-  });
   listMembers(chosen());
 }
 
-async function listMembers(room) {
-  if (!room?.live || room !== chosen()) return;
-  const {users} = await link.ask({type: "members", room: room.name});
-  if (!users) return;
-  room.members = users.slice(0, MOST_WATCHED);
-  for (const user of room.members.filter(each => !presence.has(each))) {
-    presence.set(user, 0);
-    link.send({type: "watch", user});
+/** It is tried until it is done, however long the cluster is down. */
+async function join(name) {
+  wanted.add(name);
+  while (wanted.has(name)) {
+    const failure = await chat.join(name).catch(error => error);
+    if (!failure || HOPELESS.includes(failure.reason)) wanted.delete(name);
   }
   show();
+}
+
+async function listMembers(room) {
+  if (!room?.live || room !== chosen() || room.isListing) return;
+  room.isListing = true;
+  const list = await chat.members(room.name).catch(() => null);
+  room.isListing = false;
+  if (!list || room !== chosen()) return;
+  room.members = list.users.slice(0, MOST_WATCHED);
+  for (const user of [...presence.keys()].filter(each => !room.members.includes(each))) {
+    presence.delete(user);
+    chat.unwatch(user);
+  }
+  for (const user of room.members.filter(each => !presence.has(each))) {
+    presence.set(user, 0);
+    chat.watch(user);
+  }
+  show();
+}
+
+/** Fetches older posts while the reader is near the top. The log is reversed, so it scrolls to below zero. */
+async function loadHistory() {
+  const room = shown;
+  const {scrollHeight, clientHeight, scrollTop} = find("#log");
+  if (!room?.live || !room.hasOlder || room.isLoading || scrollHeight - clientHeight + scrollTop > PIXELS_LOADED_AHEAD) return;
+  room.isLoading = true;
+  const before = room.oldest();
+  const page = await chat.history(room.name, {before}).catch(() => null);
+  room.isLoading = false;
+  if (!page) return;
+  if (before === room.oldest()) room.prepend(page);
+  loadHistory();
 }
 
 function show() {
   const room = chosen();
   rooms.forEach(each => each.draw(each === room));
-  if (find("#log").firstChild !== room?.log) find("#log").replaceChildren(room?.log ?? "");
+  if (room !== shown) {
+    find("#log").replaceChildren(room?.log ?? "");
+    find("#log").scrollTop = 0;
+    if (shown) chat.unlisten(shown.name);
+    if (room) chat.listen(room.name);
+    shown = room;
+  }
+  loadHistory();
   find("#connection").textContent = signedIn ? `Connected to ${cluster.mine}` : "Reconnecting…";
   find("#connection").classList.toggle("away", !signedIn);
   find("#composer input").placeholder = room ? `Message #${room.name}` : "";
@@ -125,6 +173,7 @@ function showHeader() {
   const here = home && room.live;
   find("#room-name").textContent = room ? `#${room.name}` : signedIn && !wanted.size ? "Join a room" : "Connecting…";
   find("#room-state").textContent = !room ? "" : here ? `runs on ${home}` : "waiting for the room…";
+  find("#typing").textContent = room?.whoIsTyping() ?? "";
   find("#room-state").classList.toggle("away", !here);
 }
 
@@ -139,13 +188,13 @@ function showPeople(members) {
 
 async function post(room, text) {
   const sent = room.sending(text);
-  const {type, reason} = await link.post(room.name, text);
-  sent();
-  if (type === "unconfirmed") {
-    room.note(`This may or may not have been posted: “${text}”`, "warning");
-  } else if (type !== "accepted") {
-    room.note(`Not posted, since ${REFUSALS[reason] ?? "the room is out of reach"}: “${text}”`, "warning");
+  try {
+    await chat.post(room.name, text);
+  } catch ({reason, mayTakeEffect}) {
+    const fate = mayTakeEffect ? "This may or may not have been posted" : `Not posted, since ${REFUSALS[reason] ?? "the room is out of reach"}`;
+    room.note(`${fate}: “${text}”`, "warning");
   }
+  sent();
 }
 
 function onSubmit(form, action) {
@@ -162,24 +211,30 @@ const asName = text => text.replace(/\p{Cc}/gu, " ");
 onSubmit("#composer", (text, input) => {
   input.value = "";
   find("#log").scrollTop = 0;
+  typedAt = -Infinity;
   post(chosen(), text);
 });
 onSubmit("#join", (text, input) => {
   const name = asName(text).replace(/^#(?=.)/, "");
   input.value = "";
-  if (!rooms.has(name)) wanted.add(name);
+  if (!rooms.has(name)) join(name);
   choose(name);
 });
 onSubmit("#me", name => {
   sessionStorage.user = asName(name);
   location.reload();
 });
-find("#leave").onclick = async () => {
+find("#leave").onclick = () => {
   const room = chosen();
-  const {type} = await link.ask({type: "leave", room: room.name});
-  if (type !== "done") room.note("Leaving was not confirmed. Try again in a moment.", "warning");
+  chat.leave(room.name).catch(() => room.note("Leaving was not confirmed. Try again in a moment.", "warning"));
 };
 find("#me input").value = me;
 find("#me input").onblur = event => (event.target.value = me);
 find("#my-avatar").append(avatar(me));
+find("#composer input").oninput = () => {
+  if (!shown || performance.now() - typedAt < TYPING_EVERY_MILLIS) return;
+  typedAt = performance.now();
+  chat.signal(shown.name, {typing: true});
+};
+find("#log").onscroll = loadHistory;
 setInterval(refresh, REFRESH_MILLIS);

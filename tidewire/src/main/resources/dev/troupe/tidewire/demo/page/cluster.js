@@ -1,7 +1,7 @@
 // The cluster's side of the page: feeds the picture, and tells in words what it shows.
 import "./picture.js";
 import {element, find, now} from "./dom.js";
-import {call} from "./link.js";
+import {call} from "./site.js";
 
 const POLL_MILLIS = 250;
 const MOST_EVENTS = 50;

@@ -2,18 +2,33 @@
 import {avatar, element, now, tinted} from "./dom.js";
 
 const MOST_LINES = 300;
+const TYPING_MILLIS = 4000;
 const LOSSES = {new_epoch: "It has started afresh, so its last posts before that may be missing.", other: "Some posts may be missing here."};
+
+function lineOf({author, text, position}, lastAuthor, time) {
+  const heading = element("div", "clipped", element("b", "", author), time);
+  const line = element("li", author === lastAuthor ? "post more" : "post", avatar(author), heading, element("p", "", text));
+  line.dataset.position = position;
+  return line;
+}
 
 export class Room {
   live = false;
   unread = 0;
   members = [];
+  isListing = false;
+  hasOlder = true;
+  isLoading = false;
   log = element("ol", "");
 
   #outage = null;
   /** How many posts have been replayed since the room was last live. */
   #replayed = null;
   #lastAuthor = null;
+  #lastNumber = -Infinity;
+  #start;
+  /** The timer that ends each user's typing. */
+  #typists = new Map();
   #badge = element("span", "unread");
 
   constructor(name, onChoose) {
@@ -21,16 +36,42 @@ export class Room {
     this.button = tinted(element("button", "", element("span", "clipped", name), this.#badge), name);
     this.button.onclick = onChoose;
     this.entry = element("li", "", this.button);
-    this.note(`You are in #${name}. The conversation starts here.`);
+    this.#start = element("li", "note start", `You are in #${name}. The conversation starts here.`);
   }
 
-  post({author, text}) {
-    const heading = element("div", "clipped", element("b", "", author), now("short"));
-    const style = author === this.#lastAuthor ? "post more" : "post";
-    this.#add(element("li", style, avatar(author), heading, element("p", "", text)));
-    this.#lastAuthor = author;
+  post(post) {
+    if (post.number <= this.#lastNumber) return; // It has come with the history.
+    this.#add(lineOf(post, this.#lastAuthor, now("short")));
+    this.#typists.delete(post.author);
+    this.#lastAuthor = post.author;
     this.unread++;
     if (this.#replayed !== null) this.#replayed++;
+  }
+
+  /** The position of the oldest post that is shown. */
+  oldest() {
+    return this.log.querySelector(".post")?.dataset.position;
+  }
+
+  prepend({posts, more}) {
+    this.log.prepend(...posts.map((post, index) => lineOf(post, posts[index - 1]?.author, "")));
+    this.#lastNumber = Math.max(this.#lastNumber, ...posts.map(post => post.number));
+    this.hasOlder = more;
+    if (!more) this.log.prepend(this.#start);
+  }
+
+  typing(user, onEnd) {
+    clearTimeout(this.#typists.get(user));
+    const timer = setTimeout(() => {
+      if (this.#typists.get(user) === timer) this.#typists.delete(user);
+      onEnd();
+    }, TYPING_MILLIS);
+    this.#typists.set(user, timer);
+  }
+
+  whoIsTyping() {
+    const [first, second] = this.#typists.keys();
+    return second ? "Several people are typing…" : first ? `${first} is typing…` : "";
   }
 
   note(text, style = "") {
@@ -74,7 +115,11 @@ export class Room {
 
   #add(line) {
     this.log.append(line);
-    if (this.log.childElementCount > MOST_LINES) this.log.firstChild.remove();
+    const isScrolledBack = this.log.parentElement?.scrollTop < 0;
+    while (!isScrolledBack && this.log.childElementCount > MOST_LINES) {
+      this.log.firstChild.remove();
+      this.hasOlder = true;
+    }
     return line;
   }
 }

@@ -1,0 +1,86 @@
+/** @import {Message, Snapshot} from "./protocol.js" */
+
+/** With the longest names, so many leave half of a message for the token. */
+const POSITIONS_A_MESSAGE = 100;
+const LEFT_ROOMS_REMEMBERED = 1000;
+const KEYS_REMEMBERED = 10_000;
+
+/** What a client has read, so that a new connection goes on from there. */
+export class Positions {
+  /**
+   * Unknown until the first sign-in.
+   * @type {string | undefined}
+   */
+  user;
+
+  /** @type {Map<string, string>} */
+  #rooms;
+  /**
+   * The last position in each room that the user has left, oldest first.
+   * @type {Map<string, string>}
+   */
+  #left;
+  /** @type {Set<string>} */
+  #keys = new Set();
+  /** @type {Set<string>} */
+  #olderKeys = new Set();
+
+  /** @param {Snapshot} [snapshot] */
+  constructor(snapshot) {
+    this.user = snapshot?.user;
+    this.#rooms = new Map(snapshot?.positions);
+    this.#left = new Map(snapshot?.left);
+  }
+
+  /** @returns {Snapshot | undefined} */
+  snapshot() {
+    return this.user === undefined
+      ? undefined
+      : {user: this.user, positions: [...this.#rooms], left: [...this.#left]};
+  }
+
+  /**
+   * The parts of a sign-in.
+   * @param {string} token
+   */
+  *signIn(token) {
+    const rooms = [...this.#rooms];
+    const left = [...this.#left];
+    do {
+      const some = rooms.splice(0, POSITIONS_A_MESSAGE);
+      yield {
+        type: "sign_in",
+        token,
+        positions: this.user === undefined ? undefined : Object.fromEntries(some),
+        left: Object.fromEntries(left.splice(0, POSITIONS_A_MESSAGE - some.length)),
+        more: rooms.length + left.length > 0,
+      };
+    } while (rooms.length + left.length > 0);
+  }
+
+  /** @param {Message} notice */
+  advance({type, room, position}) {
+    if (room === undefined) return;
+    const last = this.#rooms.get(room);
+    if (position !== undefined) {
+      this.#rooms.set(room, position);
+      this.#left.delete(room);
+    } else if (type === "left" && last !== undefined) {
+      this.#rooms.delete(room);
+      const [oldest = room] = this.#left.set(room, last).keys();
+      if (this.#left.size > LEFT_ROOMS_REMEMBERED) this.#left.delete(oldest);
+    }
+  }
+
+  /**
+   * A room may have forgotten its keys, so a post that was tried again can come twice.
+   * @param {Message} notice
+   */
+  isRepeat({type, room, author, key}) {
+    if (type !== "post" || key === undefined) return false;
+    const id = `${room}\n${author}\n${key}`; // Names have no control characters.
+    if (this.#keys.has(id) || this.#olderKeys.has(id)) return true;
+    if (this.#keys.add(id).size >= KEYS_REMEMBERED) [this.#olderKeys, this.#keys] = [this.#keys, new Set()];
+    return false;
+  }
+}

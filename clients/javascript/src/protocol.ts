@@ -1,0 +1,112 @@
+// The shapes of the protocol's messages, and of the client's options. This file holds no code.
+
+export type Json =
+  null | boolean | number | string | readonly Json[] | {readonly [key: string]: Json | undefined};
+
+/** A value, or a function that is asked for it each time. */
+export type Source<T> = T | (() => T | Promise<T>);
+
+export interface Options {
+  /** Such as `wss://chat.example.com/chat`. Several are tried in turn. */
+  url: Source<string> | readonly string[];
+  /** Give a function, so that the client can get a new token before this one expires. */
+  token: Source<string>;
+  /** An earlier client's `snapshot()`, to go on where that left off. */
+  resume?: Snapshot;
+  /** For how long a request is tried again. The default is 20,000. */
+  patienceMs?: number;
+  /** The server's `--frames-per-second`, below which the client stays. The default is 50. */
+  framesPerSecond?: number;
+  /** For a runtime that has none of its own, such as that of the package `ws`. */
+  WebSocket?: new (url: string) => unknown;
+}
+
+/** Where a client stands in its rooms. It survives `JSON.stringify`. */
+export interface Snapshot {
+  user: string;
+  positions: [room: string, position: string][];
+  left: [room: string, position: string][];
+}
+
+export interface Draft<Data = Json> {
+  text?: string;
+  data?: Data;
+  /** A room publishes one post for each user and key. By default it is random. */
+  key?: string;
+}
+
+export interface Post<Data = Json> {
+  number: number;
+  position: string;
+  author: string;
+  /** Empty if the post has only data. */
+  text: string;
+  data?: Data;
+  key?: string;
+}
+
+export interface Accepted {
+  number: number;
+  position: string;
+  /** Whether an earlier try had been published already. */
+  repeat: boolean;
+}
+
+export interface Members {
+  /** At most 1,000 of the total. */
+  users: string[];
+  total: number;
+  /** False during and just after a fault, when some may be missing. */
+  complete: boolean;
+}
+
+export interface History<Data = Json> {
+  /** Oldest first. */
+  posts: Post<Data>[];
+  /** Whether there may be older ones. */
+  more: boolean;
+}
+
+/** Why a connection has ended, or could not be made. */
+export interface Ending {
+  reason: string;
+  /** WebSocket's code, if it was closed. */
+  code?: number;
+  /** What `url` or `token` has thrown, or the server's message. */
+  cause?: unknown;
+}
+
+export interface Events<Data = Json> {
+  /** The user is a member of these rooms. None is live yet. */
+  signed_in: {user: string; node: string; rooms: string[]};
+  /** The client has caught up with this room. */
+  live: {room: string; position: string};
+  post: Post<Data> & {room: string};
+  /** The room is out of reach until its next `live`. If `lost`, posts may be missing here for good. */
+  gap: {room: string; reason: string; lost: boolean};
+  /** Every room is out of reach until its next `live`. Nothing is lost so far. */
+  interrupted: {reason: string};
+  left: {room: string};
+  presence: {user: string; sessions: number};
+  /** Unless it is `forbidden`, the client asks again by itself. */
+  watch_refused: {user: string; reason: string};
+  signal: {room: string; author: string; data: Json};
+  /** There is no connection, and the client will try again. */
+  reconnecting: Ending;
+  /** The client has ended for good. */
+  closed: Ending;
+}
+
+/** Any message of the server, with the fields that the client itself reads. */
+export interface Message {
+  type: string;
+  id?: number;
+  user?: string;
+  room?: string;
+  position?: string;
+  author?: string;
+  key?: string;
+  reason?: string;
+  message?: string;
+  retry_after_ms?: number;
+}

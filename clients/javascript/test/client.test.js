@@ -1,0 +1,277 @@
+import assert from "node:assert/strict";
+import {test} from "node:test";
+import {settle, Stage, tokenUntil} from "./stage.js";
+
+const outcome = request =>
+  request.then(
+    () => "ok",
+    error => `${error.reason}${error.mayTakeEffect ? "?" : ""}`,
+  );
+const range = length => Array.from({length}, (_, index) => index);
+
+test("a new connection goes to the next URL and brings the positions", async context => {
+  const stage = new Stage(context, {url: ["ws://a/chat", "ws://b/chat"]});
+  await settle();
+  stage.tell(
+    {type: "live", room: "hall", position: "a-1"},
+    {type: "post", room: "hall", position: "a-2"},
+    {type: "gap", room: "__proto__", position: "b-7", lost: true},
+    {type: "live", room: "attic", position: "c-3"},
+    {type: "left", room: "attic"},
+  );
+  stage.answer = () => ({type: "history", room: "hall", position: "a-0"});
+  await stage.chat.history("hall");
+  stage.drop();
+  await stage.pass(300);
+
+  const [first, second] = stage.sentOf("sign_in");
+  assert.equal(first.positions, undefined);
+  assert.deepEqual(Object.entries(second.positions), [
+    ["hall", "a-2"],
+    ["__proto__", "b-7"],
+  ]);
+  assert.deepEqual(second.left, {attic: "c-3"});
+  assert.notEqual(stage.sockets[0].url, stage.sockets[1].url);
+});
+
+test("a snapshot with the most and longest rooms is resumed in parts that fit", async context => {
+  const rooms = mark =>
+    range(1000).map(index => [mark.repeat(60) + index, "0123456789abcdef-1799076543210987"]);
+  const resume = {user: "ada", positions: rooms("🌊"), left: rooms("🚪")};
+  const stage = new Stage(context, {resume, token: "t".repeat(16_000)});
+  await settle();
+
+  assert.deepEqual(
+    stage.sent.flatMap(part => Object.entries(part.positions)),
+    resume.positions,
+  );
+  assert.deepEqual(
+    stage.sent.flatMap(part => Object.entries(part.left)),
+    resume.left,
+  );
+  assert.deepEqual(
+    stage.sent.filter(part => !part.more),
+    stage.sent.slice(-1),
+  );
+  assert.ok(stage.sent.every(part => part.bytes <= 65_536));
+  assert.deepEqual(stage.chat.snapshot(), resume);
+});
+
+test("a post whose connection ends is sent again unchanged, and is told once", async context => {
+  const stage = new Stage(context);
+  const data = {file: "cat.png"};
+  stage.answer = () => (stage.sockets.length === 1 ? stage.drop() : {type: "accepted", number: 2});
+  const accepted = stage.chat.post("hall", {data});
+  data.file = "changed";
+  await stage.pass(1000);
+  const [first, second] = stage.sentOf("post");
+  const post = {type: "post", room: "hall", author: "ada", key: first.key};
+  stage.tell(
+    {...post, position: "a-1"},
+    {...post, author: "bob", position: "b-1"},
+    {...post, position: "b-2"},
+  );
+
+  assert.deepEqual(await accepted, {number: 2});
+  assert.deepEqual([second.key, second.data], [first.key, {file: "cat.png"}]);
+  assert.deepEqual(
+    stage.eventsOf("post").map(each => each.author),
+    ["ada", "bob"],
+  );
+  assert.deepEqual(stage.chat.snapshot().positions, [["hall", "b-2"]]);
+});
+
+// W47.
+test("a room's posts go one after another, and only so many wait", async context => {
+  const stage = new Stage(context);
+  const setbacks = {
+    one: [
+      {type: "refused", reason: "unavailable"},
+      {type: "unconfirmed", reason: "timeout"},
+    ],
+    two: [{type: "refused", reason: "forbidden"}],
+  };
+  stage.answer = ({text}) => setbacks[text]?.shift() ?? {type: "accepted"};
+  const posts = ["one", "two", "three"].map(text => stage.chat.post("attic", text));
+  const outcomes = Promise.all([...posts, stage.chat.post("cellar", "elsewhere")].map(outcome));
+  await stage.pass(2000);
+
+  assert.equal(
+    stage
+      .sentOf("post")
+      .map(post => post.text)
+      .join(" "),
+    "one elsewhere one one two three",
+  );
+  assert.deepEqual(await outcomes, ["ok", "forbidden", "ok", "ok"]);
+
+  const flood = Promise.all(range(101).map(() => outcome(stage.chat.post("attic", "more"))));
+  await stage.pass(2000);
+  assert.deepEqual(await flood, [...range(100).fill("ok"), "too_fast"]);
+  assert.equal(await outcome(stage.chat.post("attic", "later")), "ok");
+});
+
+test("retry_after_ms is obeyed, also on a new connection", async context => {
+  const stage = new Stage(context);
+  const answers = [{type: "refused", reason: "overloaded", retry_after_ms: 5000}, {type: "accepted"}];
+  stage.answer = ({type}) => (type === "post" ? answers.shift() : {type: "done"});
+  const posted = outcome(stage.chat.post("hall", "hello"));
+  await stage.pass(100);
+  stage.drop();
+  await stage.pass(8000);
+
+  assert.equal(await posted, "ok");
+  assert.ok(stage.sentOf("post")[1].at >= 5000);
+});
+
+test("a request that is given up says whether it may take effect", async context => {
+  const stage = new Stage(context);
+  const refusal = {type: "refused", reason: "unavailable"};
+  const doubts = [{type: "unconfirmed", reason: "timeout"}];
+  stage.answer = ({room}) => (room === "mute" ? undefined : (room === "doubt" && doubts.shift()) || refusal);
+  const outcomes = Promise.all(["doubt", "mute", "refused"].map(room => outcome(stage.chat.post(room, "a"))));
+  await stage.pass(31_000);
+  stage.isReachable = false;
+  stage.drop();
+  const offline = outcome(stage.chat.join("hall"));
+  await stage.pass(20_000);
+
+  assert.deepEqual(await outcomes, ["unavailable?", "timeout?", "unavailable"]);
+  assert.equal(await offline, "no_connection");
+  assert.ok(stage.sockets.length < 12, "it backs off");
+});
+
+test("a message that would end the connection is not sent", async context => {
+  const stage = new Stage(context);
+
+  assert.equal(await outcome(stage.chat.post("hall", "ж".repeat(40_000))), "invalid");
+  assert.deepEqual(stage.sentOf("post"), []);
+});
+
+test("a token is replaced before it expires, although getting one fails at first", async context => {
+  let calls = 0;
+  const token = () =>
+    ++calls === 2 ? Promise.reject(new Error("offline")) : tokenUntil(Date.now() + 60_000);
+  const stage = new Stage(context, {token});
+  await stage.pass(100_000);
+
+  assert.deepEqual(
+    stage.sentOf("refresh").map(each => each.at),
+    [45_000, 75_000],
+  );
+  assert.equal(stage.sockets.length, 1);
+});
+
+test("a refused token is replaced, and a source that hangs is asked again", async context => {
+  const tokens = ["old", new Promise(() => {}), "new"];
+  const stage = new Stage(context, {token: () => tokens.shift()});
+  await settle();
+  stage.drop(4001, "bad_token");
+  await stage.pass(32_000);
+
+  assert.deepEqual(
+    stage.sentOf("sign_in").map(each => each.token),
+    ["old", "new"],
+  );
+});
+
+for (const [code, reason] of [
+  [4001, "bad_token"],
+  [4007, "disconnected"],
+]) {
+  test(`${reason} ends a client that can do nothing about it`, async context => {
+    const stage = new Stage(context);
+    stage.answer = () => undefined;
+    const outcomes = Promise.all(["sent", "waiting"].map(text => outcome(stage.chat.post("hall", text))));
+    await settle();
+    stage.drop(code, reason);
+
+    assert.deepEqual(await outcomes, ["closed?", "closed"]);
+    await stage.pass(10_000);
+    assert.deepEqual(stage.events, [{type: "closed", code, reason}]);
+    assert.equal(stage.sockets.length, 1);
+  });
+}
+
+test("one user's post is not sent as another's", async context => {
+  const stage = new Stage(context);
+  await settle();
+  stage.user = "bob";
+  stage.drop();
+  const posted = outcome(stage.chat.post("hall", "mine"));
+  await stage.pass(1000);
+
+  assert.equal(await posted, "closed");
+  assert.equal(stage.eventsOf("closed")[0].reason, "another_user");
+});
+
+test("a client that is closed at once opens no socket", async context => {
+  const stage = new Stage(context);
+  stage.chat.close();
+  await stage.pass(31_000);
+
+  assert.deepEqual(stage.sockets, []);
+});
+
+test("a silent node is left, and one that answers pings is not", async context => {
+  const stage = new Stage(context);
+  await stage.pass(60_000);
+  assert.deepEqual(stage.events, []);
+
+  stage.answer = () => undefined;
+  await stage.pass(16_000);
+  assert.deepEqual(stage.events, [{type: "reconnecting", reason: "silent"}]);
+  assert.equal(stage.sockets.length, 2);
+});
+
+test("watches are made again within the server's rate, and hold up no post", async context => {
+  const stage = new Stage(context);
+  range(1000).forEach(index => stage.chat.watch(`user ${index}`));
+  assert.throws(() => stage.chat.watch("one more"), RangeError);
+  stage.chat.unwatch("user 7");
+  await settle();
+  stage.drop();
+  stage.sent = [];
+  await stage.pass(1000);
+  const posted = outcome(stage.chat.post("hall", "hello"));
+  await stage.pass(25_000);
+
+  assert.equal(new Set(stage.sentOf("watch").map(each => each.user)).size, 999);
+  assert.ok(stage.sent.every((each, index) => index < 200 + (50 * each.at) / 1000));
+  assert.equal(await posted, "ok");
+  assert.ok(stage.sentOf("post")[0].at <= 1100);
+});
+
+test("a watch is asked for again unless it is forbidden", async context => {
+  const stage = new Stage(context);
+  ["busy", "secret"].forEach(user => stage.chat.watch(user));
+  await settle();
+  stage.tell(
+    {type: "watch_refused", user: "busy", reason: "overloaded"},
+    {type: "watch_refused", user: "secret", reason: "forbidden"},
+  );
+  await stage.pass(20_000);
+
+  assert.deepEqual(
+    stage.sentOf("watch").map(each => each.user),
+    ["busy", "secret", "busy"],
+  );
+});
+
+test("listening goes on after a new connection, but a signal does not wait for one", async context => {
+  const stage = new Stage(context);
+  await settle();
+  ["hall", "attic"].forEach(room => stage.chat.listen(room));
+  stage.chat.unlisten("attic");
+  await settle();
+  stage.drop();
+  stage.sent = [];
+  assert.equal(await stage.chat.signal("hall", "typing"), false);
+  await stage.pass(1000);
+  stage.tell({type: "live", room: "hall", position: "a-1"}, {type: "live", room: "attic", position: "b-1"});
+
+  assert.deepEqual(
+    stage.sent.slice(1).map(each => [each.type, each.room]),
+    [["listen", "hall"]],
+  );
+});
