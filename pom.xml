@@ -27,6 +27,7 @@
     <module>topics</module>
     <module>node</module>
     <module>testkit</module>
+    <module>simulator</module>
     <module>tidewire</module>
     <module>examples</module>
     <module>benchmarks</module>

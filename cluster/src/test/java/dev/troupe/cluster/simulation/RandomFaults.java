@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  * <p>Each seed uses its own subset of the faults, at its own pace. With every kind always on, the
  * cluster would seldom get far enough for the rare sequences of any one kind.
  */
-final class RandomFaults {
+public final class RandomFaults {
   private static final int MOST_JOINS = 3;
 
   private final Simulation simulation;
@@ -23,7 +23,8 @@ final class RandomFaults {
   private final long end;
   private int joins;
 
-  RandomFaults(Simulation simulation, Set<Fault> allowed, Duration duration) {
+  /** Chooses among the allowed faults, for so long from now. */
+  public RandomFaults(Simulation simulation, Set<Fault> allowed, Duration duration) {
     this.simulation = simulation;
     random = simulation.random();
     network = simulation.network();
@@ -36,7 +37,8 @@ final class RandomFaults {
     }
   }
 
-  void start() {
+  /** They are drawn as time passes. */
+  public void start() {
     if (kinds.isEmpty()) {
       return;
     }

@@ -195,6 +195,11 @@ public final class Simulation {
     trace.listen(lines);
   }
 
+  /** The latest faults with their times, one on each line. */
+  public String lastFaults() {
+    return trace.lastFaults();
+  }
+
   /** Equal for two runs in which the same things happened at the same times. */
   public long digest() {
     return trace.digest();

@@ -41,8 +41,12 @@ final class Trace {
     return digest;
   }
 
+  String lastFaults() {
+    return "Last faults:\n" + lines(faults);
+  }
+
   String latest() {
-    return "Last faults:\n" + lines(faults) + "Last steps:\n" + lines(steps);
+    return lastFaults() + "Last steps:\n" + lines(steps);
   }
 
   private void add(ArrayDeque<Entry> entries, Entry entry) {
