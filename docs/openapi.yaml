@@ -16,6 +16,27 @@ paths:
   /v1/rooms/{room}/posts:
     parameters:
       - $ref: "#/components/parameters/room"
+    get:
+      operationId: history
+      summary: Read a room's posts, a page at a time
+      description: It gives all that the room still keeps, whoever was a member at the time.
+      parameters:
+        - name: before
+          in: query
+          description: The position of the last page's first post. Without it, the page has the newest posts.
+          schema: { $ref: "#/components/schemas/Position" }
+        - name: limit
+          in: query
+          schema: { type: integer, minimum: 1, maximum: 200, default: 50 }
+      responses:
+        "200":
+          description: A page, which may be shorter than the limit although there are more.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/History" }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/BadKey" }
+        "503": { $ref: "#/components/responses/Unavailable" }
     post:
       operationId: publish
       summary: Post to a room
@@ -157,6 +178,23 @@ components:
         number: { type: integer, format: int64 }
         position: { $ref: "#/components/schemas/Position" }
         repeat: { type: boolean, description: Whether its key had been published already. }
+    History:
+      type: object
+      required: [posts, more]
+      properties:
+        posts: { type: array, description: Oldest first., items: { $ref: "#/components/schemas/Post" } }
+        more: { type: boolean, description: Whether there may be older ones. }
+    Post:
+      type: object
+      required: [room, number, position, author, text]
+      properties:
+        room: { $ref: "#/components/schemas/Name" }
+        number: { type: integer, format: int64 }
+        position: { $ref: "#/components/schemas/Position" }
+        author: { $ref: "#/components/schemas/Name" }
+        text: { type: string }
+        data: { $ref: "#/components/schemas/Data" }
+        key: { $ref: "#/components/schemas/Name" }
     Signal:
       type: object
       required: [author, data]

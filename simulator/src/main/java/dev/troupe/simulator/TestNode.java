@@ -51,6 +51,7 @@ final class TestNode {
             whole.simulated()::view,
             processes.remote().codec(),
             whole.resources(),
+            () -> log,
             Retention.DEFAULT,
             simulation.random()::nextLong,
             () -> simulation.now() / 1_000_000);

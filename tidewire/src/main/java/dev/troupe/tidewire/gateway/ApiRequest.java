@@ -48,6 +48,15 @@ record ApiRequest(FullHttpRequest http, Map<String, String> segments) {
     }
   }
 
+  @Nullable String parameter(String name) throws Invalid {
+    try {
+      List<String> values = HttpRequests.target(http).parameters().get(name);
+      return values == null ? null : values.getLast();
+    } catch (IllegalArgumentException _) {
+      throw new Invalid("The query must be percent-encoded");
+    }
+  }
+
   Inbound body(String... fields) throws Invalid {
     Inbound body = Inbound.parse(ByteBufUtil.getBytes(http.content()));
     body.allowOnly(List.of(fields));

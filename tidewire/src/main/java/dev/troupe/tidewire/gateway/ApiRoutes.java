@@ -31,7 +31,7 @@ final class ApiRoutes {
   /** By path, and then by method. */
   static final Map<String, Map<String, Operation>> OPERATIONS =
       Map.of(
-          "/v1/rooms/{room}/posts", Map.of("POST", ApiRoutes::publish),
+          "/v1/rooms/{room}/posts", Map.of("POST", ApiRoutes::publish, "GET", ApiRoutes::history),
           "/v1/rooms/{room}/signals", Map.of("POST", ApiRoutes::signal),
           "/v1/rooms/{room}/members", Map.of("GET", ApiRoutes::listMembers),
           "/v1/rooms/{room}/members/{user}",
@@ -94,6 +94,20 @@ final class ApiRoutes {
                     .put("number", it.position().offset())
                     .put("position", it.position().toString())
                     .put("repeat", it.repeat())));
+  }
+
+  private CompletableFuture<FullHttpResponse> history(ApiRequest request) throws Invalid {
+    var asked =
+        Inbound.history(
+            0, request.name("room"), request.parameter("before"), request.parameter("limit"));
+    return chat.history(asked.room(), asked.before(), asked.limit(), null)
+        .thenApply(
+            page -> {
+              var body = object();
+              var posts = body.putArray("posts");
+              page.messages().forEach(post -> posts.add(Outbound.post(post).without("type")));
+              return ok(body.put("more", page.more()));
+            });
   }
 
   private CompletableFuture<FullHttpResponse> signal(ApiRequest request) throws Invalid {

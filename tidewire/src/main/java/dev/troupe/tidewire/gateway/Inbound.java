@@ -188,16 +188,20 @@ final class Inbound {
   }
 
   private Request.History history() throws Invalid {
-    JsonNode limit = json.path("limit");
-    int count = limit.isIntegralNumber() ? limit.intValueOpt().orElse(0) : 0;
-    if (!json.hasNonNull("limit")) {
-      count = USUAL_PAGE;
-    } else if (count < 1 || count > Request.History.MAX_LIMIT) {
+    String before = json.hasNonNull("before") ? string("before") : null;
+    String limit = json.hasNonNull("limit") ? json.path("limit").toString() : null;
+    return history(tag(), name("room"), before, limit);
+  }
+
+  static Request.History history(
+      long tag, String room, @Nullable String before, @Nullable String limit) throws Invalid {
+    int count =
+        limit == null ? USUAL_PAGE : limit.matches("[0-9]{1,9}") ? Integer.parseInt(limit) : 0;
+    if (count < 1 || count > Request.History.MAX_LIMIT) {
       throw new Invalid("'limit' must be a whole number from 1 to " + Request.History.MAX_LIMIT);
     }
     try {
-      Position before = json.hasNonNull("before") ? Position.parse(string("before")) : null;
-      return new Request.History(tag(), name("room"), before, count);
+      return new Request.History(tag, room, before == null ? null : Position.parse(before), count);
     } catch (IllegalArgumentException _) {
       throw new Invalid("'before' must be a position, as a post gave it");
     }

@@ -66,7 +66,7 @@ final class Outbound {
     return JSON.writeValueAsBytes(error);
   }
 
-  private static ObjectNode post(Event.Published<Post> published) {
+  static ObjectNode post(Event.Published<Post> published) {
     Post post = published.message();
     ObjectNode frame =
         typed("post")

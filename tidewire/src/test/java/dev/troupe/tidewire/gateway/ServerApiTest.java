@@ -104,6 +104,26 @@ class ServerApiTest {
   }
 
   @Test
+  void historyIsReadBackByPages() {
+    String posts = "/v1/rooms/archive/posts";
+    for (int i = 1; i <= 3; i++) {
+      api.call("POST", posts, "{'author':'bot','key':'k" + i + "','data':" + i + "}");
+    }
+
+    var newest = api.call("GET", posts + "?limit=2").body();
+    var rest =
+        api.call("GET", posts + "?before=" + newest.at("/posts/0/position").asString()).body();
+
+    assertThat(newest.findValuesAsString("data")).containsExactly("2", "3");
+    assertThat(newest.path("more").asBoolean()).isTrue();
+    assertThat(rest.findValuesAsString("data")).containsExactly("1");
+    assertThat(rest.path("more").asBoolean()).isFalse();
+    assertThat(api.call("GET", "/v1/rooms/unknown/posts").body().required("posts")).isEmpty();
+    assertThat(api.call("GET", posts + "?limit=201").text("message")).contains("'limit'");
+    assertThat(api.call("GET", posts + "?before=7").text("message")).contains("'before'");
+  }
+
+  @Test
   void aMemberReadsOnlyWhatIsPostedBetweenItsAdditionAndItsRemoval() {
     String room = "/v1/rooms/c++%2F%F0%9F%8C%8A";
     Talker bob = servers.signIn(2, "auth0|bob");
