@@ -133,6 +133,7 @@ const nodes = NODES.map(n =>
     {stdio: ["ignore", "pipe", "inherit"]},
   ),
 );
+["SIGINT", "SIGTERM"].forEach(signal => process.on(signal, () => process.exit(1)));
 process.on("exit", () => {
   nodes.forEach(node => node.kill("SIGKILL"));
   rmSync(folder, {recursive: true, maxRetries: 5});
