@@ -80,6 +80,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 
 **Tidewire**
 - [Clients that misbehave](clients-that-misbehave.md): those that do not read, or send too much.
+- [The chat as a product](the-chat-as-a-product.md): tokens, signals, the server API and the JavaScript client.
 - [Through real sockets](through-real-sockets.md): the benchmark with real clients, the gateway's write path, and what still separates it from NATS.
 - [A demo that can be killed](a-demo-that-can-be-killed.md).
 - [Faults at full size](faults-at-full-size.md): why waiting was the storm, and at what pace to come back.
@@ -105,6 +106,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 
 **Checking**
 - [Simulating the cluster](simulating-the-cluster.md): where to cut between real and simulated.
+- [A test cluster for users](a-test-cluster-for-users.md): a `Node` on the simulator, and the race that it found.
 - [Running the tests side by side](running-the-tests-side-by-side.md): one queue, spare time, and what pinning would have weakened.
 - [Checking the redesigns](checking-the-redesigns.md): the runs of all together, and what the main job lost.
 - [Checking the promises from outside](checking-from-outside.md): a judge that must be sure, and what it found.

@@ -8,6 +8,7 @@
   </parent>
 
   <artifactId>simulator</artifactId>
+  <name>Troupe simulator</name>
   <description>Tests an application on a simulated cluster, in virtual time and under seeded faults</description>
 
   <dependencies>

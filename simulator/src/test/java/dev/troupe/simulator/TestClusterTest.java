@@ -15,8 +15,10 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.supervision.Strategy;
 import dev.troupe.process.supervision.SupervisorSpec;
 import dev.troupe.state.SharedSet;
+import dev.troupe.topics.Durability;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
+import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Topic;
 import java.time.Duration;
 import java.time.Instant;
@@ -110,6 +112,33 @@ class TestClusterTest {
         .singleElement()
         .asString()
         .contains("missed");
+  }
+
+  @Test
+  void aDurableTopicKeepsWhatItHasAcceptedThroughFaults() {
+    var cluster =
+        TestCluster.of(
+                5, node -> node.durableTopics("orders", Long.class, Durability.DEFAULT).get("all"))
+            .start(7);
+    var accepted = new ArrayList<Long>();
+    TestCluster.Action<Topic<Long>> order =
+        orders -> {
+          long id = cluster.random().nextLong();
+          if (cluster.await(orders.publish(id)) instanceof Receipt.Accepted) {
+            accepted.add(id);
+          }
+        };
+
+    cluster.run(0, order);
+    try (var _ = cluster.every(ofMillis(200), order)) {
+      cluster.advanceWithFaults(ofSeconds(20));
+    }
+    cluster.advance(ofSeconds(30));
+
+    assertThat(accepted).isNotEmpty();
+    assertThat(cluster.await(cluster.application(0).history(null, 200, null)).messages())
+        .extracting(Event.Published::message)
+        .containsAll(accepted);
   }
 
   @Test
