@@ -198,7 +198,7 @@ public final class HorizonScenario implements Scenario {
     List<Machine> homes = names.stream().map(simulation::machine).toList();
     List<Machine> others = machines.stream().filter(it -> !homes.contains(it)).toList();
     if (others.isEmpty()) {
-      return; // All but the homes were removed, and have exited.
+      return; // All but the homes have left.
     }
     Machine bridge = others.getFirst();
     Damage cut = simulation.network().cut(List.of(homes, others.subList(1, others.size())));

@@ -120,6 +120,9 @@ final class HorizonWorkload {
 
   /** Makes a few writes. */
   void act() {
+    if (simulation.nodes().isEmpty()) {
+      return;
+    }
     SimulatedNode node = simulation.pick(simulation.nodes());
     node.execute(() -> add(node, simulation.pick(KEYS), null));
     node.execute(
