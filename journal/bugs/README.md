@@ -104,6 +104,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S220](S220-a-crash-forgets-a-stale-store.md). A crash just after a store is set aside forgets that, and so the salvage
 - [S221](S221-lost-logs-go-unnoticed.md). The loss of three seats' logs goes unnoticed
 - [S223](S223-a-returning-seat-deletes-the-only-copy.md). A seat that was given up and comes back deletes the only copy of a save
+- [S225](S225-a-second-cut-outlasts-a-write.md). A second cut makes a write end `Unknown`, although three nodes stay in reach (*open*)
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`
