@@ -29,12 +29,11 @@ class RollingRestartTest {
       """;
   private static final String NEW_POST =
       """
-      public record Post(String author, String language, String text, long tag) {
+      public record Post(String author, String language, String text, String data, long tag) {
         static { System.err.println("Posts have a language"); }
-        public Post(String author, String text, long tag) {
-          this(author, "en", text, tag);
+        public Post(String author, String text, String data, long tag) {
+          this(author, "en", text, data, tag);
         }
-      }
       """;
 
   @Test
@@ -70,7 +69,8 @@ class RollingRestartTest {
 
   private static Path compileNewVersion(Path folder) throws IOException {
     String old = Files.readString(Path.of("src/main/java/dev/troupe/tidewire/chat/Post.java"));
-    String changed = old.replaceFirst("public record Post\\([^{]*\\{}", NEW_POST);
+    String changed = old.replaceFirst("public record Post\\([^{]*\\{", NEW_POST);
+    assertThat(changed).isNotEqualTo(old);
     String source = Files.writeString(folder.resolve("Post.java"), changed).toString();
     Path classes = folder.resolve("classes");
     String[] arguments = {"-cp", System.getProperty("java.class.path"), "-d", "" + classes, source};
