@@ -39,3 +39,6 @@ In the first, four wallets were started again because their seats had not answer
 
 `ChatCheck` ran on 8 cores. `troupe status` said that all is well 18 s after the start of the check, 8 s after a volume was replaced, 17 s after a scale from 6 to 4, 8 s after one to 5, and 13 s after one to zero and back. That cluster held next to no data.
 `bin/release` takes 2 minutes on two cores with all downloads. The archive has 116 MiB.
+
+The stand-in for Kubernetes could have shared our own mistakes. So the chart was also [installed](../experiments/chart-control-plane/run) into a real API server of 1.34.3 with its controllers, but no kubelet.
+All seven pods were admitted as `restricted`, the Secret outlived an upgrade, and the stop hook decided rightly for three pods at each of 5, 4 and 0 replicas.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.Version;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -15,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -104,6 +108,25 @@ class DeploymentsTest {
     assertThat(Version.identify().values())
         .extracting(Version::artifactVersion)
         .containsOnly(Prerequisites.TESTED_NETTY);
+  }
+
+  @Test
+  void theAlertsAndTheDashboardAskOnlyForMetersThatExist() throws Exception {
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    try (Node node =
+        Node.fromFile(ClusterFolder.init(folder, Plans.threeOnLoopback()).configuration("n0"))
+            .start()) {
+      node.metrics().bindTo(registry);
+      for (String file : List.of("alerts.yaml", "dashboard.json")) {
+        assertThat(metersIn(Files.readString(Path.of("../deploy/monitoring", file))))
+            .isNotEmpty()
+            .isSubsetOf(metersIn(registry.scrape()));
+      }
+    }
+  }
+
+  private static List<String> metersIn(String text) {
+    return Pattern.compile("troupe_\\w+").matcher(text).results().map(MatchResult::group).toList();
   }
 
   private static Node startUnder(ClassLoader loader) {

@@ -1,0 +1,72 @@
+# Rules for Prometheus, for a scrape every minute or more often. See docs/operations.md.
+groups:
+  - name: troupe
+    rules:
+      - alert: TroupeNodeOutOfReach
+        expr: troupe_peers_reachable < troupe_members - 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A node or a link is down. Run troupe status."}
+      - alert: TroupeShortOfCopies
+        expr: troupe_shards_short_of_copies > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Fewer than two more failures can be borne. Restart nothing; bring the node back, or add one."}
+      - alert: TroupeHasNoLeader
+        expr: troupe_leader_known == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Nodes can neither join nor be replaced. The log says what it waits for."}
+      - alert: TroupeDiskFailing
+        expr: troupe_disk_healthy == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The node stores nothing. Free space, or replace the disk."}
+      - alert: TroupeWritesFailing
+        expr: increase(troupe_writes_total{outcome!="acknowledged"}[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Fewer than three disks are in reach, or the node is overloaded."}
+      - alert: TroupeMailboxesOverflowing
+        expr: increase(troupe_mailbox_overflows_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Processes cannot keep up. Run troupe top."}
+      - alert: TroupeProcessesCrashing
+        expr: increase(troupe_crashes_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Run troupe top --by restarts, and see the log."}
+      - alert: TroupeProcessesGivenUp
+        expr: troupe_kept_given_up > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Kept processes are down. troupe status says why."}
+      - alert: TroupeSavesFailing
+        expr: increase(troupe_saved_failures_total[2m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Processes cannot load or save their state. Run troupe status."}
+      - alert: TroupeSeatsNotCounting
+        expr: troupe_saved_shards_merging > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Seats of saved state wait for other nodes. Run troupe status."}
+      - alert: TroupePostsRefused
+        expr: increase(troupe_topics_refused_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Publishers are refused for overload. Add nodes."}
+      - alert: TroupeNamesLost
+        expr: increase(troupe_names_lost_total[5m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The node was paused or cut off for over 2.5 s."}
+      - alert: TroupeStalling
+        expr: increase(troupe_stalls_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Threads that the whole node needs stand still. The log says why."}
+      - alert: TroupeCertificateEnding
+        expr: troupe_certificate_expiry_seconds - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "Renew the certificate, which ends within a week."}
