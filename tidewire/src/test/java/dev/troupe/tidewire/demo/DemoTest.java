@@ -146,14 +146,71 @@ class DemoTest {
     }
   }
 
-  /** A second client's node is killed in the midst of its posts. The room's node lives. */
   @Test
   @Order(4)
+  void aKilledNodesRoomComesBackElsewhereAndThePageReconnects(@TempDir Path profile)
+      throws IOException {
+    try (var browser = new Browser(profile)) {
+      browser.newTab();
+      visit(browser, "cleo");
+      String home = browser.see("#room-state", "runs on ").replace("runs on ", "");
+
+      browser.click("[aria-label='Kill " + home + "']");
+      say(browser, "while the room is dead");
+      browser.see("#events li", "#lobby came back");
+      browser.see(".node[data-state=up] .chip", "lobby");
+      browser.see(".note", "It is back");
+      say(browser, "after the room's node");
+
+      browser.click("[aria-label='Start " + home + "']");
+      browser.see("#tally", "5 of 5");
+      String mine = browser.see("#connection", "Connected to ").replace("Connected to ", "");
+      browser.click("[aria-label='Kill " + mine + "']");
+      say(browser, "while my node is dead");
+      browser.see(".note", "Your connection was lost. It is back");
+      browser.see("#connection", "Connected to ");
+      await().atMost(PATIENCE).until(() -> !browser.texts("#connection").toString().contains(mine));
+      say(browser, "after my own node");
+      assertThat(browser.texts(".node[data-state=down] .name")).containsExactly(mine);
+    }
+  }
+
+  /** W26. A paused node closes no connection, and sends nothing. */
+  @Test
+  @Order(5)
+  void thePageLeavesANodeThatHasFallenSilent(@TempDir Path profile) throws Exception {
+    try (var browser = new Browser(profile)) {
+      browser.newTab();
+      visit(browser, "dora");
+      String mine = browser.see("#connection", "Connected to ").replace("Connected to ", "");
+      String cluster = http("GET", "/api/cluster", page.getAuthority(), "");
+      var jvm = Pattern.compile("\"" + mine + "\"[^\\[\\]{}]*\"JVM (\\d+)").matcher(cluster);
+      assertThat(jvm.find()).as(cluster).isTrue();
+
+      signal("STOP", jvm.group(1));
+      try {
+        await()
+            .atMost(PATIENCE)
+            .until(() -> browser.see("#connection", ""), it -> isElsewhere(it, mine));
+      } finally {
+        signal("CONT", jvm.group(1));
+      }
+    }
+  }
+
+  /** A second client's node is killed in the midst of its posts. The room's node lives. */
+  @Test
+  @Order(6)
   void postsComeOnceAndInOrderThroughAKillAndCanBeScrolledBackTo(@TempDir Path profile)
       throws IOException {
     try (var browser = new Browser(profile)) {
       browser.newTab();
       visit(browser, "eli");
+      browser.see("#tally", " of 5");
+      for (String down : browser.texts(".node[data-state=down] .name")) {
+        browser.click("[aria-label='Start " + down + "']");
+      }
+      browser.see("#tally", "5 of 5");
       browser.enter("#join input", "ferry");
       browser.see("#room-name", "ferry");
       say(browser, "aboard");
@@ -202,8 +259,6 @@ class DemoTest {
       int posts = browser.evaluate("posts").asInt();
       String all = IntStream.range(0, posts).mapToObj(it -> it + ",").collect(joining()) + "ashore";
       assertThat(browser.evaluate("heard.join()").asString()).isEqualTo(all);
-      browser.click("[aria-label='Start " + doomed + "']");
-      browser.see("#tally", "5 of 5");
 
       browser.open(page);
       browser.see(".post p", "ashore");
@@ -212,58 +267,6 @@ class DemoTest {
           .atMost(PATIENCE)
           .until(() -> browser.evaluate("($('#log').scrollTop = -1e6, !!$('.start'))").asBoolean());
       assertThat(String.join(",", browser.texts(".post p"))).isEqualTo("aboard," + all);
-    }
-  }
-
-  @Test
-  @Order(5)
-  void aKilledNodesRoomComesBackElsewhereAndThePageReconnects(@TempDir Path profile)
-      throws IOException {
-    try (var browser = new Browser(profile)) {
-      browser.newTab();
-      visit(browser, "cleo");
-      String home = browser.see("#room-state", "runs on ").replace("runs on ", "");
-
-      browser.click("[aria-label='Kill " + home + "']");
-      say(browser, "while the room is dead");
-      browser.see("#events li", "#lobby came back");
-      browser.see(".node[data-state=up] .chip", "lobby");
-      browser.see(".note", "It is back");
-      say(browser, "after the room's node");
-
-      browser.click("[aria-label='Start " + home + "']");
-      browser.see("#tally", "5 of 5");
-      String mine = browser.see("#connection", "Connected to ").replace("Connected to ", "");
-      browser.click("[aria-label='Kill " + mine + "']");
-      say(browser, "while my node is dead");
-      browser.see(".note", "Your connection was lost. It is back");
-      browser.see("#connection", "Connected to ");
-      await().atMost(PATIENCE).until(() -> !browser.texts("#connection").toString().contains(mine));
-      say(browser, "after my own node");
-      assertThat(browser.texts(".node[data-state=down] .name")).containsExactly(mine);
-    }
-  }
-
-  /** W26. A paused node closes no connection, and sends nothing. */
-  @Test
-  @Order(6)
-  void thePageLeavesANodeThatHasFallenSilent(@TempDir Path profile) throws Exception {
-    try (var browser = new Browser(profile)) {
-      browser.newTab();
-      visit(browser, "dora");
-      String mine = browser.see("#connection", "Connected to ").replace("Connected to ", "");
-      String cluster = http("GET", "/api/cluster", page.getAuthority(), "");
-      var jvm = Pattern.compile("\"" + mine + "\"[^\\[\\]{}]*\"JVM (\\d+)").matcher(cluster);
-      assertThat(jvm.find()).as(cluster).isTrue();
-
-      signal("STOP", jvm.group(1));
-      try {
-        await()
-            .atMost(PATIENCE)
-            .until(() -> browser.see("#connection", ""), it -> isElsewhere(it, mine));
-      } finally {
-        signal("CONT", jvm.group(1));
-      }
     }
   }
 
