@@ -53,5 +53,7 @@ And a token function can return another user's token after a new login, so the c
 - Only members list a room now. `UnsavedUserTest` has a guest list one, and so has the outside checker of the chat, whose rule `members` then failed with no list of one room (seed 2601).
   Both now run with a hook that makes lists public, and their assertions are unchanged.
 - W47's test has moved from the browser to the client's own tests, with the same order of requests and the same limit.
+- A separate model review used the release's archive and the packed client on five nodes, with a mock provider. Of 1,675 posts through a kill, a pause of 8 s and a rotation of keys, none was missing or came twice.
+  It found [W261](bugs/W261-mistakes-are-ignored-or-misnamed.md), and that the changes to `ProtocolTest` and `RawClient` are as strict.
 
 ## Timings

@@ -74,7 +74,8 @@ export class Interests {
  */
 function add(names, name, most) {
   if (names.has(name)) return false;
-  if (!NAME.test(name)) throw new RangeError("A name has 1 to 64 characters and no control characters");
+  if (typeof name !== "string" || !NAME.test(name))
+    throw new RangeError("A name is a string of 1 to 64 characters, with no control characters");
   if (names.size >= most) throw new RangeError(`A client may have ${most} of these. End another first`);
   names.add(name);
   return true;

@@ -242,6 +242,14 @@ test("watches are made again within the server's rate, and hold up no post", asy
   assert.ok(stage.sentOf("post")[0].at <= 1100);
 });
 
+// W261.
+test("a name that is no string is refused at once", context => {
+  const {chat} = new Stage(context);
+
+  assert.throws(() => chat.watch(42), RangeError);
+  assert.throws(() => chat.listen(undefined), RangeError);
+});
+
 test("a watch is asked for again unless it is forbidden", async context => {
   const stage = new Stage(context);
   ["busy", "secret"].forEach(user => stage.chat.watch(user));

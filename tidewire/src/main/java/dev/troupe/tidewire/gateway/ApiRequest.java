@@ -48,13 +48,20 @@ record ApiRequest(FullHttpRequest http, Map<String, String> segments) {
     }
   }
 
-  @Nullable String parameter(String name) throws Invalid {
+  /** A misspelt parameter must not pass for one that was left out. */
+  Map<String, String> query(String... names) throws Invalid {
+    var query = new HashMap<String, String>();
     try {
-      List<String> values = HttpRequests.target(http).parameters().get(name);
-      return values == null ? null : values.getLast();
+      HttpRequests.target(http)
+          .parameters()
+          .forEach((name, values) -> query.put(name, values.getLast()));
     } catch (IllegalArgumentException _) {
       throw new Invalid("The query must be percent-encoded");
     }
+    if (!List.of(names).containsAll(query.keySet())) {
+      throw new Invalid("The query may have only these parameters: " + String.join(", ", names));
+    }
+    return query;
   }
 
   Inbound body(String... fields) throws Invalid {

@@ -58,7 +58,8 @@ final class ApiRoutes {
   private CompletableFuture<FullHttpResponse> route(FullHttpRequest http) throws Invalid {
     for (var path : OPERATIONS.entrySet()) {
       if (ApiRequest.matching(path.getKey(), http) instanceof ApiRequest request) {
-        Operation operation = path.getValue().get(http.method().name());
+        String method = http.method().name();
+        Operation operation = path.getValue().get(method.equals("HEAD") ? "GET" : method);
         if (operation == null) {
           String allowed = String.join(", ", new TreeSet<>(path.getValue().keySet()));
           FullHttpResponse refusal =
@@ -97,9 +98,8 @@ final class ApiRoutes {
   }
 
   private CompletableFuture<FullHttpResponse> history(ApiRequest request) throws Invalid {
-    var asked =
-        Inbound.history(
-            0, request.name("room"), request.parameter("before"), request.parameter("limit"));
+    Map<String, String> query = request.query("before", "limit");
+    var asked = Inbound.history(0, request.name("room"), query.get("before"), query.get("limit"));
     return chat.history(asked.room(), asked.before(), asked.limit(), null)
         .thenApply(
             page -> {

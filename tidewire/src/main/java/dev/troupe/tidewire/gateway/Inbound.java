@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
@@ -68,10 +69,15 @@ final class Inbound {
       if (json.isObject()) {
         return new Inbound(json);
       }
-    } catch (JacksonException | CharacterCodingException | NumberFormatException _) {
+    } catch (CharacterCodingException _) {
+      throw new Invalid("A message must be UTF-8");
+    } catch (StreamConstraintsException | NumberFormatException _) {
+      throw new Invalid(
+          "JSON may be nested 500 deep, and a number have 1,000 digits and an exponent of 9");
+    } catch (JacksonException _) {
       // The parser's own words would tell of our classes and settings.
     }
-    throw new Invalid("A message is one JSON object");
+    throw new Invalid("A message is one JSON object, with no repeated name and no byte order mark");
   }
 
   /** JSON can spell half of a surrogate pair, which has no UTF-8 and could not be passed on. */

@@ -218,6 +218,19 @@ class ServerApiTest {
         .contains(" 413 ", "65536 bytes");
   }
 
+  /** W261. */
+  @Test
+  void aMistakeIsNeitherIgnoredNorMisnamed() throws IOException {
+    String posts = "/v1/rooms/attic/posts";
+    String deep = "{'author':'a','data':" + "[".repeat(500) + "]".repeat(500) + "}";
+
+    assertThat(api.call("GET", posts + "?befor=1").text("message")).contains("before, limit");
+    assertThat(api.call("POST", posts, deep).text("message")).contains("500 deep");
+    assertThat(api.call("POST", posts, deep.replace("[]", "")).status()).isEqualTo(200);
+    assertThat(api.call("POST", posts, "\uFEFF{}").text("message")).contains("byte order mark");
+    assertThat(http("HEAD " + posts + WITH_KEY + LAST)).contains(" 200 ").endsWith("\r\n\r\n");
+  }
+
   @Test
   void pipelinedRequestsAreAnsweredInTheirOrder() throws IOException {
     assertThat(http("PUT /v1/rooms/a/members/fay" + WITH_KEY + "\r\nGET /" + WITH_KEY + LAST))
