@@ -22,6 +22,7 @@ public final class Micro {
     MEASUREMENTS.put("remote_one_way_per_s", RemoteOneWay::take);
     MEASUREMENTS.put("durable_writes_per_s", DurableWrites::take);
     MEASUREMENTS.put("saves_per_s", Saves::take);
+    MEASUREMENTS.put("seat_commit_us", SeatCommits::take);
     MEASUREMENTS.put("keys_to_joiner_s", KeysToJoiner::take);
     MEASUREMENTS.put("registrations_per_s", Registrations::rate);
     MEASUREMENTS.put("replica_bytes_per_name", Registrations::replicaBytes);

@@ -149,9 +149,10 @@ public final class LogService implements Persistence, AutoCloseable {
     return new LogStatus(
         site.saves.sum(),
         site.failures.sum(),
-        condition.withoutVote(),
+        condition.withoutVote() + condition.fetching(),
         condition.awaited(),
-        site.protocol.isDiskFailing());
+        site.protocol.isDiskFailing(),
+        site.protocol.isDiskFull());
   }
 
   /** Closes the disk. Stop the hosts first. */

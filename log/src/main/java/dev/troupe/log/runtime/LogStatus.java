@@ -7,8 +7,14 @@ import java.util.List;
  *
  * @param saves those of its processes that have been acknowledged
  * @param failures the names that it has given up, as their logs could not be opened or written
- * @param seatsMerging its seats that do not vote yet
+ * @param seatsMerging its seats that do not vote yet, or still fetch blocks
  * @param awaited the nodes without which some of its seats cannot merge
+ * @param diskFull whether it wants no more records
  */
 public record LogStatus(
-    long saves, long failures, int seatsMerging, List<String> awaited, boolean diskFailing) {}
+    long saves,
+    long failures,
+    int seatsMerging,
+    List<String> awaited,
+    boolean diskFailing,
+    boolean diskFull) {}

@@ -77,6 +77,11 @@ public final class Seats {
     return lacking.isEmpty();
   }
 
+  /** How many of its seats vote, and are homes that still lack blocks. */
+  public int fetching() {
+    return (int) lacking.stream().filter(shard -> votes(shard) && isHome(shard)).count();
+  }
+
   public boolean isHome(int shard) {
     return homes.get(shard);
   }

@@ -83,21 +83,21 @@ class RecordsStoriesTest {
 
   @Test
   void theRecordsOutliveAllNodesThatTookThem() {
-    recordBytes = 10_000;
+    recordBytes = 130_000; // So that copying takes longer than the steps of a group.
     start(3);
     HeldLog log = open(cluster.machine(0), ID);
-    post(log, 100, 1);
+    post(log, 200, 1);
     List<Machine> first = List.copyOf(simulation.machines());
 
+    first.forEach(_ -> simulation.join().slowDisk(ofMinutes(60)));
     for (Machine old : first) {
-      simulation.join();
-      simulation.runFor(ofSeconds(10));
-      var _ = old.node().part(Membership.class).leave();
-      simulation.runFor(ofSeconds(40));
+      simulation.then(
+          old.node().part(Membership.class).leave(),
+          _ -> simulation.after(Duration.ZERO, old::retire));
     }
+    simulation.runUntil(ofMinutes(60), () -> first.stream().allMatch(Machine::isRetired));
 
-    assertThat(seats()).doesNotContainAnyElementsOf(first);
-    assertThat(read(seats().getFirst(), log.tip())).isEqualTo(numbers(1, 100));
+    assertThat(read(seats().getFirst(), log.tip())).isEqualTo(numbers(1, 200));
   }
 
   @Test

@@ -249,6 +249,8 @@ public final class Survey {
     }
     if (!vitals.diskHealthy()) {
       ailments.add(" cannot use its disk");
+    } else if (vitals.logsFull()) {
+      ailments.add(" has no room for posts; give it more disk or log-disk-mb, or add nodes");
     }
     if (vitals.certificateExpiry() instanceof Instant end && end.isBefore(Instant.now())) {
       ailments.add(" can neither reconnect nor restart, as its certificate ended at " + end);

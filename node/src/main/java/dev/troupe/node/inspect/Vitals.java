@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param handingOver shards of which it has data that their homes may lack
  * @param savedMerging shards in which it does not count for saved state yet
  * @param savedAwaited nodes without which it cannot catch up with saved state
+ * @param logsFull whether it has no room for the posts of durable topics
  * @param diskHealthy whether it can store shared state, saved state and the view
  * @param diskInDoubt whether a crash or damage may have cost it a write that no home has
  * @param staleStore whether this start has set aside a store from before the horizon
@@ -43,6 +44,7 @@ public record Vitals(
     int handingOver,
     int savedMerging,
     List<String> savedAwaited,
+    boolean logsFull,
     boolean diskHealthy,
     boolean diskInDoubt,
     boolean staleStore,
@@ -75,6 +77,7 @@ public record Vitals(
         state.shardsToHandOver(),
         log.seatsMerging(),
         log.awaited(),
+        log.diskFull(),
         state.diskHealthy() && !membership.diskFailing() && !log.diskFailing(),
         !subject.state().vouchesForDisk(),
         subject.state().hasStaleStore(),

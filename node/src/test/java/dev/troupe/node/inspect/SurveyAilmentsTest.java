@@ -45,6 +45,7 @@ class SurveyAilmentsTest {
             0,
             0,
             List.of(),
+            false,
             true,
             false,
             false,

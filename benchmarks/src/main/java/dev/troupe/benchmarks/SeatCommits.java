@@ -1,0 +1,144 @@
+package dev.troupe.benchmarks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.troupe.log.store.Entries;
+import dev.troupe.log.wire.Ballot;
+import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Entry;
+import dev.troupe.log.wire.Epoch;
+import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.Question.Fetch;
+import dev.troupe.log.wire.Version;
+import dev.troupe.process.Bytes;
+import dev.troupe.state.disk.RocksStorage;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * One node's disk work for durable topics, with no network: 100,000 commits a second to 50,000
+ * names, as unevenly as in the chat's workloads. Each has one record of 100 to 260 random bytes.
+ * There are 20 seconds of them after 10 of warming up. In the end the store is opened again, and
+ * all are read back.
+ */
+final class SeatCommits {
+  private static final int NAMES = 50_000;
+  private static final int SHARDS = 512;
+  private static final int RATE = 100_000;
+  private static final long BETWEEN_SYNCS = Duration.ofMillis(2).toNanos();
+  private static final Ballot BALLOT = new Ballot(1, 1);
+  private static final Chain EMPTY =
+      new Chain(new Epoch(1, 0, 0, 0), 0, 3_600_000, 1 << 30, 0, Block.origin(0));
+
+  private final SplittableRandom random = new SplittableRandom();
+  private final Histogram latencies = new Histogram(3);
+  private final long[] checksums = new long[NAMES];
+
+  private SeatCommits() {}
+
+  static Map<String, Number> take(String key) throws IOException {
+    Path folder = Files.createTempDirectory("troupe-micro");
+    var storage = RocksStorage.forBulk(folder.resolve("logs"), Entries.SHORT_LIVED);
+    try {
+      return new SeatCommits().measure(key, storage);
+    } finally {
+      storage.close();
+      try (Stream<Path> files = Files.walk(folder)) {
+        files.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
+      }
+    }
+  }
+
+  private Map<String, Number> measure(String key, RocksStorage storage) {
+    var entries = new Entries(storage.open(), storage.memoryBytes() / 2);
+    commit(entries, 10 * RATE);
+    latencies.reset();
+    long allBefore = processCpuNanos();
+    long ownBefore = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    int commits = 20 * RATE;
+    commit(entries, commits);
+    long own = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - ownBefore;
+    long all = processCpuNanos() - allBefore;
+    long closed = System.nanoTime();
+    entries = new Entries(storage.open(), storage.memoryBytes() / 2);
+    long opened = System.nanoTime();
+    readBack(entries);
+    return Map.of(
+        key, all / 1e3 / commits,
+        "seat_thread_us", own / 1e3 / commits,
+        "seat_p50_ms", latencies.getValueAtPercentile(50) / 1e6,
+        "seat_p99_ms", latencies.getValueAtPercentile(99) / 1e6,
+        "seat_reopen_s", (opened - closed) / 1e9,
+        "seat_read_back_s", (System.nanoTime() - opened) / 1e9);
+  }
+
+  private void commit(Entries entries, int commits) {
+    long began = System.nanoTime();
+    long gap = Duration.ofSeconds(1).toNanos() / RATE;
+    for (int done = 0; done < commits; ) {
+      long now = System.nanoTime();
+      long due = Math.min(Math.min(commits, done + 4096), (now - began) / gap);
+      for (long i = done; i < due; i++) {
+        // A name's share is proportional to its rank to the power of -0.8.
+        commitTo(entries, (int) Math.pow(random.nextDouble(1, Math.pow(NAMES, 0.2)), 5) - 1);
+      }
+      entries.sync();
+      for (long synced = System.nanoTime(); done < due; done++) {
+        latencies.recordValue(synced - began - done * gap);
+      }
+      LockSupport.parkNanos(now + BETWEEN_SYNCS - System.nanoTime());
+    }
+  }
+
+  private void commitTo(Entries entries, int id) {
+    Bytes name = nameOf(id);
+    var payload = new byte[random.nextInt(100, 260)];
+    random.nextBytes(payload);
+    var record = ByteBuffer.allocate(Block.RECORD_HEADER_BYTES + payload.length);
+    Block.putRecord(record, 0, payload, 0, payload.length);
+    Head last = entries.get(id % SHARDS, name).head();
+    Chain chain = last.chain() instanceof Chain stored ? stored : EMPTY;
+    Block block = chain.newest().next(1, 1, 0, Bytes.copyOf(record.array()));
+    checksums[id] = 31 * checksums[id] + block.records().hashCode();
+    var version = new Version(BALLOT, block.last());
+    entries.put(id % SHARDS, new Entry(name, BALLOT, last.with(version).with(chain.with(block))));
+  }
+
+  private void readBack(Entries entries) {
+    for (int id = 0; id < NAMES; id++) {
+      Bytes name = nameOf(id);
+      long checksum = 0;
+      if (checksums[id] != 0) {
+        Block newest = requireNonNull(entries.get(id % SHARDS, name).head().chain()).newest();
+        var fetch = new Fetch(name, EMPTY.epoch(), newest.end(), 0, newest.last(), 1 << 20, false);
+        while (fetch.after() < newest.last()) {
+          var blocks = entries.blocks().read(id % SHARDS, fetch, 0, true).blocks();
+          for (Block block : blocks) {
+            checksum = 31 * checksum + block.records().hashCode();
+          }
+          fetch = fetch.above(blocks.getLast().last());
+        }
+      }
+      if (checksum != checksums[id]) {
+        throw new IllegalStateException("The records of " + id + " were not read back");
+      }
+    }
+  }
+
+  private static Bytes nameOf(int id) {
+    return Bytes.copyOf(("room/" + id).getBytes(UTF_8));
+  }
+}
