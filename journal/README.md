@@ -50,6 +50,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 
 **Saved state**
 - [One log for each name](one-log-for-each-name.md): no leader, no trusted disk, and four of five after a power cut.
+- [Blocks and pages](blocks-and-pages.md): the records of a log, their repair and expiry, and dropping empty heads.
 - [Reminders](reminders.md): they lie in the head, and any seat has the process started.
 
 **Shared state**

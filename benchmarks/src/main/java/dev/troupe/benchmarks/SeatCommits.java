@@ -77,12 +77,18 @@ final class SeatCommits {
     long opened = System.nanoTime();
     readBack(entries);
     return Map.of(
-        key, all / 1e3 / commits,
-        "seat_thread_us", own / 1e3 / commits,
-        "seat_p50_ms", latencies.getValueAtPercentile(50) / 1e6,
-        "seat_p99_ms", latencies.getValueAtPercentile(99) / 1e6,
-        "seat_reopen_s", (opened - closed) / 1e9,
-        "seat_read_back_s", (System.nanoTime() - opened) / 1e9);
+        key,
+        all / 1e3 / commits,
+        "seat_thread_us",
+        own / 1e3 / commits,
+        "seat_p50_ms",
+        latencies.getValueAtPercentile(50) / 1e6,
+        "seat_p99_ms",
+        latencies.getValueAtPercentile(99) / 1e6,
+        "seat_reopen_s",
+        (opened - closed) / 1e9,
+        "seat_read_back_s",
+        (System.nanoTime() - opened) / 1e9);
   }
 
   private void commit(Entries entries, int commits) {
@@ -136,6 +142,10 @@ final class SeatCommits {
         throw new IllegalStateException("The records of " + id + " were not read back");
       }
     }
+  }
+
+  private static long processCpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
   }
 
   private static Bytes nameOf(int id) {

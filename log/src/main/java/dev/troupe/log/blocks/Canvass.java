@@ -73,6 +73,11 @@ public final class Canvass<R extends Reply> {
     goOn();
   }
 
+  /** One seat's clock may be wrong, so its word alone is no reason to pass over a slow seat. */
+  static boolean isSurelyGone(Map<NodeId, Reply.Fetched> replies, Question.Fetch fetch) {
+    return replies.values().stream().filter(it -> it.goneThrough() > fetch.after()).count() > 1;
+  }
+
   private void goOn() {
     if (timer != null) {
       timer.cancel();

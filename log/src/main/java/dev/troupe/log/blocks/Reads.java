@@ -138,7 +138,9 @@ public final class Reads {
       int shard = Shards.of(name, seats.shards());
       var goal =
           new Canvass.Goal<Fetched>(
-              it -> theNext(it).isPresent(), this::isNextGone, this::onReplies);
+              it -> theNext(it).isPresent(),
+              it -> Canvass.isSurelyGone(it, fetch),
+              this::onReplies);
       new Canvass<>(host, questions, shard, seats.roster(shard), fetch, Fetched.class, goal)
           .start();
     }

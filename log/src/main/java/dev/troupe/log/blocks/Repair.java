@@ -85,7 +85,7 @@ final class Repair {
       var goal =
           new Canvass.Goal<Fetched>(
               replies -> !blocksIn(replies).isEmpty(),
-              replies -> goneThrough(replies) > gap.after(),
+              replies -> Canvass.isSurelyGone(replies, gap),
               replies -> onFetched(gap, replies));
       new Canvass<>(host, questions, shard, roster, gap, Fetched.class, goal).start();
     } else {

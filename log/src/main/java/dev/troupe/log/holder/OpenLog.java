@@ -2,6 +2,7 @@ package dev.troupe.log.holder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Head;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p><b>Invariant: a holder starts with everything that any earlier holder has acknowledged or ever
  * will, and what it starts with stands.</b> It has a majority promise its ballot, which fences off
  * the earlier holders, and commits the highest head among them again under that ballot. That needs
- * no clock and no lease.
+ * no clock and no lease. Only a holder whose blank head was swept needs its lease to go on.
  *
  * <p>A log of {@linkplain #read notes} is open only while it is not empty, so an empty head is the
  * last of its ballot. If a majority holds that very head and has promised no more, no commit is on
@@ -32,6 +33,11 @@ public final class OpenLog {
   public interface Owner {
     /** Whether it is still worth outbidding another holder. */
     boolean holdsName();
+
+    /** Whether it is sure that nobody else has held the name since it opened the log. */
+    default boolean hasLease() {
+      return false;
+    }
 
     /** What to commit as the opening. It must keep the state and the records that were found. */
     default Head adopt(Head found) {
@@ -172,9 +178,13 @@ public final class OpenLog {
     }
   }
 
+  /** A blank head that was swept no longer tells whether another holder came between. */
   private boolean isAsLeft(Head found) {
-    return found.version().ballot().equals(head.version().ballot())
-        || (found.isBlank() && head.isBlank());
+    Ballot last = found.version().ballot();
+    return last.equals(head.version().ballot())
+        || (found.isBlank()
+            && head.isBlank()
+            && (holdsNotes || (last.isOfSweep() && owner.hasLease())));
   }
 
   private void onStored(Head stored) {

@@ -248,6 +248,11 @@ public final class HeldLog implements Resource {
     }
 
     @Override
+    public boolean hasLease() {
+      return ownership.isValid();
+    }
+
+    @Override
     public Head adopt(Head found) {
       return tail == null
           ? found

@@ -117,6 +117,7 @@ public final class Merges {
     Roster roster = seats.roster(shard);
     if (seats.serves(shard, roster.number())
         && !seats.owesMerge(shard)
+        && !seats.hasUnacceptedLoss(shard)
         && !running.containsKey(shard)) {
       var merge = new Merge(this, shard, roster, ballot);
       running.put(shard, merge);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * StorageException}, after which this must be made anew.
  *
  * <p>A change goes to the {@link Journal} and to the name's {@link Slot} in memory. The name's own
- * rows are written only when the journal has grown long, so they take many commits at once.
+ * rows are written only once for each length of the journal, so they take many commits at once.
  *
  * <p>Invariant: a page of the journal is deleted only together with, or after, the writing of every
  * slot that it has changed.
@@ -32,7 +32,7 @@ public final class Entries {
   /** The first byte of the keys of the journal. */
   public static final byte SHORT_LIVED = Rows.PAGES;
 
-  /** This bounds the replay at a start to about a second. */
+  /** This bounds the replay at a start to a few seconds. */
   private static final long MOST_MEMORY_BYTES = 256 << 20;
 
   private static final int SLOTS_AT_ONCE = 128;
@@ -49,6 +49,7 @@ public final class Entries {
   private final Deque<Held> oldestFirst = new ArrayDeque<>();
   private final Map<Integer, Floor> floors = new HashMap<>();
   private long heldBytes;
+  private long bytesToPass;
 
   /** So that a put after a get does not read the row again. */
   private @Nullable Slot lastUsed;
@@ -150,9 +151,14 @@ public final class Entries {
 
   /** Commits all that was changed, or none of it. Returns whether there was anything. */
   public boolean sync() {
+    // In step with the journal. Slots that all waited for its limit would come due together.
+    bytesToPass += heldBytes * journal.openBytes() / Math.max(1, memoryBytes * 2 / 3);
+    bytesToPass = Math.min(bytesToPass, heldBytes);
     journal.closePage();
     journal.dropBelow(oldestChange());
-    while (!oldestFirst.isEmpty() && Math.max(journal.bytes(), heldBytes) > memoryBytes) {
+    while (!oldestFirst.isEmpty()
+        && (bytesToPass > 0 || Math.max(journal.bytes(), heldBytes) > memoryBytes)) {
+      bytesToPass -= bytesToPass > 0 ? oldestFirst.element().weight() : 0;
       passOldest();
       journal.dropBelow(oldestChange());
     }

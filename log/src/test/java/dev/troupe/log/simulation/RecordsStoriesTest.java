@@ -18,6 +18,7 @@ import dev.troupe.log.runtime.Listed;
 import dev.troupe.log.runtime.LogRecord;
 import dev.troupe.log.runtime.Records;
 import dev.troupe.log.runtime.Tip;
+import dev.troupe.log.store.Entries;
 import dev.troupe.names.resource.Ownership;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.names.simulation.node.WholeNode;
@@ -90,6 +91,7 @@ class RecordsStoriesTest {
     List<Machine> first = List.copyOf(simulation.machines());
 
     first.forEach(_ -> simulation.join().slowDisk(ofMinutes(60)));
+    simulation.runFor(ofSeconds(20));
     for (Machine old : first) {
       simulation.then(
           old.node().part(Membership.class).leave(),
@@ -120,6 +122,26 @@ class RecordsStoriesTest {
     post(next, 2, 1);
     assertThat(next.tip().last()).isEqualTo(START + 107);
     assertThat(read(cluster.machine(2), next.tip())).isEqualTo(numbers(106, 107));
+  }
+
+  /** S241. */
+  @Test
+  void oneSeatWhoseClockWasAheadDoesNotHideWhatSlowSeatsHave() {
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    post(log, 3, 1);
+    Machine ahead = cluster.machine(2);
+    ahead.crash();
+    var entries = new Entries(LogDisk.of(ahead), 0);
+    entries.sync();
+    entries.blocks().expireSome(keptFor.multipliedBy(2).toMillis());
+    assertThat(entries.sync()).isTrue();
+    ahead.start();
+    simulation.runFor(ofSeconds(15));
+
+    simulation.machines().subList(0, 2).forEach(it -> it.hangDisk(ofSeconds(2)));
+
+    assertThat(read(ahead, log.tip())).isEqualTo(numbers(1, 3));
   }
 
   @Test

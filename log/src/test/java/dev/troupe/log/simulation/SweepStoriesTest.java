@@ -15,6 +15,7 @@ import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
+import dev.troupe.state.disk.MemoryStorage.Condition;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,24 @@ class SweepStoriesTest {
 
     assertThat(simulation.machines()).allMatch(it -> LogDisk.of(it).entries().size() == 1);
     assertThat(List.of(reload("saved"), reload("cleared"))).containsExactly(1L, CLEAR);
+  }
+
+  /** S240. */
+  @Test
+  void noSweepWritesOverTheOnlyCopyWhileALossIsNotAccepted() {
+    put("saved", 1);
+    cluster.await(entity("saved").stop());
+    sweep();
+    cluster.machine(1).backUpDisk();
+    simulation.machines().forEach(it -> LogDisk.of(it).become(Condition.DAMAGED));
+    sweep();
+
+    cluster.machine(1).crash();
+    cluster.machine(1).restoreOldDisk();
+    cluster.machine(1).start();
+    sweep();
+
+    assertThat(LogDisk.of(cluster.machine(1)).entries()).anyMatch(it -> !it.head().isBlank());
   }
 
   private void sweep() {

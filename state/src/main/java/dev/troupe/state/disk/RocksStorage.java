@@ -95,7 +95,9 @@ public final class RocksStorage implements Storage, Table {
 
   /**
    * The same, for many large values, with up to 350 MB of native memory. Those whose keys begin
-   * with {@code shortLived} are soon deleted, and no scan covers both them and others.
+   * with {@code shortLived} are soon deleted, and no scan covers both them and others. It saves a
+   * sync by not syncing its mark, so damage to the last writes before a power cut may go unnoticed:
+   * use it only where no restart trusts the disk.
    */
   public static RocksStorage forBulk(Path directory, byte shortLived) {
     return new RocksStorage(
@@ -174,7 +176,10 @@ public final class RocksStorage implements Storage, Table {
     try {
       Files.createDirectories(directory);
       RocksLibrary.load();
-      synced = new Watermark(directory);
+      synced =
+          bulk == null
+              ? new Watermark(directory)
+              : Watermark.copyIn(directory.resolve(Watermark.FILE));
       boolean isAnother = !lastIdentity.isEmpty() && hasOtherIdentity(directory, lastIdentity);
       if (isAnother || synced.get() < lastSynced) {
         throw replaced();
