@@ -23,6 +23,8 @@ A fourth mistake, to count a handler that throws as done, passed 20 seeds, since
 
 The first form of the scenario had two wrong checks. It wanted former seats to be rid of their reminders, which they keep unused for minutes. And it missed a reminder whose handler had saved but died before the confirmation, so it now reads all diaries at the end.
 
+Then 690 fresh seeds were clean. In 22 of them more disks were lost than is promised, which voids the check that each reminder comes.
+
 ## What it costs
 
 One run on five real nodes that shared 8 cores, with one reminder for each entity. Its handler adds one to the state, and every state was 1 afterwards.

@@ -46,6 +46,7 @@ A retirement is written only once a shard has two ended writers without a row fo
 `horizon` caught each of the five planted mistakes within 40 seeds. Of 4,000 fresh seeds, one failed, which found [S51](bugs/S51-a-dead-stand-in-keeps-a-write-open.md). That was before the fixes of S51, D60 and D61. A seed takes about 1.5 s of a core.
 After those, 10,000 fresh seeds showed no wrong answer, and four failed by faults of the scenario. In 7310002974 and 7310008908 the third missing disk was of a node that had left in doubt. The horizon rightly waited for `down`, which the scenario's operator gave only while a *member* was in doubt.
 That change of the operator was checked by a separate model review, by reading. In 7310006107 and 7310009930 only the homes were left, and an episode threw for want of a stand-in. All four pass with the mended scenario.
+Of 2,400 more, 7320001954 threw in the workload while no node ran, which is mended too. After that and [D224](bugs/D224-a-crash-passes-for-a-rollback.md), 1,800 more were clean.
 `bin/verify state restarts` kills and starts five real nodes 200 times under load, and compares rows, heap, disk and the writers in their ledgers. It takes over half an hour on three cores.
 It was run once, before the fix of D61, on three shared cores with 200 writes a second offered to each node. These are a node's means. The check allows the last quarter 15% more than the second, and passed. The third was up to 19% above the second. No run without the horizon was made.
 

@@ -6,6 +6,9 @@
 
 **Cause.** A stand-in for all homes confirms only once every member in reach has heard that it holds such a write. It therefore waits until the streams of the second cut have ended, which takes 3 s.
 
-**Why it is open.** To confirm sooner would let a member that is merely slow overlook an acknowledged write, as in [S60](S60-a-remove-on-a-slow-link-has-no-effect.md). To wait longer would break the 5 s of an outcome. `Unknown` is no wrong answer, and the write can be retried.
+**Fix.** While all homes of a shard are silent but still count as in reach, a node sends one write of that shard to every member, at most once in a write's time. So all begin their announcements together, and any can stand in later.
+To confirm sooner would let a member that is merely slow overlook an acknowledged write, as in [S60](S60-a-remove-on-a-slow-link-has-no-effect.md). To wait longer would break the 5 s of an outcome.
 
-**Test.** `TwoCutsTest#itIsAcknowledgedAlthoughASecondCutTakesAStandIn`. The scenario's check is unchanged, so a rare seed fails by this.
+**Cost.** It also happens when all three homes are merely slow for a second. Each writing node then sends one copy for each such shard to every member, which is up to 60,000 among 120 nodes. Removals there ask all members until those have handed it over. That is arithmetic; nothing was measured.
+
+**Tests.** `TwoCutsTest`, and that seed, with the scenario unchanged. `StrandedWritesTest#aRemoveUndoesAnAddWhoseHomesFellSilentWhileItWasMade` needs a remover without a copy, so another write of its shard now comes first.

@@ -21,6 +21,7 @@ import dev.troupe.state.write.Delivery.Copy;
 import dev.troupe.state.write.Delivery.Status;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -104,6 +105,7 @@ public final class Writer {
   private final TimeoutCheck check;
   private final Set<Delivery> deliveries = new LinkedHashSet<>();
   private final Map<NodeId, Link> links = new HashMap<>();
+  private final BitSet enlisted = new BitSet();
   private long lastBatch;
   private long begun;
   private int paced;
@@ -305,8 +307,28 @@ public final class Writer {
       Copy own = delivery.copyAt(next.get().name());
       (own == null ? addCopy(delivery, next.get()) : own).counts = true;
     }
+    if (delivery.isStranded && !peers.homesInReach(shard).isEmpty()) {
+      enlistAll(delivery);
+    }
     if (delivery.copyAt(host.self().name()) == null) {
       addCopy(delivery, host.self()).counts = false;
+    }
+  }
+
+  /**
+   * While the homes are silent but not yet out of reach, an announcement takes seconds. A stand-in
+   * that began its own only after another's failure would be too late. So one write goes to all.
+   */
+  private void enlistAll(Delivery delivery) {
+    int shard = delivery.delta.shard();
+    if (!enlisted.get(shard)) {
+      enlisted.set(shard);
+      host.schedule(TIMEOUT, () -> enlisted.clear(shard));
+      peers.membersInReach().stream()
+          .filter(member -> delivery.copyAt(member.name()) == null)
+          .filter(member -> !peers.isHome(member.name(), shard))
+          .toList()
+          .forEach(member -> addCopy(delivery, member));
     }
   }
 

@@ -13,6 +13,7 @@ import dev.troupe.state.disk.MemoryStorage;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +96,15 @@ class StrandedWritesTest {
     Machine adder = others.getFirst();
     story.pass(5_000);
     Damage cut = story.simulation.network().cut(List.of(List.of(adder), story.homes(KEY)));
+    // The shard's first such write goes to every member, and the remover must have no copy.
+    var view = adder.node().view().orElseThrow();
+    String first =
+        IntStream.range(0, 100_000)
+            .mapToObj(it -> "first " + it)
+            .filter(it -> view.shardOf(it) == view.shardOf(KEY))
+            .findFirst()
+            .orElseThrow();
+    var _ = StateCluster.state(adder.node()).flag(first).enable();
     story.await(orders(adder).add("cancelled"));
     Machine remover =
         others.stream()

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.WriteOutcome;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +16,6 @@ class TwoCutsTest {
   private final Simulation simulation = new Simulation(1);
 
   @Test
-  @KnownBug("S225")
   void itIsAcknowledgedAlthoughASecondCutTakesAStandIn() {
     assertThat(write(true)).isInstanceOf(WriteOutcome.Acknowledged.class);
   }
