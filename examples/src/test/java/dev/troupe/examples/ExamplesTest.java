@@ -65,6 +65,20 @@ class ExamplesTest {
   }
 
   @Test
+  void anAccountKeepsItsBookingsAndTheirKeys() {
+    assertThat(run(Statements.class, 8))
+        .containsExactly(
+            "salary: booked",
+            "rent: booked",
+            "rent: booked already",
+            "lunch: booked",
+            "Booking[sum=100, balance=100]",
+            "Booking[sum=-40, balance=60]",
+            "Booking[sum=-5, balance=55]",
+            "Exported first: Booking[sum=100, balance=100]");
+  }
+
+  @Test
   void oneLimiterRunsOutOfTokens() {
     assertThat(run(OneProcess.class, 3)).containsExactly("allowed", "allowed", "denied");
   }

@@ -18,8 +18,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gap needs a loss behind it, and covers only that. The cut is felt from 10 s to 40 s. */
 class GapCheckTest {
-  private final Story story =
-      new Story("{'at_s': 10, 'kind': 'partition', 'sides': [[0], [1, 2]], 'for_s': 20}");
+  private static final String CUT =
+      "{'at_s': 10, 'kind': 'partition', 'sides': [[0], [1, 2]], 'for_s': 20}";
+
+  private Story story = new Story(CUT);
   private final Path folder;
 
   GapCheckTest(@TempDir Path folder) {
@@ -39,6 +41,21 @@ class GapCheckTest {
 
     assertThat(verdict.complaints()).isEmpty();
     assertThat(verdict.findings().count(Count.SIGNALLED)).isOne();
+  }
+
+  @Test
+  void butNotIfPostsAreDurable() throws IOException {
+    story = Story.withDurablePosts(CUT);
+    story.deliver(story.post());
+    suspend();
+    story.post();
+    story.newEpoch();
+    gapAt(60);
+    story.live();
+    story.deliver(story.post());
+
+    assertThat(complaints().toString())
+        .contains("told of a gap", "missed a durable post", "began a new epoch");
   }
 
   @ParameterizedTest

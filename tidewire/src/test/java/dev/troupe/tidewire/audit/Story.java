@@ -70,16 +70,17 @@ final class Story {
   }
 
   Story(String events, int devices, boolean separateClocks) {
-    this(events, devices, separateClocks, 0);
+    this(events, devices, separateClocks, 0, false);
   }
 
-  private Story(String events, int devices, boolean separateClocks, int membershipChurn) {
+  private Story(String events, int devices, boolean separateClocks, int membershipChurn, boolean isDurable) {
     String json =
         """
         {'seed': 1, 'nodes': 3, 'users_per_node': 1, 'rooms_per_node': 1, 'sessions_per_user': [%d, %d],
-         'remote_member_share': 0, 'membership_churn_per_node_s': %d, 'duration_s': 100, 'events': [%s]}
+         'remote_member_share': 0, 'membership_churn_per_node_s': %d, 'durable_posts': %b,
+         'duration_s': 100, 'events': [%s]}
         """;
-    workload = json.formatted(devices, devices, membershipChurn, events).replace('\'', '"');
+    workload = json.formatted(devices, devices, membershipChurn, isDurable, events).replace('\'', '"');
     world = new World(WorkloadFile.of(workload).workload());
     witness = new Witness(world, 0, separateClocks, () -> now, ledger::add);
     client = signIn(witness, 0, 0);
@@ -94,7 +95,11 @@ final class Story {
 
   /** One whose workload has users leave and join. */
   static Story withMembershipChurn(String events) {
-    return new Story(events, 1, false, 1);
+    return new Story(events, 1, false, 1, false);
+  }
+
+  static Story withDurablePosts(String events) {
+    return new Story(events, 1, false, 0, true);
   }
 
   /** User 0's second client, if it has two. */

@@ -351,7 +351,7 @@ class ProtocolTest {
 
   @Test
   @Order(LAST - 2)
-  void aKilledNodesClientsAreClosedAndItsRoomsComeBackAfterAGap() {
+  void aKilledNodesClientsAreClosedAndItsRoomsComeBackWithEveryPost() {
     // A room starts on the node of its first member.
     var doomed = servers.signIn(4, "doomed", "ship");
     var poster = servers.signIn(0, "captain", "ship");
@@ -381,6 +381,10 @@ class ProtocolTest {
     ids.forEach(poster::answerTo);
     assertThat(poster.heard()).filteredOn(message -> message.has("id")).hasSize(ids.size() + 2);
     assertMissesOnlyInGaps(survivor, poster.heard("accepted"));
+    assertThat(survivor.heard("gap")).noneMatch(gap -> gap.path("lost").asBoolean());
+    assertThat(poster.heard("accepted"))
+        .map(answer -> answer.path("number").asLong())
+        .isSubsetOf(survivor.numbersHeard());
     var returned = servers.signIn(2, "doomed");
     returned.first("live");
     returned.say("ship", "back");

@@ -1,5 +1,8 @@
 package dev.troupe.topics.simulation;
 
+import dev.troupe.topics.Topics;
+import dev.troupe.topics.Topic;
+import dev.troupe.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -167,6 +170,35 @@ class DurableStoriesTest {
     assertThatIllegalStateException()
         .isThrownBy(() -> TopicsNode.of(cluster.machine(0).node()).news.export(_ -> {}))
         .withMessageContaining("durableTopics");
+  }
+
+  @Test
+  @KnownBug("T250")
+  void aLimitHoldsAlthoughTheKindWasNotDurableForAWhile() {
+    var cluster = TopicCluster.startDurable(10, 3, TopicCluster.AMPLE);
+    cluster.await(restartWith(cluster, true).publish("secret"));
+    Position joined = cluster.await(restartWith(cluster, false).head());
+
+    var history = restartWith(cluster, true).history(null, 9, joined);
+
+    assertThat(cluster.await(history).messages()).isEmpty();
+  }
+
+  private static Topic<String> restartWith(TopicCluster cluster, boolean isDurable) {
+    cluster.simulation().machines().forEach(Machine::kill);
+    cluster.simulation().machines().forEach(Machine::start);
+    List<Topics<String>> kinds =
+        cluster.simulation().nodes().stream()
+            .map(node -> TopicsNode.of(node).service)
+            .map(
+                it ->
+                    isDurable
+                        ? it.durableTopics("fickle", String.class, Durability.DEFAULT)
+                        : it.topics("fickle", String.class))
+            .toList();
+    cluster.nodes.awaitReady();
+    cluster.simulation().runFor(Duration.ofSeconds(5));
+    return kinds.getFirst().get("hall");
   }
 
   private static String brief(History<Post> page) {

@@ -1,5 +1,7 @@
 package dev.troupe.verify.faults;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.verify.faults.check.Judgement;
@@ -173,6 +175,27 @@ class JudgementTest {
     record(10_000, A, new Fact.Keeping("name", "stopped"));
     record(12_000, A, new Fact.Keeping("name", "starting"));
     record(proofMillis + 1, B, new Fact.Holding("name", 1, proofMillis * 1_000));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"100|1,2|true", "100|1|false", "100|1,3|false", "101|2,2|false"})
+  void historyHasEachAcceptedPostOnce(long first, String posts, boolean holds) {
+    for (int post = 1; post <= 2; post++) {
+      record(10_000 + 10 * post, A, new Fact.Posting(1, post, "hall"));
+      record(10_005 + 10 * post, A, new Fact.Answered(1, post, "accepted", 99 + post));
+    }
+    record(20_000, A, new Fact.Recalled(1, "hall", 19_000_000, 0, first, posts));
+
+    assertThat(violated()).isEqualTo(holds ? List.of() : List.of("P4 posts"));
+  }
+
+  @Test
+  void nothingExcusesAGapInARoom() {
+    record(10_000, A, new Fact.NotLive(1, "hall", "gap new_epoch"));
+
+    assertThat(violated()).containsExactly("P4 posts");
   }
 
   private void loseALetter(long signalMillis) {

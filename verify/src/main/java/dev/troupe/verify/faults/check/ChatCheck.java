@@ -73,7 +73,7 @@ final class ChatCheck {
           case Fact.Live(var _, var room) -> live.putIfAbsent(room, new Stretch(entry));
           case Fact.NotLive(var _, var room, var _) -> end(room, entry.time());
           case Fact.Delivered post -> deliver(new Entry<>(entry.time(), entry.life(), post));
-          case Fact.Posting _, Fact.Answered _ -> {}
+          case Fact.Posting _, Fact.Answered _, Fact.Recalled _ -> {}
         }
       }
       end("*", entries.getLast().life().ended());

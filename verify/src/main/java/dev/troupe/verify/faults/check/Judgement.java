@@ -29,6 +29,7 @@ public record Judgement(List<Verdict> verdicts, String summary) {
             new ValueCheck(history, circumstances, weather).judge(),
             new EntityWriteCheck(history, circumstances, weather).judge(),
             new SaveCheck(history, circumstances, weather).judge(),
+            new PostCheck().judge(history),
             new WriteDeadlineCheck().judge(history),
             new LimitCheck().judge(history),
             disasters.judgeCrowds(),

@@ -309,4 +309,13 @@ public sealed interface Fact {
 
   /** A post arrived. */
   record Delivered(long connection, String room, long number, long post) implements Chat {}
+
+  /**
+   * A page of history arrived that was not empty.
+   *
+   * @param before the number that it was asked to end before, or 0 for the newest page
+   * @param first the number of the first of the {@code posts}, which commas part
+   */
+  record Recalled(long connection, String room, long askedAt, long before, long first, String posts)
+      implements Chat {}
 }

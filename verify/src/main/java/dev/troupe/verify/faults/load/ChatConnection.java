@@ -1,5 +1,7 @@
 package dev.troupe.verify.faults.load;
 
+import java.util.stream.Collectors;
+import java.util.Objects;
 import dev.troupe.verify.faults.history.Fact;
 import dev.troupe.verify.faults.history.Recorder;
 import dev.troupe.verify.faults.history.RunClock;
@@ -25,11 +27,14 @@ final class ChatConnection implements WebSocket.Listener {
   private static final Set<String> ANSWERS =
       Set.of("done", "accepted", "error", "refused", "unconfirmed");
 
+  private record Recall(String room, long askedAt, long before) {}
+
   private final Chatter chatter;
   private final Recorder recorder;
   private final long id;
   private final StringBuilder partial = new StringBuilder();
   private final Map<Long, String> joining = new HashMap<>();
+  private final Map<Long, Recall> recalling = new HashMap<>();
   private CompletableFuture<WebSocket> socket = new CompletableFuture<>();
   private @Nullable WebSocket opened;
   private long lastFrame;
@@ -60,6 +65,9 @@ final class ChatConnection implements WebSocket.Listener {
       if (chatter.joined.contains(room)) {
         if (isLoadDue) {
           post(room);
+          if (Pulse.draw(50) == 0) {
+            recall(room, 0, Map.of());
+          }
         }
       } else if (!joining.containsValue(room)) {
         joining.put(++requests, room);
@@ -108,6 +116,27 @@ final class ChatConnection implements WebSocket.Listener {
     send(Map.of("type", "post", "id", post, "room", room, "text", Long.toString(post)));
   }
 
+  private void recall(String room, long before, Map<String, Object> more) {
+    recalling.put(++requests, new Recall(room, recorder.now(), before));
+    var request = new HashMap<>(more);
+    request.putAll(Map.of("type", "history", "id", requests, "room", room));
+    send(request);
+  }
+
+  /** It mostly goes further back, and so to posts that the room's present owner never had. */
+  private void onPage(JsonNode page) {
+    Recall asked = Objects.requireNonNull(recalling.remove(page.path("id").asLong()));
+    if (page.path("posts").get(0) instanceof JsonNode oldest) {
+      long first = oldest.path("number").asLong();
+      String posts =
+          page.path("posts").valueStream().map(it -> it.path("text").asString()).collect(Collectors.joining(","));
+      recorder.record(new Fact.Recalled(id, asked.room, asked.askedAt, asked.before, first, posts));
+      if (Pulse.draw(4) > 0) {
+        recall(asked.room, first, Map.of("before", oldest.path("position").asString()));
+      }
+    }
+  }
+
   private void hear(JsonNode frame) {
     String type = frame.path("type").asString();
     String room = frame.path("room").asString("*");
@@ -122,6 +151,7 @@ final class ChatConnection implements WebSocket.Listener {
       case "gap", "left", "interrupted" ->
           recorder.record(
               new Fact.NotLive(id, room, type + " " + frame.path("reason").asString("")));
+      case "history" -> onPage(frame);
       case "post" -> {
         long post = Long.parseLong(frame.path("text").asString());
         recorder.record(new Fact.Delivered(id, room, number, post));
@@ -136,6 +166,9 @@ final class ChatConnection implements WebSocket.Listener {
   }
 
   private void answered(long request, String answer, long number) {
+    if (recalling.remove(request) != null) {
+      return;
+    }
     String room = joining.remove(request);
     if (room == null) {
       recorder.record(new Fact.Answered(id, request, answer, number));
