@@ -39,7 +39,7 @@ record DeliveryAudit(
             Count verdict = judgeMissed(timeline, post, recordedFrom);
             counts[verdict.ordinal()]++;
             if (isDurable && verdict != Count.UNAUDITED) {
-              findings.violation("A client missed a durable post", List.of(post, timeline));
+              findings.violation("A client missed a durable post" + why(timeline, post), List.of(post, timeline));
             }
           }
         });
@@ -66,6 +66,18 @@ record DeliveryAudit(
         .filter(post -> explanations.isHeldUpByACut(post.answered() / 1e6, late.at() / 1e6))
         .ifPresent(
             _ -> findings.violation("P2: a cut held up a post, and was not signalled", late));
+  }
+
+  /** This excuses nothing. It tells a slow recovery from a post that is gone. */
+  private static String why(List<Stretch> timeline, Known post) {
+    for (Stretch stretch : timeline) {
+      if (stretch.epoch() == post.epoch() && stretch.last() >= post.offset()) {
+        break;
+      } else if (stretch.ended() == Cause.LEFT && stretch.to() > post.due()) {
+        return ", as its user left before it had caught up";
+      }
+    }
+    return "";
   }
 
   private Count judgeMissed(List<Stretch> timeline, Known post, long recordedFrom) {
