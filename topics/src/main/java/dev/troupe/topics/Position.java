@@ -8,7 +8,8 @@ import java.util.HexFormat;
  *
  * @param epoch a random number that stands for an unbroken run of the topic. It changes only if the
  *     owner's node or lease is lost, or if nobody has used the topic for as long as messages are
- *     retained. That of a durable topic changes only after a restore, or the loss of too many disks.
+ *     retained. That of a durable topic changes only after a restore, or the loss of too many
+ *     disks.
  * @param offset rises by one with each message of the epoch; see {@link Numbering}
  */
 @TypeName("dev.troupe.topics.Position")

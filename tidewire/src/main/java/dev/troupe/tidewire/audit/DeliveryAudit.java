@@ -39,7 +39,8 @@ record DeliveryAudit(
             Count verdict = judgeMissed(timeline, post, recordedFrom);
             counts[verdict.ordinal()]++;
             if (isDurable && verdict != Count.UNAUDITED) {
-              findings.violation("A client missed a durable post" + why(timeline, post), List.of(post, timeline));
+              findings.violation(
+                  "A client missed a durable post" + why(timeline, post), List.of(post, timeline));
             }
           }
         });

@@ -73,14 +73,16 @@ final class Story {
     this(events, devices, separateClocks, 0, false);
   }
 
-  private Story(String events, int devices, boolean separateClocks, int membershipChurn, boolean isDurable) {
+  private Story(
+      String events, int devices, boolean separateClocks, int membershipChurn, boolean isDurable) {
     String json =
         """
         {'seed': 1, 'nodes': 3, 'users_per_node': 1, 'rooms_per_node': 1, 'sessions_per_user': [%d, %d],
          'remote_member_share': 0, 'membership_churn_per_node_s': %d, 'durable_posts': %b,
          'duration_s': 100, 'events': [%s]}
         """;
-    workload = json.formatted(devices, devices, membershipChurn, isDurable, events).replace('\'', '"');
+    workload =
+        json.formatted(devices, devices, membershipChurn, isDurable, events).replace('\'', '"');
     world = new World(WorkloadFile.of(workload).workload());
     witness = new Witness(world, 0, separateClocks, () -> now, ledger::add);
     client = signIn(witness, 0, 0);

@@ -106,7 +106,13 @@ class HistoryTest implements Hooks {
 
       assertThat(type(eve.ask("history", "hall"))).isEqualTo("refused");
       for (String bad :
-          List.of("'limit':0", "'limit':201", "'limit':1.5", "'limit':'9'", "'before':'now'", "'before':7")) {
+          List.of(
+              "'limit':0",
+              "'limit':201",
+              "'limit':1.5",
+              "'limit':'9'",
+              "'before':'now'",
+              "'before':7")) {
         JsonNode answer = ada.request("'type':'history','room':'hall'," + bad);
         assertThat(answer.path("reason").asString()).as(bad).isEqualTo("invalid");
       }

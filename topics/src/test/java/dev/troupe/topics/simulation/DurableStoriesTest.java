@@ -1,13 +1,11 @@
 package dev.troupe.topics.simulation;
 
-import dev.troupe.topics.Topics;
-import dev.troupe.topics.Topic;
-import dev.troupe.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.simulation.LogDisk;
 import dev.troupe.state.disk.MemoryStorage.Condition;
 import dev.troupe.topics.From;
@@ -15,6 +13,8 @@ import dev.troupe.topics.History;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Topic;
+import dev.troupe.topics.Topics;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

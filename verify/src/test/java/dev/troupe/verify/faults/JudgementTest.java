@@ -1,7 +1,5 @@
 package dev.troupe.verify.faults;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.verify.faults.check.Judgement;
@@ -11,6 +9,8 @@ import dev.troupe.verify.faults.history.History;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The judge draws its lines where the documents do: each story differs just across one. */
 class JudgementTest {

@@ -84,7 +84,8 @@ final class PostCheck {
     verdict.demand(
         same.place().equals(one.place()), "a post was repeated", same.evidence(), one.evidence());
     TreeMap<Long, Sighting> highest = newestOf(one.place().room());
-    if (highest.isEmpty() || highest.lastEntry().getValue().place().number() < one.place().number()) {
+    if (highest.isEmpty()
+        || highest.lastEntry().getValue().place().number() < one.place().number()) {
       highest.put(one.evidence().time(), one);
     }
   }

@@ -1,7 +1,5 @@
 package dev.troupe.verify.faults.load;
 
-import java.util.stream.Collectors;
-import java.util.Objects;
 import dev.troupe.verify.faults.history.Fact;
 import dev.troupe.verify.faults.history.Recorder;
 import dev.troupe.verify.faults.history.RunClock;
@@ -11,9 +9,11 @@ import java.net.http.WebSocket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -129,7 +129,10 @@ final class ChatConnection implements WebSocket.Listener {
     if (page.path("posts").get(0) instanceof JsonNode oldest) {
       long first = oldest.path("number").asLong();
       String posts =
-          page.path("posts").valueStream().map(it -> it.path("text").asString()).collect(Collectors.joining(","));
+          page.path("posts")
+              .valueStream()
+              .map(it -> it.path("text").asString())
+              .collect(Collectors.joining(","));
       recorder.record(new Fact.Recalled(id, asked.room, asked.askedAt, asked.before, first, posts));
       if (Pulse.draw(4) > 0) {
         recall(asked.room, first, Map.of("before", oldest.path("position").asString()));

@@ -65,7 +65,9 @@ public final class LoadedNode {
                 tokens,
                 listen,
                 Limits.DEFAULT,
-                on -> new Chat(on, Server.RESTARTS, Hooks.none(), Moves.BEFORE_A_MOVE, Chat.KEEP_POSTS));
+                on ->
+                    new Chat(
+                        on, Server.RESTARTS, Hooks.none(), Moves.BEFORE_A_MOVE, Chat.KEEP_POSTS));
     Node node = server.node();
     var recorder = new Recorder(histories, node.id().toString(), clock);
     recording.complete(recorder);
