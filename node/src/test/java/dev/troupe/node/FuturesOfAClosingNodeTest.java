@@ -19,6 +19,7 @@ import dev.troupe.process.supervision.Strategy;
 import dev.troupe.process.supervision.SupervisorSpec;
 import dev.troupe.state.Kind;
 import dev.troupe.state.State;
+import dev.troupe.topics.Durability;
 import dev.troupe.topics.Key;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -139,6 +140,7 @@ class FuturesOfAClosingNodeTest {
         state.presence("presence", String.class),
         state.group("group", String.class),
         node.topics("topics", String.class).get("id"),
+        node.durableTopics("durable", String.class, Durability.DEFAULT).get("id"),
         node.entityTopics("entities", String.class, _ -> MUTE, KeepAliveOptions.DEFAULT).get("id"),
         node.supervise(SupervisorSpec.of("top", Strategy.ONE_FOR_ONE)),
         node.supervise(DynamicSupervisorSpec.<String, String>of("many", _ -> MUTE)),

@@ -224,10 +224,11 @@ public record Change(Bytes bytes) {
     out.writeLong(after.since());
     writeShards(out, before.lostIn(), after.lostIn());
     out.writeLong(after.acceptedThrough());
+    writeAll(out, after.topicKinds(), out::writeUTF);
   }
 
   private static Logs readLogs(DataInputStream in, Logs before) throws IOException {
-    return new Logs(in.readLong(), readShards(in, before.lostIn()), in.readLong());
+    return new Logs(in.readLong(), readShards(in, before.lostIn()), in.readLong(), Set.copyOf(readAll(in, in::readUTF)));
   }
 
   /** Writes the entries that are new or changed. */

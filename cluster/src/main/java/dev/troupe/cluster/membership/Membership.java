@@ -218,6 +218,11 @@ public final class Membership implements Protocol<MembershipMessage>, Registrar 
   }
 
   @Override
+  public void keepTopicsOf(String kind) {
+    host.execute(() -> requests = requests.keepingTopicsOf(kind));
+  }
+
+  @Override
   public void recordLostLogs(Map<Integer, Long> shards) {
     host.execute(() -> requests = requests.recording(shards));
   }

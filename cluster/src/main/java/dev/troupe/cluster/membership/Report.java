@@ -1,5 +1,7 @@
 package dev.troupe.cluster.membership;
 
+import java.util.stream.Stream;
+import java.util.TreeSet;
 import dev.troupe.cluster.protocol.Custody;
 import dev.troupe.cluster.view.Logs;
 import dev.troupe.cluster.view.Loss;
@@ -53,10 +55,11 @@ public record Report(
    * @param logs whether it has a use for durable logs
    * @param lostLogs shards whose logs may be lost, each with the number of the roster under which
    *     it has found that
+   * @param topicKinds the kinds whose topics it has declared durable
    */
   public record Requests(
-      long readmitAfter, long acceptLossThrough, boolean logs, Map<Integer, Long> lostLogs) {
-    static final Requests NONE = new Requests(0, 0, false, Map.of());
+      long readmitAfter, long acceptLossThrough, boolean logs, Map<Integer, Long> lostLogs, List<String> topicKinds) {
+    static final Requests NONE = new Requests(0, 0, false, Map.of(), List.of());
 
     /** Makes the map immutable. */
     public Requests {
@@ -64,19 +67,24 @@ public record Report(
     }
 
     Requests readmittingAfter(long view) {
-      return new Requests(view, acceptLossThrough, logs, lostLogs);
+      return new Requests(view, acceptLossThrough, logs, lostLogs, topicKinds);
     }
 
     Requests acceptingLossThrough(long view) {
-      return new Requests(readmitAfter, view, logs, lostLogs);
+      return new Requests(readmitAfter, view, logs, lostLogs, topicKinds);
     }
 
     Requests usingLogs() {
-      return new Requests(readmitAfter, acceptLossThrough, true, lostLogs);
+      return new Requests(readmitAfter, acceptLossThrough, true, lostLogs, topicKinds);
+    }
+
+    Requests keepingTopicsOf(String kind) {
+      List<String> kinds = Stream.concat(topicKinds.stream(), Stream.of(kind)).toList();
+      return new Requests(readmitAfter, acceptLossThrough, true, lostLogs, kinds);
     }
 
     Requests recording(Map<Integer, Long> lost) {
-      return new Requests(readmitAfter, acceptLossThrough, logs, lost);
+      return new Requests(readmitAfter, acceptLossThrough, logs, lost, topicKinds);
     }
 
     /** Grants them in the next view. */
@@ -96,10 +104,12 @@ public record Report(
               lostIn.put(shard, view);
             }
           });
+      var kinds = new TreeSet<>(before.topicKinds());
+      kinds.addAll(topicKinds);
       return new Logs(
           logs && before.since() == 0 ? view : before.since(),
           lostIn,
-          lostIn.isEmpty() ? 0 : Math.max(before.acceptedThrough(), acceptLossThrough));
+          lostIn.isEmpty() ? 0 : Math.max(before.acceptedThrough(), acceptLossThrough), kinds);
     }
   }
 }

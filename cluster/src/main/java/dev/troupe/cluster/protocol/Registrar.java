@@ -9,6 +9,9 @@ public interface Registrar {
   /** Asks for durable logs to be {@linkplain Logs#since in use}, for good. */
   void useLogs();
 
+  /** The same, and for this to be one of the {@linkplain Logs#topicKinds durable kinds}. */
+  void keepTopicsOf(String kind);
+
   /**
    * This start has lost a store. A view after the one that it has now will admit it again, and so
    * renew its seats in every {@linkplain View#roster roster}.

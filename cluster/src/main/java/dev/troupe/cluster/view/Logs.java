@@ -1,5 +1,7 @@
 package dev.troupe.cluster.view;
 
+import java.util.TreeSet;
+import java.util.Set;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -12,14 +14,16 @@ import java.util.TreeMap;
  * @param lostIn the shards that have ever lost more disks at once than their logs can bear, each
  *     with the number of the view that last recorded that
  * @param acceptedThrough an operator has accepted the losses up to the view of this number
+ * @param topicKinds the kinds whose topics are durable, for good
  */
-public record Logs(long since, Map<Integer, Long> lostIn, long acceptedThrough) {
+public record Logs(long since, Map<Integer, Long> lostIn, long acceptedThrough, Set<String> topicKinds) {
   /** They are not in use. */
-  public static final Logs NONE = new Logs(0, Map.of(), 0);
+  public static final Logs NONE = new Logs(0, Map.of(), 0, Set.of());
 
-  /** Makes the map immutable, in an order that is the same on every node. */
+  /** Makes the collections immutable, in an order that is the same on every node. */
   public Logs {
     lostIn = Collections.unmodifiableMap(new TreeMap<>(lostIn));
+    topicKinds = Collections.unmodifiableSet(new TreeSet<>(topicKinds));
   }
 
   /** The number of the view that last recorded a loss of the shard, or 0. */

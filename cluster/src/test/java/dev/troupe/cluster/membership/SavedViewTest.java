@@ -54,7 +54,7 @@ class SavedViewTest {
         VIEW.followedBy(8, Map.of("a", MEMBER, "b", joiner), Set.of("a"), groups)
             .with(new Horizon(4, 2, 8, true, List.of(new NodeId("c", 3))))
             .with(new Loss(Map.of(0, 8L), Set.of("a")))
-            .with(new Logs(3, Map.of(0, 8L), 5));
+            .with(new Logs(3, Map.of(0, 8L), 5, Set.of("room")));
     Agreement before = agreement(VIEW, Map.of(NODE, LOCATION));
     Agreement after = agreement(next, Map.of(NODE, LOCATION.with(77)));
 

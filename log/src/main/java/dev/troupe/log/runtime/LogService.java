@@ -112,6 +112,11 @@ public final class LogService implements Persistence, AutoCloseable {
     return new DurableKind<>(site, kind, saved, age, bytes);
   }
 
+  /** See {@link Registrar#keepTopicsOf}. */
+  public void keepTopicsOf(String kind) {
+    site.post(() -> registrar.get().keepTopicsOf(kind));
+  }
+
   private <M, S> KeepAlive<M> keep(
       String kind,
       SavedKind<S> saved,

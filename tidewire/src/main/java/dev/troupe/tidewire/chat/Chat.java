@@ -217,6 +217,11 @@ public final class Chat {
     return rooms.entities().get(name);
   }
 
+  /** Whether this cluster keeps posts on disk, as far as this node knows. It then always will. */
+  public boolean clusterKeepsPosts() {
+    return node.cluster().view().filter(it -> it.logs().topicKinds().contains(Room.KIND)).isPresent();
+  }
+
   /** A page of a room's earlier posts; see {@link dev.troupe.topics.Subscribable#history}. */
   public CompletableFuture<History<Post>> history(
       String room, @Nullable Position before, int count, @Nullable Position joinedAt) {

@@ -24,7 +24,7 @@ record Room(Publisher<Post> topic, Hooks hooks, boolean isDurable)
   /** A post whose session has found its author to be a member. */
   record Publish(Post post, Ticket ticket) {}
 
-  private static final String KIND = "room";
+  static final String KIND = "room";
   private static final Duration PASSIVATE_AFTER = Duration.ofMinutes(15);
 
   /** So that a few rooms cannot use up the budget of disk that all share. */

@@ -98,6 +98,11 @@ final class ServeCommand implements Callable<Integer> {
     while (!server.node().isReady() && !status.isDone()) {
       Thread.sleep(POLL);
     }
+    if (keepPosts.isZero() && server.chat().clusterKeepsPosts()) {
+      server.close();
+      throw new IllegalArgumentException(
+          "This cluster keeps posts on disk, and cannot go back. Give --keep-posts 1 or more");
+    }
     if (!status.isDone()) {
       console.result(server.gateway().uri().toString());
     }

@@ -42,6 +42,9 @@ final class DurableLog implements HeldLog.Listener {
   /** A new owner reads no more of its predecessors' keys, counted back from the newest. */
   private static final Duration KEYS_READ_BACK = Duration.ofSeconds(60);
 
+  private static final int LOOKS_AT_THE_VIEW = 100;
+  private static final long BETWEEN_LOOKS = Duration.ofMillis(50).toNanos();
+
   private final DurableKind<?> kind;
   private final OwnedKind.Parts parts;
   private final Ownership ownership;
@@ -172,12 +175,24 @@ final class DurableLog implements HeldLog.Listener {
 
   @Override
   public void onOpened(Tip tip) {
-    steps.add(() -> serve(tip));
+    steps.add(() -> serveOnceAgreed(tip, LOOKS_AT_THE_VIEW));
   }
 
   @Override
   public void onAcknowledged(Tip tip) {
     steps.add(() -> deliverThrough(tip.last()));
+  }
+
+  /** Nobody may see the epoch before the view rules out an ordinary owner after this one. */
+  private void serveOnceAgreed(Tip tip, int looksLeft) {
+    if (parts.links().isDurable(topic.name().kind())) {
+      serve(tip);
+    } else if (looksLeft == 0) {
+      ownership.giveUp();
+    } else {
+      Runnable look = () -> serveOnceAgreed(tip, looksLeft - 1);
+      parts.engine().clock().after(BETWEEN_LOOKS, () -> steps.add(look));
+    }
   }
 
   /** Subscribers are served at once. The entity must first be able to tell a retry. */

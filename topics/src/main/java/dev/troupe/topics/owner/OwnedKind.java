@@ -1,5 +1,8 @@
 package dev.troupe.topics.owner;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.time.Duration;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.log.Saved;
 import dev.troupe.log.runtime.DurableKind;
@@ -46,7 +49,9 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
       Submissions submissions,
       LongSupplier random) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(OwnedKind.class);
   private static final int TOPICS_A_STEP = 256;
+  private static final long BETWEEN_REFUSALS = Duration.ofSeconds(1).toNanos();
 
   private final String kind;
   private final Numbering numbering;
@@ -57,6 +62,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
   private final Histories histories = new Histories();
   private final Exports exports;
   private final @Nullable DurableKind<?> logs;
+  private boolean hasRefused;
 
   /** The topics are durable if it has {@code logs}. */
   public OwnedKind(String kind, Numbering numbering, @Nullable DurableKind<?> logs, Parts parts) {
@@ -99,10 +105,31 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
     }
     byId.put(ownership.id(), topic);
     heirs.forget(ownership.id());
-    if (durable == null) {
+    if (misdeclaration() instanceof String problem) {
+      refuse(ownership, problem);
+    } else if (durable == null) {
       succeed(topic, ownership, previous);
     }
     return topic;
+  }
+
+  /**
+   * Null if this node may own the kind's topics. An ordinary owner between two durable ones would
+   * let an epoch return, and a reader takes its limit in another epoch for an older one.
+   */
+  public @Nullable String misdeclaration() {
+    return logs != null || !parts.links().isDurable(kind)
+        ? null
+        : "The topics of kind '%s' are durable in this cluster, for good. Declare them with durableTopics, or use another kind"
+            .formatted(kind);
+  }
+
+  private void refuse(Ownership ownership, String problem) {
+    if (!hasRefused) {
+      hasRefused = true;
+      LOG.error("{}. Until then this node serves none of them", problem);
+    }
+    clock().after(BETWEEN_REFUSALS, ownership::giveUp);
   }
 
   /** Goes on with the log in the memory of the previous owner, if that can be had. */

@@ -207,6 +207,9 @@ public final class TopicsService implements PubSub, AutoCloseable {
       BiFunction<OwnedKind, OwnedTopic, Behavior<M>> behaviors) {
     parts.codec().register(type);
     var owned = new OwnedKind(kind, numbering, stored, parts);
+    if (owned.misdeclaration() instanceof String problem) {
+      throw new IllegalStateException(problem);
+    }
     var local =
         new LocalKind(
             owned,
@@ -219,6 +222,9 @@ public final class TopicsService implements PubSub, AutoCloseable {
           names.<M, OwnedTopic>keepAlive(
               kind, owned, topic -> behaviors.apply(owned, topic), options);
       sweepLater(owned);
+      if (stored != null) {
+        logs.get().keepTopicsOf(kind);
+      }
       Consumer<Exporter<Object>> exports = exporter -> export(owned, type, stored, exporter);
       return new DeclaredTopics<>(
           entities, type, exports, local.relays(), parts, requests, surveys);

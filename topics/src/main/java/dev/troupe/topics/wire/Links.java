@@ -106,6 +106,11 @@ public final class Links {
     return view.get().filter(this::reachesAll).isPresent();
   }
 
+  /** Whether the cluster has agreed that the topics of this kind are durable. */
+  public boolean isDurable(String kind) {
+    return view.get().filter(it -> it.logs().topicKinds().contains(kind)).isPresent();
+  }
+
   private boolean reachesAll(View current) {
     return current.members().values().stream()
         .allMatch(member -> to(member.id()) instanceof Link link && link.isOpen());

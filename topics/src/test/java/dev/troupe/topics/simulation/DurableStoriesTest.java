@@ -1,11 +1,13 @@
 package dev.troupe.topics.simulation;
 
+import dev.troupe.topics.Durability;
+import dev.troupe.topics.TopicUnavailableException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.troupe.cluster.simulation.Machine;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.simulation.LogDisk;
 import dev.troupe.state.disk.MemoryStorage.Condition;
 import dev.troupe.topics.From;
@@ -172,16 +174,17 @@ class DurableStoriesTest {
         .withMessageContaining("durableTopics");
   }
 
+  /** T250. A head of an epoch in between would have been a limit that withholds nothing. */
   @Test
-  @KnownBug("T250")
-  void aLimitHoldsAlthoughTheKindWasNotDurableForAWhile() {
+  void aDurableKindHasNoOrdinaryOwner() {
     var cluster = TopicCluster.startDurable(10, 3, TopicCluster.AMPLE);
-    cluster.await(restartWith(cluster, true).publish("secret"));
-    Position joined = cluster.await(restartWith(cluster, false).head());
+    var secret = (Receipt.Accepted) cluster.await(restartWith(cluster, true).publish("secret"));
 
-    var history = restartWith(cluster, true).history(null, 9, joined);
+    var refused = restartWith(cluster, false).head();
 
-    assertThat(cluster.await(history).messages()).isEmpty();
+    assertThatThrownBy(() -> cluster.await(refused))
+        .hasCauseInstanceOf(TopicUnavailableException.class);
+    assertThat(cluster.await(restartWith(cluster, true).head())).isEqualTo(secret.position());
   }
 
   private static Topic<String> restartWith(TopicCluster cluster, boolean isDurable) {
