@@ -85,10 +85,13 @@ public final class Statements {
 
   /** The key makes it safe to ask again. */
   private static void book(EntityTopics<Book, Booking> accounts, String name, long sum) {
-    Receipt receipt;
-    do {
-      receipt = accounts.get("ada").submit(new Key("bank", name), it -> new Book(sum, it)).join();
-    } while (!(receipt instanceof Receipt.Accepted(_, boolean repeat)));
-    IO.println(name + (repeat ? ": booked already" : ": booked"));
+    var key = new Key("bank", name);
+    while (true) {
+      Receipt receipt = accounts.get("ada").submit(key, ticket -> new Book(sum, ticket)).join();
+      if (receipt instanceof Receipt.Accepted(_, boolean repeat)) {
+        IO.println(name + (repeat ? ": booked already" : ": booked"));
+        return;
+      }
+    }
   }
 }

@@ -228,7 +228,11 @@ public record Change(Bytes bytes) {
   }
 
   private static Logs readLogs(DataInputStream in, Logs before) throws IOException {
-    return new Logs(in.readLong(), readShards(in, before.lostIn()), in.readLong(), Set.copyOf(readAll(in, in::readUTF)));
+    return new Logs(
+        in.readLong(),
+        readShards(in, before.lostIn()),
+        in.readLong(),
+        Set.copyOf(readAll(in, in::readUTF)));
   }
 
   /** Writes the entries that are new or changed. */

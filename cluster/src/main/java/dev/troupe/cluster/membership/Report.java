@@ -1,7 +1,5 @@
 package dev.troupe.cluster.membership;
 
-import java.util.stream.Stream;
-import java.util.TreeSet;
 import dev.troupe.cluster.protocol.Custody;
 import dev.troupe.cluster.view.Logs;
 import dev.troupe.cluster.view.Loss;
@@ -14,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What a node says about itself. It is at once a heartbeat, a request to join or leave, the
@@ -58,7 +58,11 @@ public record Report(
    * @param topicKinds the kinds whose topics it has declared durable
    */
   public record Requests(
-      long readmitAfter, long acceptLossThrough, boolean logs, Map<Integer, Long> lostLogs, List<String> topicKinds) {
+      long readmitAfter,
+      long acceptLossThrough,
+      boolean logs,
+      Map<Integer, Long> lostLogs,
+      List<String> topicKinds) {
     static final Requests NONE = new Requests(0, 0, false, Map.of(), List.of());
 
     /** Makes the map immutable. */
@@ -109,7 +113,8 @@ public record Report(
       return new Logs(
           logs && before.since() == 0 ? view : before.since(),
           lostIn,
-          lostIn.isEmpty() ? 0 : Math.max(before.acceptedThrough(), acceptLossThrough), kinds);
+          lostIn.isEmpty() ? 0 : Math.max(before.acceptedThrough(), acceptLossThrough),
+          kinds);
     }
   }
 }

@@ -1,11 +1,11 @@
 package dev.troupe.cluster.view;
 
-import java.util.TreeSet;
-import java.util.Set;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * What the cluster has agreed on about its durable logs.
@@ -16,7 +16,8 @@ import java.util.TreeMap;
  * @param acceptedThrough an operator has accepted the losses up to the view of this number
  * @param topicKinds the kinds whose topics are durable, for good
  */
-public record Logs(long since, Map<Integer, Long> lostIn, long acceptedThrough, Set<String> topicKinds) {
+public record Logs(
+    long since, Map<Integer, Long> lostIn, long acceptedThrough, Set<String> topicKinds) {
   /** They are not in use. */
   public static final Logs NONE = new Logs(0, Map.of(), 0, Set.of());
 

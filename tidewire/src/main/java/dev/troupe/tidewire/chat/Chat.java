@@ -219,7 +219,10 @@ public final class Chat {
 
   /** Whether this cluster keeps posts on disk, as far as this node knows. It then always will. */
   public boolean clusterKeepsPosts() {
-    return node.cluster().view().filter(it -> it.logs().topicKinds().contains(Room.KIND)).isPresent();
+    return node.cluster()
+        .view()
+        .filter(it -> it.logs().topicKinds().contains(Room.KIND))
+        .isPresent();
   }
 
   /** A page of a room's earlier posts; see {@link dev.troupe.topics.Subscribable#history}. */

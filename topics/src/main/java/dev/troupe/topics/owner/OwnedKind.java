@@ -1,8 +1,5 @@
 package dev.troupe.topics.owner;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.time.Duration;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.log.Saved;
 import dev.troupe.log.runtime.DurableKind;
@@ -25,6 +22,7 @@ import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.Links;
 import dev.troupe.topics.wire.Question;
 import dev.troupe.topics.wire.TopicMessage;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +31,8 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The topics of one kind that this node owns, or has owned a moment ago. Thread-safe. */
 public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic.Surroundings {

@@ -1,21 +1,21 @@
 package dev.troupe.topics.simulation;
 
-import dev.troupe.topics.Durability;
-import dev.troupe.topics.TopicUnavailableException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.log.simulation.LogDisk;
 import dev.troupe.state.disk.MemoryStorage.Condition;
+import dev.troupe.topics.Durability;
 import dev.troupe.topics.From;
 import dev.troupe.topics.History;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Topic;
+import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.Topics;
 import java.time.Duration;
 import java.util.List;
