@@ -49,6 +49,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Keeping a process stopped](keeping-a-process-stopped.md): ordering what is late instead of clearing it away.
 
 **Saved state**
+- [Durable topics](durable-topics.md): one topic with a queue in front, history, and an exporter that runs at the owners.
 - [One log for each name](one-log-for-each-name.md): no leader, no trusted disk, and four of five after a power cut.
 - [Blocks and pages](blocks-and-pages.md): the records of a log, their repair and expiry, and dropping empty heads.
 - [Reminders](reminders.md): they lie in the head, and any seat has the process started.

@@ -249,6 +249,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T39](T39-a-subscription-races-the-release-of-an-unused-topic.md). A subscription that races the release of an unused topic gets a gap
 - [T40](T40-a-failed-copy-forgets-keys.md). A move whose copy fails forgets the keys, so a retry is published twice
 - [T250](T250-a-durable-epoch-returns.md). A durable epoch returns after the topic was only in memory
+- [T251](T251-a-move-drops-the-receipt-of-a-retry.md). A move drops the receipt of a retry
 - [T41](T41-a-live-reader-is-told-late.md). A live reader lacks a message for up to 12 s before it is told, and then with a wrong reason
 - [T210](T210-an-eviction-forgets-a-key.md). An eviction forgets a key within seconds, so a retry is published twice
 

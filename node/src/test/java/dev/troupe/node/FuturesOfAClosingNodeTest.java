@@ -21,6 +21,7 @@ import dev.troupe.state.Kind;
 import dev.troupe.state.State;
 import dev.troupe.topics.Durability;
 import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -195,6 +196,7 @@ class FuturesOfAClosingNodeTest {
             request,
             List.of("element"),
             new Key("publisher", "id"),
+            new Position(7, 1),
             Placement.BY_LOAD,
             FACTORY,
             ChildSpec.worker("child", () -> MUTE))

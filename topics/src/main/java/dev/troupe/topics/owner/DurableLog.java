@@ -167,9 +167,7 @@ final class DurableLog implements HeldLog.Listener {
     pending.clear();
     pendingKeys.clear();
     if (!waiters.isEmpty()) {
-      List<Waiter> failed = List.copyOf(waiters);
-      waiters.clear();
-      steps.add(() -> fail(failed));
+      steps.add(this::answerTheRest);
     }
   }
 
@@ -247,11 +245,15 @@ final class DurableLog implements HeldLog.Listener {
     exports.onNews(topic);
   }
 
-  private void fail(List<Waiter> failed) {
+  /** Once it is closed, so that no waiter is added. What is on disk has not failed. */
+  private void answerTheRest() {
+    deliverThrough(held.tip().last());
     var failure =
         new TopicUnavailableException(
             "Topic %s has left this node, so its last messages may or may not be kept"
                 .formatted(topic.name()));
-    failed.forEach(waiter -> waiter.future().completeExceptionally(failure));
+    while (waiters.poll() instanceof Waiter waiter) {
+      waiter.future().completeExceptionally(failure);
+    }
   }
 }

@@ -98,6 +98,24 @@ class DurableStoriesTest {
     assertThat(ada.transcript()).containsExactly("Live", "first", "in flight", "waiting", "last");
   }
 
+  /** T251. */
+  @Test
+  void aRetryJustBeforeAMoveIsAnswered() {
+    var cluster = TopicCluster.startDurable(11, 3, TopicCluster.AMPLE);
+    TopicName news = TopicName.news("sport");
+    cluster.place(news, 0);
+    var first = (Receipt.Accepted) cluster.post(0, news, KEY, "hello");
+
+    for (int move = 1; move <= 300; move++) {
+      var moved = cluster.startMove(news, move % 2);
+      cluster.simulation().runFor(Duration.ofNanos(move % 30 * 100_000));
+      assertThat(cluster.post(2, news, KEY, "hello"))
+          .isEqualTo(new Receipt.Accepted(first.position(), true));
+      cluster.await(moved);
+      cluster.simulation().runFor(Duration.ofMillis(50));
+    }
+  }
+
   @Test
   void aSubscriberIsServedFromDiskWhatMemoryHasDropped() {
     var cluster = TopicCluster.startDurable(5, 3, TopicCluster.AMPLE);

@@ -39,7 +39,8 @@ class SimulateTest {
   @MethodSource("scenarios")
   @Cores(Cores.SPARE)
   void aScenarioHoldsUnderRandomFaults(String name) {
-    int seeds = Math.min(SEEDS, 5 * Suite.cores());
+    int seedsForEachCore = name.equals("durable-topics") ? 1 : 5; // Each of those takes 8 s.
+    int seeds = Math.min(SEEDS, seedsForEachCore * Suite.cores());
     Run run = run(new Simulate(), "--scenario " + name + " --seed 1 --seeds " + seeds);
 
     assertThat(run.status).as(run.output).isZero();
