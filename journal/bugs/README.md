@@ -101,6 +101,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S63](S63-an-upgrade-changes-stored-values.md). An upgrade from `fd9fed19` changes stored values
 - [S64](S64-a-failed-upgrade-locks-the-old-build-out.md). A failed upgrade locks the old build out
 - [S65](S65-a-build-would-take-up-a-later-ones-copy.md). A build would take up the unfinished copy of a later one
+- [S200](S200-an-unsent-removal-hides-a-noted-add.md). The note of a removal that was never sent hides an add
 - [S220](S220-a-crash-forgets-a-stale-store.md). A crash just after a store is set aside forgets that, and so the salvage
 - [S221](S221-lost-logs-go-unnoticed.md). The loss of three seats' logs goes unnoticed
 - [S223](S223-a-returning-seat-deletes-the-only-copy.md). A seat that was given up and comes back deletes the only copy of a save

@@ -105,12 +105,14 @@ final class Spellings {
     return find(Level.of(place, stem), true);
   }
 
-  /** Those that a write must observe, be they stored or only above the places of noted rows. */
+  /** Those that a write must observe, be they stored or only noted. */
   CompletableFuture<List<Bytes>> toReplace(Bytes place, Subject stem, List<Bytes> noted) {
+    var level = Level.of(place, stem);
     Stream<Bytes> late =
         noted.stream()
             .filter(each -> Places.isWithin(each, stem.scope()))
-            .map(Level.of(place, stem)::above)
+            .filter(each -> Level.of(each, stem).depth >= level.depth)
+            .map(level::above)
             .filter(each -> !each.equals(place) && respell(each, stem).equals(place));
     return observe(place, stem)
         .thenApply(

@@ -6,12 +6,14 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.ByteSink;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Fence.Point;
+import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Varints;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What an entity's later runs must know of one of its deltas. Its dots are never changed.
@@ -51,14 +53,21 @@ record Note(
     return point.equals(other.point) && written.encode().equals(other.written.encode());
   }
 
-  /** Whether it can take the place of another note of its key. */
+  /**
+   * Whether it can take the place of another note of its key. Its delta may never arrive, so it
+   * must name each place at which a later run has to fence the other's rows.
+   */
   boolean supersedes(Note other) {
-    if (fenced.isEmpty() || other.point.compareTo(point) >= 0) {
-      return false;
-    }
-    return other.rows.isEmpty()
-        ? rows.isEmpty() && !other.fenced.isEmpty() && other.fenced.stream().allMatch(this::fences)
-        : other.rows.stream().allMatch(row -> fences(row.place()));
+    return !fenced.isEmpty()
+        && other.point.compareTo(point) < 0
+        && (!other.rows.isEmpty() || (rows.isEmpty() && !other.fenced.isEmpty()))
+        && other.places().allMatch(fenced::contains)
+        && other.rows.stream().allMatch(Row::isStamped);
+  }
+
+  /** Where it writes or fences. */
+  Stream<Bytes> places() {
+    return Stream.concat(fenced.stream(), rows.stream().map(row -> Omissions.leafOf(row.place())));
   }
 
   /** This note in the place of one that it supersedes. */

@@ -47,7 +47,7 @@ record Noted(long entity, List<Note> notes) {
     var places = new ArrayList<Bytes>(0);
     for (Note note : notes) {
       if (!mint.isOwn(note.point().writer()) || note.fenced().size() > 1) {
-        note.rows().forEach(row -> places.add(row.place()));
+        note.places().forEach(places::add);
       }
     }
     return places;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class SpellingSearch {
   /** Does the work, and runs the application's constructors on another thread. */
   public interface Finder {
-    /** It also looks among the places of some noted rows. */
+    /** It also looks among some noted places. */
     CompletableFuture<List<Bytes>> find(List<Bytes> noted);
   }
 

@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * S25. An entity has added two tags on a node that was just cut off. Its next run, of a version
@@ -155,6 +157,25 @@ class LateSpellingsTest {
     simulation.runFor(Duration.ofSeconds(30));
 
     assertThat(stored()).containsOnly("Tag[text=Go]");
+  }
+
+  /** S200. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theNoteOfARemovalThatWasNeverSentHidesNoAdd(boolean clears) {
+    cluster.author = new User(3);
+    await(tags(2, OLD).add(OLD.make("Tag", "c")));
+    cluster.notes.isFailing = true;
+    Write unsent = clears ? tags(2, OLD).clear() : tags(2, OLD).remove(OLD.make("Tag", "Go"));
+    assertThat(await(unsent.outcome())).isInstanceOf(WriteOutcome.Unknown.class);
+    cluster.notes.isFailing = false;
+    cluster.author = new User(4);
+    await(tags(0, NEW).remove(NEW.make("Tag", "go")));
+
+    heal.run();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(stored()).containsOnly("Tag[text=c]");
   }
 
   /** As the old version reads them, which tells all spellings apart. */

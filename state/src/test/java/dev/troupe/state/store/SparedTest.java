@@ -10,6 +10,7 @@ import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Fence;
+import dev.troupe.state.fact.Legacy;
 import dev.troupe.state.fact.Lens;
 import dev.troupe.state.fact.Lineage;
 import dev.troupe.state.fact.Mint;
@@ -82,6 +83,29 @@ class SparedTest {
     commit(List.of(later), List.of());
 
     assertThat(rows()).containsOnly(late, later);
+  }
+
+  /** Nothing writes such rows any more, but stores of format 6 have them. */
+  @Test
+  void readersTakeItsOwnerIntoTheLaterValueOrItsHeir() {
+    commit(rowAndFence, List.of());
+    commit(List.of(late), List.of());
+    assertThat(values()).containsOnly(NEW.make("Profile", "later", Set.of(), "alice"));
+
+    var legacy = new Legacy(Stamp.of(later).entity(), 2, Lineage.Origin.NONE, false);
+    var lineage =
+        new Lineage(
+            oldCodec.vocabularyOf(another.value()), Lineage.Origin.NONE, false, List.of(legacy));
+    commit(
+        List.of(another.stamped(new Stamp(another.writer(), Legacy.NO_TOKEN), lineage)),
+        List.of(later));
+    assertThat(values()).containsOnly(NEW.make("Profile", "other", Set.of(), "alice"));
+  }
+
+  private List<Object> values() {
+    return Lineage.values(rows()).stream()
+        .map(value -> newCodec.decodeStored(value.toArray(), NEW.type("Profile")))
+        .toList();
   }
 
   private List<Row> setByTheSecondRun() {
