@@ -163,6 +163,7 @@ public final class LogService implements Persistence, AutoCloseable {
   /** Closes the disk. Stop the hosts first. */
   @Override
   public void close() {
+    site.close();
     storage.close();
   }
 }

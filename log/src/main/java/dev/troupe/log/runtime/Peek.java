@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 record Peek(Site site, WorkClass workClass, CompletableFuture<Boolean> isEmpty)
     implements OpenLog.Owner {
   static CompletableFuture<Boolean> isEmpty(Site site, String name) {
-    var peek = new Peek(site, WorkClass.current(), new CompletableFuture<>());
+    var peek = new Peek(site, WorkClass.current(), site.newFuture());
     site.post(new OpenLog(site.protocol.holder, name, peek)::peek);
     return peek.isEmpty;
   }

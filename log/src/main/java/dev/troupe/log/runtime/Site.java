@@ -3,6 +3,9 @@ package dev.troupe.log.runtime;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.process.runtime.Engine;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +20,8 @@ final class Site {
   final int copies;
   final LongAdder saves = new LongAdder();
   final LongAdder failures = new LongAdder();
+  private final Set<CompletableFuture<?>> open = ConcurrentHashMap.newKeySet();
+  private volatile boolean isClosed;
   private long nextWarning;
 
   Site(Engine engine, LogProtocol protocol, int copies) {
@@ -29,6 +34,23 @@ final class Site {
   /** Runs a step of the protocol. Each log has at most a few waiting. */
   void post(Runnable step) {
     protocol.intake.add(step);
+  }
+
+  /** A future that fails if the node is closed first. */
+  <T> CompletableFuture<T> newFuture() {
+    var future = new CompletableFuture<T>();
+    open.add(future);
+    var _ = future.whenComplete((_, _) -> open.remove(future));
+    if (isClosed) {
+      close();
+    }
+    return future;
+  }
+
+  void close() {
+    isClosed = true;
+    var closed = new IllegalStateException("The node has been closed");
+    open.forEach(future -> future.completeExceptionally(closed));
   }
 
   /** In a step of the protocol. Logs fail in crowds, so few are told of. */
