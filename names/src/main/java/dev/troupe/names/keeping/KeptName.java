@@ -101,6 +101,11 @@ abstract class KeptName extends Enrolment {
     leave(Parting.WITHDRAW, Plain.UNSURE);
   }
 
+  /** Whether live work waits for it. If not, its start is part of a recovery. */
+  boolean isAwaited() {
+    return waiting != null && waiting.stream().anyMatch(Summons::live);
+  }
+
   void onResourceReady() {
     if (phase instanceof Preparing(Memory memory)) {
       decide(memory);

@@ -21,6 +21,10 @@ final class ResourceHold implements Ownership {
   private final Keeper keeper;
   private final String name;
   private final Hold hold;
+
+  /** The resources of a lost node become ready by the thousand, and must not hold up look-ups. */
+  private final boolean isLive;
+
   private KeptName ward;
 
   /** Null only while the factory runs. */
@@ -34,6 +38,7 @@ final class ResourceHold implements Ownership {
     keeper = ward.keeper;
     name = ward.name();
     hold = ward.hold();
+    isLive = ward.isAwaited();
   }
 
   /** Makes the resource, and tells whether it is ready. If not, the ward hears when it is. */
@@ -87,7 +92,7 @@ final class ResourceHold implements Ownership {
   public void onReady() {
     ready = true;
     if (resource != null) {
-      keeper.site.soon(() -> ward.onResourceReady());
+      keeper.site.soon(isLive, () -> ward.onResourceReady());
     }
   }
 

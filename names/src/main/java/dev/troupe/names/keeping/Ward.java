@@ -115,6 +115,11 @@ final class Ward extends KeptName {
     return startsAsked;
   }
 
+  @Override
+  boolean isAwaited() {
+    return startsLive || succession != null || super.isAwaited();
+  }
+
   /** It comes by a planned move, so its start is live work although nobody waits for it yet. */
   void onMovingIn() {
     startsLive = worker == null;
@@ -460,10 +465,7 @@ final class Ward extends KeptName {
     }
     Resource resource = resourceHold == null ? null : resourceHold.resource();
     // A live message wakes the process at once, whichever class its start has.
-    boolean awaited =
-        startsLive
-            || successor != null
-            || (waiting != null && waiting.stream().anyMatch(Summons::live));
+    boolean awaited = successor != null || isAwaited();
     startsLive = false;
     Successor next = successor != null ? successor : new Successor(this);
     worker =

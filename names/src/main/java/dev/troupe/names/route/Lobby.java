@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for a name's holder, on behalf of all of a node's parcels for it. Each waits until its own
@@ -48,9 +49,12 @@ final class Lobby extends Gated implements Slot {
 
   private boolean searching;
   private boolean hurried;
-  private boolean awaitsOffer;
+  private volatile boolean awaitsOffer;
   private boolean closed;
   private volatile boolean isOutOfReach;
+
+  /** The last of the parcels. */
+  private volatile @Nullable Parcel newest;
 
   Lobby(Routes routes, String id) {
     this.routes = routes;
@@ -73,6 +77,7 @@ final class Lobby extends Gated implements Slot {
     }
     messages += parcel.isMessage() ? 1 : 0;
     parcels.add(parcel);
+    newest = parcel;
     expiry.noLaterThan(parcel.deadline);
     beginSearching();
     hurryFor(parcel);
@@ -180,9 +185,14 @@ final class Lobby extends Gated implements Slot {
       }
     }
 
+    /**
+     * The names' thread asks as soon as it is woken, while the sender still has the lock. If it
+     * waited for that, all look-ups would stand still until the sender got a core again.
+     */
     @Override
     public boolean isAbandoned() {
-      return Lobby.this.isAbandoned();
+      boolean isWanted = awaitsOffer || (newest instanceof Parcel parcel && parcel.isWanted());
+      return !isWanted && Lobby.this.isAbandoned();
     }
 
     /** It enters first, so a holder that is recalled as soon as it is found gets what is here. */
@@ -311,6 +321,7 @@ final class Lobby extends Gated implements Slot {
         parcels.add(parcel);
       }
     }
+    newest = parcels.isEmpty() ? null : parcels.getLast();
     return taken;
   }
 
