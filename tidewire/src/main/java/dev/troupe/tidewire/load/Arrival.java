@@ -94,7 +94,8 @@ final class Arrival {
     Recorder client = new Recorder(crowd, user, device);
     Set<Draft> posts = new LinkedHashSet<>();
     find(user, device, posts)
-        .ifPresentOrElse(it -> client.resume(it.slots, it.displacedAt), client::restoreNothing);
+        .ifPresentOrElse(
+            it -> client.resume(it.slots, it.left, it.displacedAt), client::restoreNothing);
     // Others may have got these posts, so they must reach a ledger even if the positions are lost.
     crowd.add(client, List.copyOf(posts));
     return client;

@@ -6,6 +6,7 @@ import dev.troupe.tidewire.witness.Backup;
 import dev.troupe.tidewire.witness.Tally;
 import dev.troupe.tidewire.workload.Hosting;
 import dev.troupe.tidewire.workload.Popularity;
+import dev.troupe.topics.Position;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps this node's clients alive beyond a kill or a drain. From just before that, every change of
@@ -64,8 +66,9 @@ final class Departure implements Backup {
   }
 
   @Override
-  public void remove(Tally client, int room) {
-    append(Line.LEFT, client.userNumber(), client.device(), room, 0, 0, 0);
+  public void remove(Tally client, int room, @Nullable Position last) {
+    Position at = last == null ? new Position(0, 0) : last;
+    append(Line.LEFT, client.userNumber(), client.device(), room, at.epoch(), at.offset(), 0);
   }
 
   void opened(Draft post) {

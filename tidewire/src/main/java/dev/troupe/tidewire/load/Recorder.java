@@ -10,6 +10,7 @@ import dev.troupe.tidewire.chat.SessionMessage;
 import dev.troupe.tidewire.witness.Tally;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,13 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
   private volatile boolean isNew = true;
   private short connection;
 
+  /**
+   * Its positions in the rooms that a sign-in has omitted, until it hears of them again. The tally
+   * takes those rooms for left, and the audit checks that they were. But by the protocol a client
+   * keeps a position until it is told so.
+   */
+  private Map<String, Position> omitted = Map.of();
+
   Recorder(Crowd crowd, int user, int device) {
     super(crowd.stage().witness(), user, device, crowd.slowReceivers().includes(user, device));
     this.crowd = crowd;
@@ -45,8 +53,15 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
   }
 
   @Override
-  public Optional<Map<String, Position>> positions() {
-    Map<String, Position> positions = new HashMap<>();
+  public Optional<Map<String, Position>> left() {
+    Map<String, Position> left = new HashMap<>();
+    forEachLeftRoom((room, position) -> left.put(Ids.room(room), position));
+    return Optional.of(left);
+  }
+
+  @Override
+  public synchronized Optional<Map<String, Position>> positions() {
+    Map<String, Position> positions = new HashMap<>(omitted);
     forEachPosition((room, position) -> positions.put(Ids.room(room), position));
     return isNew ? Optional.empty() : Optional.of(positions);
   }
@@ -68,7 +83,11 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
     int room = Ids.number(event.topic());
     synchronized (this) {
       if (isRecording()) {
+        boolean wasOmitted = !(event instanceof Event.Suspended) && forgetOmitted(event.topic());
         switch (event) {
+          // The user's next join denies the position that was kept, which is nothing new.
+          case Event.Gap<Post> gap when wasOmitted && gap.cause() == Event.Cause.INVALID_POSITION ->
+              joined(room, gap.position());
           case Event.Published<Post> published -> onPost(room, published);
           case Event.Live<Post> live -> live(room, live.position());
           case Event.Suspended<Post> cutOff -> suspended(room, Causes.of(cutOff.reason()));
@@ -86,7 +105,7 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
       case Notice.Online(var _, int sessions) -> watchedSessions = (short) sessions;
       case Notice.WatchRefused _ -> watchedSessions = -1;
       case Notice.Signalled _ -> {} // No workload listens.
-      case Notice.Left(var room) -> ifRecording(() -> left(Ids.number(room)));
+      case Notice.Left(var room) -> ifRecording(() -> onLeft(room));
       case Notice.Interrupted(var reason) -> ifRecording(() -> interrupted(Causes.of(reason)));
       case Notice.SignedIn(var rooms) -> ifRecording(() -> onSignedIn(rooms));
     }
@@ -117,9 +136,9 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
   }
 
   /** This client has been connected before, on another node. */
-  void resume(long[] slots, long displacedAt) {
+  void resume(long[] slots, Map<Integer, Position> left, long displacedAt) {
     isNew = false;
-    restore(slots, displacedAt);
+    restore(slots, left, displacedAt);
   }
 
   /** Retires this recorder, and returns that of the client's next connection. */
@@ -207,8 +226,25 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
     }
   }
 
+  private void onLeft(String room) {
+    forgetOmitted(room);
+    left(Ids.number(room));
+  }
+
+  private boolean forgetOmitted(String room) {
+    return !omitted.isEmpty() && omitted.remove(room) != null;
+  }
+
   private void onSignedIn(List<String> rooms) {
-    signedIn(rooms.stream().mapToInt(Ids::number).toArray());
+    int[] numbers = rooms.stream().mapToInt(Ids::number).toArray();
+    forEachPosition(
+        (room, position) -> {
+          if (!IntArrayList.wrap(numbers).contains(room.intValue())) {
+            omitted = omitted.isEmpty() ? new HashMap<>() : omitted;
+            omitted.put(Ids.room(room), position);
+          }
+        });
+    signedIn(numbers);
     isNew = false;
     hasSignedIn = true;
   }

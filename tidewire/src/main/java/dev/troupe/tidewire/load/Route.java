@@ -13,7 +13,7 @@ record Route(int move, int from, int to) {
     CLIENT,
     /** Its slot for one room, as {@link Slots} lays it out. */
     SLOT,
-    /** It has left a room. */
+    /** It has left a room: the room, and the epoch and offset that it had reached, or zeros. */
     LEFT,
     /** It has a post that has not got through: tag, room, due time and the seed of the text. */
     POST,

@@ -3,6 +3,7 @@ package dev.troupe.tidewire.load;
 import dev.troupe.tidewire.load.Route.Line;
 import dev.troupe.tidewire.witness.Slots;
 import dev.troupe.tidewire.workload.Popularity;
+import dev.troupe.topics.Position;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +23,7 @@ final class SavedClients {
   /** What one client brings along. */
   static final class Saved {
     long[] slots = {};
+    final Map<Integer, Position> left = new HashMap<>(0);
 
     /** By tag, since one client may have hundreds of thousands open. */
     final Map<Long, Draft> posts = new LinkedHashMap<>();
@@ -79,7 +82,12 @@ final class SavedClients {
     switch (kind) {
       case CLIENT -> saved(client).whole = true;
       case SLOT -> replaceSlot(saved(client), Slots.room(numbers, 0), numbers);
-      case LEFT -> replaceSlot(saved(client), (int) numbers[0], new long[0]);
+      case LEFT -> {
+        replaceSlot(saved(client), (int) numbers[0], new long[0]);
+        if (numbers[2] > 0) {
+          saved(client).left.put((int) numbers[0], new Position(numbers[1], numbers[2]));
+        }
+      }
       case POST -> {
         int user = Popularity.user(client);
         int device = Popularity.device(client);

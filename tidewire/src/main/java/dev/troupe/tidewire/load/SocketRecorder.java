@@ -10,10 +10,8 @@ import dev.troupe.tidewire.workload.Event.Fault;
 import dev.troupe.tidewire.workload.Event.Kill;
 import dev.troupe.tidewire.workload.Hosting;
 import dev.troupe.topics.Event;
-import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -43,9 +41,6 @@ final class SocketRecorder extends Recorder implements Link, WebSocket.Listener 
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
   private volatile @Nullable WebSocket socket;
   private volatile boolean isAdmitted;
-
-  /** The rooms that it brought a position for, and has heard nothing of since. */
-  private final Set<String> omitted = new HashSet<>();
 
   SocketRecorder(Crowd crowd, Access.Sockets access, int user, int device) {
     super(crowd, user, device);
@@ -103,7 +98,6 @@ final class SocketRecorder extends Recorder implements Link, WebSocket.Listener 
   @Override
   public void onOpen(WebSocket open) {
     socket = open;
-    positions().ifPresent(brought -> omitted.addAll(brought.keySet()));
     conversation.begin(open);
   }
 
@@ -112,31 +106,8 @@ final class SocketRecorder extends Recorder implements Link, WebSocket.Listener 
     conversation.onMessage(message);
   }
 
-  /**
-   * The tally takes a room that a sign-in omits for left, and the audit checks that it was. But the
-   * gateway keeps that room's position until its {@code left}, as the protocol says, and denies it
-   * at the user's next join. That one gap tells the client nothing new.
-   */
-  @Override
-  public void onEvent(Event<Post> event) throws InterruptedException {
-    boolean wasOmitted =
-        !(event instanceof Event.Suspended) && !omitted.isEmpty() && omitted.remove(event.topic());
-    if (wasOmitted
-        && event instanceof Event.Gap<Post> gap
-        && gap.cause() == Event.Cause.INVALID_POSITION) {
-      ifRecording(() -> joined(Ids.number(gap.topic()), gap.position()));
-    } else {
-      super.onEvent(event);
-    }
-  }
-
   @Override
   public void onNotice(Notice notice) throws InterruptedException {
-    if (notice instanceof Notice.SignedIn(var rooms)) {
-      rooms.forEach(omitted::remove);
-    } else if (notice instanceof Notice.Left(var room)) {
-      omitted.remove(room);
-    }
     if (notice instanceof Notice.SignedIn && !isAdmitted) {
       isAdmitted = true;
       watch();

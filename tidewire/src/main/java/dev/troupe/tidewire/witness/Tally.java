@@ -7,6 +7,8 @@ import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.topics.Position;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
@@ -27,6 +29,9 @@ public class Tally {
   private final short device;
   private final boolean slow;
   private long[] slots = NO_ROOMS;
+
+  /** Where it stood when it last left each room. It is mostly empty, and then takes no memory. */
+  private Map<Integer, Position> leftAt = Map.of();
 
   /** Whether the present session has been told its rooms. */
   private boolean hasRooms;
@@ -94,6 +99,17 @@ public class Tally {
         each.accept(room(slot), new Position(Slots.epoch(slots, slot), Slots.last(slots, slot)));
       }
     }
+  }
+
+  /** Gives the last position in each room that the client has left, and has had none in since. */
+  public final synchronized void forEachLeftRoom(BiConsumer<Integer, Position> each) {
+    leftAt.forEach(
+        (room, position) -> {
+          int slot = find(room);
+          if (slot < 0 || Slots.last(slots, slot) == NO_OFFSET) {
+            each.accept(room, position);
+          }
+        });
   }
 
   /** The client begins a session. Its sign-in is timed from its first attempt. */
@@ -189,12 +205,17 @@ public class Tally {
   public final synchronized void left(int room) {
     int slot = find(room);
     if (slot >= 0) {
+      var last = new Position(Slots.epoch(slots, slot), Math.max(0, Slots.last(slots, slot)));
+      if (last.offset() > 0) {
+        leftAt = leftAt.isEmpty() ? new HashMap<>(2) : leftAt;
+        leftAt.put(room, last);
+      }
       close(slot, Cause.LEFT, witness.now());
       System.arraycopy(slots, slots.length - WIDTH, slots, slot, WIDTH);
       slots = Arrays.copyOf(slots, slots.length - WIDTH);
       Backup backup = witness.backup();
       if (backup != null) {
-        backup.remove(this, room);
+        backup.remove(this, room, leftAt.get(room));
       }
       review();
     }
@@ -210,13 +231,18 @@ public class Tally {
 
   /** Tells the {@link Backup} all of the client's state. */
   public final synchronized void backUp() {
+    if (witness.backup() instanceof Backup backup) {
+      leftAt.forEach((room, last) -> backup.remove(this, room, last));
+    }
     for (int slot = 0; slot < slots.length; slot += WIDTH) {
       backUp(slot);
     }
   }
 
   /** Goes on with the slots that a {@link Backup} has kept of a client that lost its node then. */
-  public final synchronized void restore(long[] saved, long displacedAt) {
+  public final synchronized void restore(
+      long[] saved, Map<Integer, Position> left, long displacedAt) {
+    leftAt = left.isEmpty() ? Map.of() : new HashMap<>(left);
     slots = saved;
     displaced(displacedAt);
   }
@@ -229,6 +255,7 @@ public class Tally {
   /** Moves the client's state to the tally of its next session, which nobody else knows yet. */
   public final synchronized void handOverTo(Tally successor) {
     successor.slots = slots;
+    successor.leftAt = leftAt;
     successor.signingInSince = signingInSince;
     successor.forgetful = forgetful;
     successor.signingIn();

@@ -24,7 +24,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run told by hand. Room 0, on node 0, has user 0 as its one member. The story is that of this
@@ -136,12 +138,12 @@ final class Story {
           }
 
           @Override
-          public void remove(Tally tally, int room) {}
+          public void remove(Tally tally, int room, @Nullable Position last) {}
         });
     client.backUp();
     witness = new Witness(world, 1, false, () -> now, ledger::add);
     client = new Tally(witness, 0, 0, false);
-    client.restore(saved.getFirst(), now);
+    client.restore(saved.getFirst(), Map.of(), now);
     at(signsIn);
     client.signingIn();
     client.signedIn(new int[] {0});

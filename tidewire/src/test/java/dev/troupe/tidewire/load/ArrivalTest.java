@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.tidewire.ledger.LedgerReader;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,6 +108,30 @@ class ArrivalTest {
     second.prepare(new Departure(second.stage(), hosting, 1));
 
     assertThat(positionsOnTheThirdNode()).containsExactly(FIVE);
+  }
+
+  /** L212. Without that position, its next membership could begin before a post that it has. */
+  @Test
+  void aClientBringsWhereItLeftARoomToItsNextConnectionAndNode() throws Exception {
+    clock.set(Instant.now().minusSeconds(30), 0);
+    Crowd first = crowd(1);
+    var client = new Recorder(first, USER, 0);
+    client.live(0, FIVE);
+    var five = Map.of(Ids.room(0), FIVE);
+
+    client.onNotice(new Notice.SignedIn(List.of()));
+    assertThat(client.positions()).contains(five);
+    client.onNotice(new Notice.Left(Ids.room(0)));
+    assertThat(client.positions()).contains(Map.of());
+    Recorder reconnected = client.succeed();
+    assertThat(reconnected.left()).contains(five);
+
+    first.add(reconnected, List.of());
+    first.prepare(new Departure(first.stage(), hosting, 0));
+    Crowd second = crowd(0);
+    second.stopRecording();
+    new Arrival(second, hosting, 0).run(new int[] {USER}, () -> false);
+    assertThat(requireNonNull(second.client(USER, 0)).left()).contains(five);
   }
 
   /** Returns the crowd of the second node, whose clients ignore their sessions. */
