@@ -9,6 +9,6 @@ For a client that was not saved, the next node looked at the log of the node bef
 Each of the three clients that we looked at had the same stretch in the ledgers of two nodes, and on the third node was "displaced" from the first kill until after the second. The first run also had such times. That it had this cause is inferred from them.
 
 **Fix.** A node's log says when all its clients have been saved. Only then does a missing client count as never having arrived; otherwise it signs in as a new one, as the node's own clients did already.
-And a node begins to save before a pause that would take that time from it. The audit is unchanged.
+And a node begins to save before a pause that would take that time from it. The audit is unchanged. The forced run then passed, with nothing unaudited.
 
 **Test.** `ArrivalTest#aClientWhoseSecondNodeSavedNothingSignsInAsANewOne`, which fails without the fix.

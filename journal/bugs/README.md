@@ -389,6 +389,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [L15](L15-overload-collapses-the-chat.md). Above its capacity the chat collapses
 - [L16](L16-the-audit-misjudges-three-cases.md). The audit misjudges order across connections and late signals, and fails on a large ledger
 - [L210](L210-a-client-goes-back-to-an-earlier-nodes-positions.md). The benchmark gives a client that has lost two nodes the positions of the first, so it gets posts again
+- [L211](L211-the-door-refuses-bystanders-in-a-recovery.md). The door refuses bystanders during a recovery
+- [L212](L212-the-benchmarks-clients-forget-rooms-that-they-left.md). The benchmark's clients forget where they left a room, and so may get posts again
 
 **Seen from outside**
 - [O1](O1-a-senders-end-is-reported-as-no-connection.md). With no fault, a sender's end is reported as `NO_CONNECTION`

@@ -6,10 +6,11 @@ import java.time.Duration;
  * A node's door: it refuses requests before they queue anywhere, while work waits too long for the
  * node's workers or its network. Thread-safe.
  *
- * <p>A hiccup does not close it. It admits all until a probe through those queues has waited over
- * 40 ms for a quarter of a second, or for 8,192 requests. Then it admits as many requests as keep
- * that wait at about 15 ms. A process that blocks or is behind by itself does not count, and
- * neither does another node as long as any answers quickly.
+ * <p>A hiccup does not close it. It admits all until probes through those queues have been late for
+ * a quarter of a second, or for 8,192 requests. Late is over 40 ms with 1,024 requests behind the
+ * probe, or else over half a second. Then it admits as many requests as keep that wait at about 15
+ * ms. A process that blocks or is behind by itself does not count, and neither does another node as
+ * long as any answers quickly.
  */
 public interface AdmissionControl {
   /**
@@ -17,6 +18,14 @@ public interface AdmissionControl {
    * sent to any process. A refusal costs a lock and a look at the clock.
    */
   boolean admits();
+
+  /**
+   * The same, but new requests go before those that were refused lately. So retries cannot keep up
+   * an overload, even if they do not wait.
+   *
+   * @param request a hash that is the same for each attempt of one request
+   */
+  boolean admits(long request);
 
   /**
    * How long a client that is refused now should wait: from 20 ms to 30 s, and about as long as the

@@ -189,10 +189,20 @@ public final class Chat {
   /**
    * The node's door. Ask once for each {@link Request.Say}, before it is sent to its session.
    *
+   * @param post a hash that is the same for each attempt, so that new posts can go first
    * @return the answer to give in its place, if the node is overloaded
    */
+  public Optional<Notice.Refused> refusalOfAPost(long tag, long post) {
+    return refusalUnless(admission.admits(post), tag);
+  }
+
+  /** The same for a post or a signal whose retries cannot be told from new ones. */
   public Optional<Notice.Refused> refusalOfAPost(long tag) {
-    return admission.admits()
+    return refusalUnless(admission.admits(), tag);
+  }
+
+  private Optional<Notice.Refused> refusalUnless(boolean isAdmitted, long tag) {
+    return isAdmitted
         ? Optional.empty()
         : Optional.of(
             new Notice.Refused(tag, Notice.Refusal.OVERLOADED, admission.retryAfter().toMillis()));

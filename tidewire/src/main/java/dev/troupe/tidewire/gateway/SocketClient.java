@@ -137,7 +137,8 @@ final class SocketClient implements Client {
       return false;
     }
     if (request instanceof Request.Say post
-        && service.chat().refusalOfAPost(post.tag()).orElse(null) instanceof Notice refusal) {
+        && service.chat().refusalOfAPost(post.tag(), hashOf(post)).orElse(null)
+            instanceof Notice refusal) {
       onNotice(refusal);
     } else if (request instanceof Request.Signal signal
         && service.chat().refusalOfAPost(signal.tag()).orElse(null) instanceof Notice refusal) {
@@ -146,6 +147,11 @@ final class SocketClient implements Client {
       started.send(request);
     }
     return true;
+  }
+
+  private long hashOf(Request.Say post) {
+    String sameInARetry = post.key() != null ? post.key() : post.text();
+    return ((long) user().hashCode() << Integer.SIZE) + sameInARetry.hashCode();
   }
 
   /** The socket has closed. Either this sees the session, or {@link #onStart} sees this. */

@@ -35,7 +35,7 @@ sealed interface Access {
 
     @Override
     public Optional<Notice.Refused> refusalOfAPost(long tag) {
-      return chat.refusalOfAPost(tag);
+      return chat.refusalOfAPost(tag, tag);
     }
   }
 

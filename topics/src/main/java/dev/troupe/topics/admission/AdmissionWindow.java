@@ -7,10 +7,17 @@ import java.time.Duration;
  * Admits work by how long work is waiting. Its user keeps one <i>probe</i> at a time in the queues
  * that admitted work goes through, and a <i>round</i> lasts from one probe's start to the next's.
  *
+ * <p>A probe is <i>late</i> if it has waited while a crowd of requests was admitted, or for half a
+ * second. A trickle that waits is behind something else, such as a recovery, and refusing it would
+ * only add to its delay.
+ *
  * <p>All is admitted until probes have been late for a quarter of a second, or for 8,192 requests.
  * From then on it is <i>shedding</i>: a round admits only a <i>window</i> of requests, which widens
  * or narrows until a probe takes the target time. So no burst can pile up work, and the queues
  * never run dry. That ends after a second without a refusal.
+ *
+ * <p>Retries have a narrower window of their own. So once the new requests fit, the retries of an
+ * overload do not cause further refusals, whose retries would prolong it.
  *
  * <p>It reads no clock, and its user guards it. Times are nanoseconds.
  */
@@ -41,14 +48,22 @@ public final class AdmissionWindow {
   /** Retries are put off further while over one request is refused for so many admitted. */
   private static final int ADMITTED_FOR_EACH_REFUSED = 4;
 
+  /** However few requests there are, they may be heavy ones. */
+  private static final long ALWAYS_LATE = Duration.ofMillis(500).toNanos();
+
+  private static final int NEW_REQUESTS_FOR_EACH_RETRY = 8;
+
   private final long late;
+  private final int windowsInACrowd;
   private final long target;
   private int narrowest;
 
   private boolean isProbeOut;
   private long probeBegan;
   private long lastProbeTook;
+  private boolean wasLastProbeLate;
   private int admitted;
+  private int admittedRetries;
 
   private long askedAt;
   private long lateFor;
@@ -61,11 +76,14 @@ public final class AdmissionWindow {
   /**
    * One that admits all so far.
    *
-   * @param late a probe that takes longer is late
+   * @param late a probe that takes longer is late, if a crowd has been admitted meanwhile
+   * @param windowsInACrowd how many of the narrowest windows that is
    * @param target how long a probe should take under overload
    * @param narrowest see {@link #setNarrowest}
    */
-  public AdmissionWindow(Duration late, Duration target, int narrowest, long now) {
+  public AdmissionWindow(
+      Duration late, int windowsInACrowd, Duration target, int narrowest, long now) {
+    this.windowsInACrowd = windowsInACrowd;
     this.late = late.toNanos();
     this.target = target.toNanos();
     this.narrowest = narrowest;
@@ -79,18 +97,19 @@ public final class AdmissionWindow {
   }
 
   /** Whether to take on one request. After this, see whether to {@link #beginProbe}. */
-  public boolean admits(long now) {
+  public boolean admits(boolean isRetry, long now) {
     long step = Math.clamp(now - askedAt, 0, LONGEST_STEP);
     askedAt = now;
     if (!isShedding(now)) {
       lookForOverload(now, step);
     }
-    if (isShedding && isWindowUsed()) {
+    if (isShedding && isWindowUsed(isRetry)) {
       refusedAt = now;
       retryAfter = Math.min(LATEST_RETRY, retryAfter + step);
       return false;
     }
     admitted++;
+    admittedRetries += isRetry ? 1 : 0;
     retryAfter = Math.max(0, retryAfter - step / ADMITTED_FOR_EACH_REFUSED);
     return true;
   }
@@ -112,6 +131,7 @@ public final class AdmissionWindow {
     isProbeOut = true;
     probeBegan = now;
     admitted = 0;
+    admittedRetries = 0;
     return true;
   }
 
@@ -125,6 +145,7 @@ public final class AdmissionWindow {
     if (isProbeOut) {
       isProbeOut = false;
       lastProbeTook = now - probeBegan - way;
+      wasLastProbeLate = isLate(lastProbeTook);
     }
   }
 
@@ -142,8 +163,8 @@ public final class AdmissionWindow {
   }
 
   private void lookForOverload(long now, long step) {
-    long wait = isProbeOut ? Math.max(lastProbeTook, now - probeBegan) : lastProbeTook;
-    lateFor = wait > late ? lateFor + Math.max(SHORTEST_STEP, step) : 0;
+    boolean isLate = wasLastProbeLate || (isProbeOut && isLate(now - probeBegan));
+    lateFor = isLate ? lateFor + Math.max(SHORTEST_STEP, step) : 0;
     isShedding = lateFor >= HICCUP;
     retryAfter = 0;
     if (isShedding) {
@@ -154,6 +175,16 @@ public final class AdmissionWindow {
   }
 
   private boolean isWindowUsed() {
-    return admitted >= window;
+    return isWindowUsed(false) || isWindowUsed(true);
+  }
+
+  private boolean isWindowUsed(boolean ofRetries) {
+    int used =
+        ofRetries ? admittedRetries * NEW_REQUESTS_FOR_EACH_RETRY : admitted - admittedRetries;
+    return used >= window;
+  }
+
+  private boolean isLate(long wait) {
+    return wait > (admitted >= windowsInACrowd * narrowest ? late : ALWAYS_LATE);
   }
 }

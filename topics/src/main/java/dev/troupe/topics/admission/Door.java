@@ -32,6 +32,9 @@ public final class Door implements AdmissionControl {
 
   private static final int ALWAYS_ADMITTED_IN_A_ROUND = 16;
 
+  /** With twice as many, posts through sockets waited over a second before the door closed. */
+  private static final int CROWD = 1024;
+
   /** The first turn waits with what comes from outside, and the rest with what that sets off. */
   private static final int TURNS = 4;
 
@@ -42,6 +45,7 @@ public final class Door implements AdmissionControl {
   private final BriefLock lock = new BriefLock();
   private final AdmissionWindow window;
 
+  private final RefusedRequests refused = new RefusedRequests();
   private long round;
 
   /** When this round's first ping left. Null unless a pong is awaited. */
@@ -57,17 +61,38 @@ public final class Door implements AdmissionControl {
   public Door(Engine engine, Links links) {
     this.engine = engine;
     this.links = links;
-    window = new AdmissionWindow(LATE, TARGET, ALWAYS_ADMITTED_IN_A_ROUND, engine.nanoTime());
+    window =
+        new AdmissionWindow(
+            LATE,
+            CROWD / ALWAYS_ADMITTED_IN_A_ROUND,
+            TARGET,
+            ALWAYS_ADMITTED_IN_A_ROUND,
+            engine.nanoTime());
   }
 
   @Override
   public boolean admits() {
+    return admits(false, 0);
+  }
+
+  @Override
+  public boolean admits(long request) {
+    return admits(true, request);
+  }
+
+  private boolean admits(boolean isKnown, long request) {
     long now = engine.nanoTime();
     boolean isAdmitted;
     boolean needsProbe;
     lock.lock();
     try {
-      isAdmitted = window.admits(now);
+      if (!window.isShedding(now)) {
+        refused.clear();
+      }
+      isAdmitted = window.admits(isKnown && refused.contains(request), now);
+      if (isKnown && !isAdmitted) {
+        refused.add(request);
+      }
       needsProbe = window.beginProbe(now);
       if (firstPingAt != null && now - lastPingAt >= BEFORE_ANOTHER_PING) {
         ping(nextPeer(), now);

@@ -27,6 +27,8 @@ final class Pace {
   /** A topic that brings a node fewer in a round is not the cause of that node's delay. */
   private static final int HARMLESS_DELIVERIES = 1024;
 
+  private static final int WINDOWS_IN_A_CROWD = 2;
+
   /** A small topic is probed now and then all the same, since it may have grown. */
   private static final int MOST_HARMLESS_REQUESTS = 256;
 
@@ -38,12 +40,12 @@ final class Pace {
 
   Pace(Attachments attachments, long now) {
     this.attachments = attachments;
-    window = new AdmissionWindow(LATE, TARGET, 1, now);
+    window = new AdmissionWindow(LATE, WINDOWS_IN_A_CROWD, TARGET, 1, now);
   }
 
   /** Null if one more request may be published. */
   Receipt.@Nullable Overloaded refusal(long now) {
-    boolean isAdmitted = window.admits(now);
+    boolean isAdmitted = window.admits(false, now);
     if (window.beginProbe(now)) {
       for (Attachment attachment : attachments.all()) {
         if (!attachment.owesProbe) {

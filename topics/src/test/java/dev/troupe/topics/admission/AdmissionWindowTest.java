@@ -17,7 +17,7 @@ class AdmissionWindowTest {
 
   private record Spell(long admitted, long refused, Duration longestWait) {}
 
-  private final AdmissionWindow window = new AdmissionWindow(ofMillis(40), ofMillis(8), 16, 0);
+  private final AdmissionWindow window = new AdmissionWindow(ofMillis(40), 128, ofMillis(8), 16, 0);
   private final Random random = new Random(1);
   private long now;
   private long idleAt;
@@ -67,8 +67,40 @@ class AdmissionWindowTest {
     assertThat(window.retryAfter()).isEqualTo(AdmissionWindow.SOONEST_RETRY);
   }
 
-  /** {@code load} is a multiple of what the queue serves. */
+  /** L211. */
+  @Test
+  void aTrickleIsNotRefusedWhileOtherWorkKeepsItWaiting() {
+    for (int step = 0; step < 300; step++) {
+      idleAt = now + ofMillis(400).toNanos();
+      assertThat(offer(0.05, ofMillis(10)).refused()).isZero();
+    }
+  }
+
+  @Test
+  void butItIsOnceTheWaitIsLong() {
+    idleAt = now + ofSeconds(2).toNanos();
+
+    assertThat(offer(0.02, ofSeconds(1)).refused()).isPositive();
+  }
+
+  @Test
+  void aStormOfRetriesGetsOnlyWhatNewRequestsLeave() {
+    offer(0.75, 10, ofSeconds(3));
+
+    Spell spell = offer(0.75, 10, ofSeconds(5));
+
+    assertThat(spell.refused()).isZero();
+    assertThat(spell.admitted()).isBetween(240_000L, 255_000L);
+    assertThat(spell.longestWait()).isLessThan(ofMillis(30));
+  }
+
   private Spell offer(double load, Duration time) {
+    return offer(load, 0, time);
+  }
+
+  /** Both loads are multiples of what the queue serves. Only new requests count as refused. */
+  private Spell offer(double newLoad, double retries, Duration time) {
+    double load = newLoad + retries;
     long admitted = 0;
     long refused = 0;
     long longestWait = 0;
@@ -79,11 +111,12 @@ class AdmissionWindowTest {
         probeEndsAt = NEVER;
       }
       idleAt = Math.max(idleAt, now);
-      if (window.admits(now)) {
+      boolean isRetry = retries > 0 && random.nextDouble(load) < retries;
+      if (window.admits(isRetry, now)) {
         admitted++;
         idleAt += COST;
         longestWait = Math.max(longestWait, idleAt - now);
-      } else {
+      } else if (!isRetry) {
         refused++;
       }
       if (window.beginProbe(now)) {

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.topics.AdmissionControl;
 import org.junit.jupiter.api.Test;
 
-/** A node's door is asked a thousand times a second. */
+/** A node's door is asked 50,000 times a second, about as often as at its capacity. */
 class DoorTest {
+  private static final int IN_A_MILLISECOND = 50;
+
   private final BareTopics cluster = new BareTopics(5, TopicCluster.AMPLE);
   private final AdmissionControl door = cluster.admission(0);
 
@@ -37,12 +39,15 @@ class DoorTest {
     assertThat(refusedOf(2000)).isZero();
   }
 
+  /** Asks for so many milliseconds, and counts in units of a millisecond's requests. */
   private int refusedOf(int requests) {
     int refused = 0;
     for (int i = 0; i < requests; i++) {
-      refused += door.admits() ? 0 : 1;
+      for (int each = 0; each < IN_A_MILLISECOND; each++) {
+        refused += door.admits() ? 0 : 1;
+      }
       cluster.runFor(ofMillis(1));
     }
-    return refused;
+    return Math.ceilDiv(refused, IN_A_MILLISECOND);
   }
 }

@@ -1,0 +1,35 @@
+# What the redesigns cost the main job
+
+**Problem.** [Against `54a85b3e`](checking-the-redesigns.md#what-the-main-job-lost), the bystanders' worst second after a death had gone from 285 to 950 ms, a post in calm took 15% more CPU, and a recovery 6% longer.
+
+## Each suspect alone
+
+`node-death` for 19 s on 24 quiet cores, one run each. The two runs without the read failed their audits, as a user then ignores its notes. They only show a ceiling.
+
+| | the recovery's four seconds: bystanders' p99, ms | bystanders refused | recovery, s |
+| --- | --- | --- | --- |
+| `54a85b3e` | 259, 264, 385, 76 | 0 | 6.1 |
+| After the redesigns | 514, 414, 477, 578 | 611 | 6.7 |
+| A reader's deadline of 4.5 s | 432, 569, 1,024, 1,196 | 2,608 | 6.0 |
+| No door and no pace | 430, 401, 483, 57 | 0 | 6.2 |
+| No read of notes at a user's start | 365, 272, 676, 10 | 464 | 6.1 |
+| Neither | 377, 266, 379, 9 | 0 | 6.1 |
+
+So the door makes the worst seconds ([L211](bugs/L211-the-door-refuses-bystanders-in-a-recovery.md)), the notes add about 100 ms, and the deadline is innocent.
+
+## Telling a recovery from an overload
+
+| Option | |
+| --- | --- |
+| Never refuse below the usual rate | Not built. Retries for the dead node's rooms make the rate four times the usual, as a surge does |
+| A long patience for 10 s after a death | Not built. It misses drains, heals and noisy hosts |
+| Close only after half a second | Not built. At three times the capacity that is 1.5 s of backlog |
+| Late means 40 ms with 2,048 requests behind the probe, or else 500 ms | Through sockets a surge went unrefused for 3 s, and the p99 was 1.7 s |
+| **The same with 1,024** | A node at its capacity has that many in 12 ms, or in 130 through sockets |
+
+## Whom the notes held up
+
+**Wrong guess: the reads fill the live lane.** The ledgers showed that posts with a cached route were as quick as before. Only a node's first post to each room was slower, by about twice, and that is a fifth of all posts. It waits for a look-up.
+A count of the names' tasks then showed 4,000 users becoming ready in half a second, each as a *live* task, while live tasks waited 26 to 103 ms on average. A resource that nothing live waits for now becomes ready in recovery's queue.
+
+The profile also showed an older stall: a sender woke the names' thread while it held the lobby's lock, and that thread at once wanted the lock. It no longer takes it. By itself that showed no gain, in one run.
