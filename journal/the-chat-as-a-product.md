@@ -51,9 +51,15 @@ And a token function can return another user's token after a new login, so the c
 ## Checks
 
 - Only members list a room now. `UnsavedUserTest` has a guest list one, and so has the outside checker of the chat, whose rule `members` then failed with no list of one room (seed 2601).
-  Both now run with a hook that makes lists public, and their assertions are unchanged.
+  Both now run with a hook that makes lists public, and their assertions are unchanged. That seed then passed, with 119,618 deliveries.
 - W47's test has moved from the browser to the client's own tests, with the same order of requests and the same limit.
 - A separate model review used the release's archive and the packed client on five nodes, with a mock provider. Of 1,675 posts through a kill, a pause of 8 s and a rotation of keys, none was missing or came twice.
   It found [W261](bugs/W261-mistakes-are-ignored-or-misnamed.md), and that the changes to `ProtocolTest` and `RawClient` are as strict.
 
 ## Timings
+
+[The table](../docs/performance.md#the-chats-interfaces) is from one run on 8 cores. Its medians: a sign-in 3.2 to 4.6 ms, a post through the API to another node's client 4.2 ms and a large one 4.5, a signal 0.9, an added member 12.3.
+32 callers made 6,154 small posts a second, and 2,645 large ones. Whether the caller or the server set that limit was not found out.
+An earlier run on 2 shared cores had medians of up to twice those, and 2,464 small posts a second; it was stopped before its last row.
+
+The main job was not timed again. A post without data has one more field, which is null.

@@ -89,6 +89,7 @@ final class NodeProcess {
     }
     Portrait own = report.portrait();
     var kinds = new ArrayList<>(own.kinds());
+    kinds.removeIf(it -> it.kind().equals("signals"));
     kinds.replaceAll(
         it -> it.kind().equals("room") ? it : new Portrait.Kind(it.kind(), it.count(), List.of()));
     kinds.add(new Portrait.Kind("session", report.sessions(), List.of()));
