@@ -35,6 +35,7 @@ final class Departure implements Phase {
   private final Consumer<Boolean> then;
   private @Nullable NodeId heir;
   private @Nullable NameRelease release;
+  private boolean insists;
   private boolean releasing;
   private boolean over;
 
@@ -51,6 +52,14 @@ final class Departure implements Phase {
   /** Whether the process is to run again on another node. */
   boolean isMove() {
     return heir != null || ending == Ending.CLOSING;
+  }
+
+  /**
+   * Has the name reserved for the heir, by a {@link HandOver}, even if no sender waits. Otherwise
+   * it is vacant for a moment, and whoever looks it up then may start the process on another node.
+   */
+  void insistOnTheHeir() {
+    insists = true;
   }
 
   Shutdown shutdown() {
@@ -119,6 +128,10 @@ final class Departure implements Phase {
   private void release() {
     if (over) {
       return;
+    }
+    if (insists && heir != null) {
+      insists = false; // The heir may refuse.
+      keeper.successions.handOver(ward, heir);
     }
     if (ward.succession instanceof Succession succession) {
       makeWayFor(succession);

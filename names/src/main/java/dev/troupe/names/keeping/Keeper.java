@@ -346,7 +346,7 @@ public final class Keeper {
     } else if (!ward.mayMove()) {
       asker.reply(Plain.UNSURE);
     } else {
-      ward.moveTo(heir, () -> {}, moved -> asker.reply(moved ? Plain.YES : Plain.UNSURE));
+      ward.moveExactlyTo(heir, moved -> asker.reply(moved ? Plain.YES : Plain.UNSURE));
     }
   }
 

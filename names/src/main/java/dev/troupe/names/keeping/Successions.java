@@ -65,6 +65,16 @@ final class Successions {
     }
   }
 
+  /** Has the heir make the ward's successor, unless it has one. */
+  void handOver(Ward ward, NodeId heir) {
+    if (needsSuccessor(ward)) {
+      var handOver = new HandOver(ward, heir);
+      ward.succession = handOver;
+      open++;
+      handOver.begin(() -> open--);
+    }
+  }
+
   /** Answers {@link Question.Expect}. A node that has the name, or is claiming it, is no heir. */
   void onExpect(Asker origin, String name, @Nullable Kind kind) {
     if (kind == null || keeper.isDraining() || keeper.directory.get(name) != null) {
@@ -155,10 +165,7 @@ final class Successions {
     }
     if (ward.phase instanceof Departure departure
         && departure.chooseHeir() instanceof NodeId heir) {
-      var handOver = new HandOver(ward, heir);
-      ward.succession = handOver;
-      open++;
-      handOver.begin(() -> open--);
+      handOver(ward, heir);
     } else if (!keeper.isClosing()) {
       makeSuccessor(ward);
       limitStopHook(ward);

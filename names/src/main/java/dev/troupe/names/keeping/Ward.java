@@ -243,6 +243,13 @@ final class Ward extends KeptName {
     depart(departure, kind.options.stopTimeout(), whenWaiting);
   }
 
+  /** Like {@link #moveTo}, for a running process that is wanted on that very node. */
+  void moveExactlyTo(NodeId heir, Consumer<Boolean> then) {
+    var departure = new Departure(this, heir, Ending.RETIREMENT, Kept.MOVED, then);
+    departure.insistOnTheHeir();
+    depart(departure, kind.options.stopTimeout(), () -> {});
+  }
+
   /** Like {@link #moveTo}, for a running process that may as well stay if it cannot finish. */
   void moveIfAble(NodeId heir, Runnable whenWaiting, Consumer<Boolean> then) {
     var departure = new Departure(this, heir, Ending.RETIREMENT, Kept.MOVED, then);

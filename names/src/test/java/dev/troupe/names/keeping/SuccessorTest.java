@@ -68,6 +68,26 @@ class SuccessorTest {
     assertThatAllGoTo(successor, "n1", "n2");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLookUpDoesNotDivertAMove(boolean withResource) {
+    firstHook = Duration.ZERO;
+    hasResource = withResource;
+    start();
+
+    for (int move = 0; move < 40; move++) {
+      String target = "n" + (2 + move % 3);
+      cluster()
+          .run(
+              SENDER,
+              _ -> room().moveTo(target).thenAccept(moved -> room().send(target + " " + moved)));
+      runFor(ofMillis(300));
+
+      assertThat(handled).hasSize(move + 1).endsWith(target + " true");
+      assertThat(starts).hasSize(move + 2).endsWith(target);
+    }
+  }
+
   /** In the last two cases, the sender has the old activation cached. */
   @ParameterizedTest
   @CsvSource({"crash, 1", "stop, 1", "crash, 0", "stop, 0"})
