@@ -6,6 +6,7 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.SimulatedProcesses;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +30,10 @@ public final class History {
   /** How long a dead holder may still matter to a watch or a message. */
   private static final long REMEMBERED = 2 * DeliveryCheck.FATE_WITHIN;
 
+  private record Address(NodeId node, long number) {}
+
+  private record Seen(SimulatedNode node, long at) {}
+
   final Simulation simulation;
   final World world;
   final DeliveryCheck deliveries;
@@ -40,6 +45,7 @@ public final class History {
   private final List<Participant> living = new ArrayList<>();
   private final Map<String, List<Participant>> holders = new HashMap<>();
   private final Map<String, List<Participant>> claimants = new HashMap<>();
+  private final Map<Address, Seen> lastSeen = new HashMap<>();
 
   /** A history for one simulation, which it looks at from now on. */
   public History(Simulation simulation, World world) {
@@ -155,16 +161,20 @@ public final class History {
     open.add(claimant);
   }
 
-  /** Whether a process is alive, and in touch with that node. */
-  boolean isInReach(Pid<?> pid, SimulatedNode from) {
-    for (SimulatedNode node : simulation.nodes()) {
-      if (node.id().equals(pid.node()) && !node.isPaused()) {
-        var processes = node.part(SimulatedProcesses.class);
-        return simulation.network().connectedAt(from.machine(), node.machine()) >= simulation.now()
-            && processes.engine().isAlive(processes.remote().pidOf(node.id(), pid.number()));
-      }
+  /** When a process was last alive, and in touch with that node. It may never have started. */
+  long lastInReach(Pid<?> pid, SimulatedNode from) {
+    return lastSeen.get(new Address(pid.node(), pid.number())) instanceof Seen(var node, long at)
+        ? Math.min(at, simulation.network().connectedAt(from.machine(), node.machine()))
+        : 0;
+  }
+
+  private void noteWhoLives(SimulatedNode node) {
+    if (!node.isPaused()) {
+      var seen = new Seen(node, simulation.now());
+      node.part(SimulatedProcesses.class)
+          .engine()
+          .forEachProcess(it -> lastSeen.put(new Address(node.id(), it.pid().number()), seen));
     }
-    return false;
   }
 
   /** Mail waits for slow code, and a successor's for as long as the run before it works. */
@@ -184,6 +194,7 @@ public final class History {
     living.forEach(this::noteWaking);
     living.removeIf(process -> !process.isAlive());
     living.forEach(process -> process.aliveAt = Math.max(process.aliveAt, process.node.awakeAt()));
+    simulation.nodes().forEach(this::noteWhoLives);
     living.forEach(this::noteHoldup);
     living.forEach(signals::look);
     deliveries.look();

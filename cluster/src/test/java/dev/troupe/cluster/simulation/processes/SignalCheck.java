@@ -106,9 +106,11 @@ final class SignalCheck {
         && history.claimant(name, watch.successor) instanceof Participant holder) {
       excuseWhileInReach(watch, holder);
     }
-    if (history.isInReach(watch.successor, node)) {
-      watch.successorSeenAt = now;
-      watch.excusedAt = watch.mayBeOnSuccessor ? now : watch.excusedAt;
+    // It may have ended while the answer that names it was on its way.
+    long inReachAt = history.lastInReach(watch.successor, node);
+    watch.successorSeenAt = Math.max(watch.successorSeenAt, inReachAt);
+    if (watch.mayBeOnSuccessor) {
+      watch.excusedAt = Math.max(watch.excusedAt, inReachAt);
     }
     check(
         watch.kind == Watch.Kind.CALL
