@@ -84,7 +84,7 @@ A later model review compared `ChatCheck` and `Judgement` with `54a85b3e`. Both 
 These ran while [the pace of drains](pacing-a-drain.md) was changed, and before the taking back of a share was deleted.
 
 - **Fresh seeds: 6,599 passed and one failed.** They were 1,300 of `node`, 1,000 of `stranded`, 700 each of `names`, `resources`, `entity-writes` and `two-writers`, and 300 each of `keeping`, `stack`, `resources-stack`, `tokens` and `topics`. The last 3,100 had the new pace and N230's fix.
-- **The failure is untraced.** In `node`, seed 50205021, with nine nodes and 14% of packets lost, a monitor of a name had not fired 5 s after it was made. Whether the system or the check is wrong is not known, nor whether those changes caused it.
+- **The failure was a mistake of the check**, which is [N291](bugs/N291-the-simulator-misses-a-successor.md).
 - **The outside checker**, unchanged, passed at its full load (seed 50301, 1,536,399 cases), at its light one (50302, 976,601) and with planned faults only (50304, 2,466,062).
 - **Planted bugs.** The simulator caught 93 of 95. `skipped-stop-hook` and `topic-leaves-before-copy` survived their 40 and 80 seeds, and were caught two commits later at seeds 13 and 64. They now have 600, and stop at the first catch.
 - **A call through repeated cuts** had its outcome after 14.0, 15.0 and 12.5 s, so the 15 s have no margin. Each is 3 s after the last cut began. By reading, the call is in a live holder's mailbox by then, and only the end of the stream can fail it.

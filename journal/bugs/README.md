@@ -206,6 +206,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N134](N134-one-callback-holds-up-all-others.md). One callback's send by a registered name holds up all other callbacks
 - [N135](N135-a-sender-is-held-back-for-a-name-that-nobody-can-answer.md). A sender is held back for ever where no node could answer
 - [N230](N230-a-cut-off-successor-waits-two-leases.md). A successor beyond a cut waits for two leases
+- [N290](N290-a-look-up-diverts-a-move.md). A look-up sends a process to another node than `moveTo` has named
+- [N291](N291-the-simulator-misses-a-successor.md). The simulator calls a monitor late that has found a successor just after its end
 - [N89](N89-calls-by-name-starve-beside-a-bulk-sender.md). Calls by names that are not cached time out beside a bulk sender
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error
 
