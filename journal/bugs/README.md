@@ -208,6 +208,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N230](N230-a-cut-off-successor-waits-two-leases.md). A successor beyond a cut waits for two leases
 - [N290](N290-a-look-up-diverts-a-move.md). A look-up sends a process to another node than `moveTo` has named
 - [N291](N291-the-simulator-misses-a-successor.md). The simulator calls a monitor late that has found a successor just after its end
+- [N292](N292-senders-wait-for-a-stalled-heir.md). Senders wait for an heir that has stalled, and a last message is dropped
 - [N89](N89-calls-by-name-starve-beside-a-bulk-sender.md). Calls by names that are not cached time out beside a bulk sender
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error
 

@@ -66,7 +66,8 @@ public interface Kept<M> extends Named<M> {
 
   /**
    * Hands the process to the node of that name, as a drain would. That is no restart. Like a {@link
-   * Placement} it is a wish: if that node fails or is slow just then, the process starts on another.
+   * Placement} it is a wish: if that node fails or is slow just then, the process starts on
+   * another.
    *
    * @return true once it has left for that node, or if it is there; false if it is not running, or
    *     that node is out of reach, draining or has not declared the kind. Fails with {@link

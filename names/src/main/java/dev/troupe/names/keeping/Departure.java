@@ -129,7 +129,7 @@ final class Departure implements Phase {
     if (over) {
       return;
     }
-    if (insists && heir != null) {
+    if (insists && heir != null && keeper.market.hosts(heir, ward.kind.name)) {
       insists = false; // The heir may refuse.
       keeper.successions.handOver(ward, heir);
     }

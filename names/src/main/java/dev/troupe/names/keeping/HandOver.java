@@ -1,6 +1,7 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.names.site.Asker;
+import dev.troupe.names.site.Timeouts;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question;
@@ -37,11 +38,11 @@ final class HandOver implements Succession {
         new Question.Expect(ward.name()),
         _ -> {
           if (ward.succession == this) { // The heir has refused, or is lost.
-            ward.keeper.successions.abandon(ward, Reason.NO_CONNECTION);
-            whenSettled.run();
+            callOff();
           }
           then.run();
         });
+    watchTheHeir();
   }
 
   boolean isReady() {
@@ -77,6 +78,23 @@ final class HandOver implements Succession {
   @Override
   public void abandon(Reason reason) {
     tellHeir(Plain.NO);
+  }
+
+  /** Senders wait until the heir is ready, so it must stay a host that would be chosen. */
+  private void watchTheHeir() {
+    if (ward.succession != this || isReady()) {
+      return;
+    }
+    if (ward.keeper.market.hosts(heir, ward.kind.name)) {
+      ward.keeper.site.afterAbout(Timeouts.SUCCESSOR.toNanos(), this::watchTheHeir);
+    } else {
+      callOff();
+    }
+  }
+
+  private void callOff() {
+    ward.keeper.successions.abandon(ward, Reason.NO_CONNECTION);
+    whenSettled.run();
   }
 
   private void tellHeir(Plain answer) {

@@ -98,6 +98,16 @@ class GoodbyeToAMovingRoomTest {
     assertThat(heard).containsSubsequence("join", "leave", "join");
   }
 
+  /** N292. The heir has been silent too briefly to be passed over when the goodbye comes. */
+  @Test
+  void theGoodbyeDoesNotWaitForAnHeirThatHasStalled() {
+    beginMoves(400, 20_000);
+    cluster.machine(3).node().holdUp(NamesProtocol.NAME, ofMillis(9000));
+    cluster.simulation().runFor(ofSeconds(30));
+
+    assertThat(heard).containsSubsequence("join", "leave", "join");
+  }
+
   /**
    * N101. The room dies at some moment while the monitor's node is asking for it. A monitor that
    * finds the successor fires in the next move.
