@@ -11,7 +11,8 @@ The simulator had all of that, but lay among our tests and spoke of internal par
 | Which random faults? | The 15 that need no operator and lose no disk | Lost disks and replaced machines, after which an application's check may rightly fail |
 
 **The example** replies before its save is acknowledged. Seeds 1 to 8 passed, and seed 9 gave a number twice after 9 virtual seconds. With the reply after the save, 500 seeds of 30 s passed, in 116 s on one busy core.
-The test that expects the race may use 300 seeds, since any change to a protocol draws other runs.
+The test that expects the race may use 2,000 seeds, since any change to a protocol draws other runs: a separate model review's copy of the counter first failed at seed 80.
+`TestClusterTest` passed with 60 other seeds for each test.
 
 **Timings**, on two shared cores after warming up, in two runs:
 

@@ -16,6 +16,8 @@ Options that have no figure below were judged by reading, and not built.
 
 A token that cannot be judged closes with 1013 and not 4001, since a client with a fixed token gives up after 4001.
 
+The cache was tried once for 330 s, with a check every 0.2 s; no test waits that long. A withdrawn key was refused after 242 s. With a provider that was down or hung, none was refused, and the slowest check took 17 ms.
+
 ## Signals
 
 | Option | Outcome |

@@ -40,10 +40,10 @@ class InvoiceNumbersTest {
 
   @Test
   void aReplyBeforeTheSaveGivesANumberTwiceAndDoesSoAgainInAReplay() {
-    Throwable found = catchThrowable(() -> check(300, HastyCounter::new));
+    Throwable found = catchThrowable(() -> check(2000, HastyCounter::new));
 
     assertThat(found).hasMessageContainingAll("is given twice", "-Dtroupe.seed=");
-    assertThatThrownBy(() -> check(300, HastyCounter::new)).hasMessage(found.getMessage());
+    assertThatThrownBy(() -> check(2000, HastyCounter::new)).hasMessage(found.getMessage());
   }
 
   @Test
