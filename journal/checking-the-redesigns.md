@@ -26,7 +26,7 @@ The tests held 322 core-minutes, of which 19 went to the two that hung. So the s
 ## What the main job lost
 
 Against `54a85b3e`, a post in calm costs 15% more CPU, and the bystanders' worst second after a death is three times as long. [The figures](notes-of-the-chats-users.md) are of three runs each, in turn.
-The causes are not proven. By reading, the suspects are these:
+They were [measured later](what-the-redesigns-cost.md). By reading, the suspects were these:
 
 - **The worst second.** A recovery trips the door, so bystanders are refused and wait out `retry_after_ms`, while their delay counts from when the post was due. Each starting user also reads its notes in the lane of live traffic.
 - **The time to recover.** A reader is now suspended after 2 s instead of 4 to 8, and the audit counts each return. On three cores `small/node-death` went from 5.8 to 7.9 s between `725b4646` and `43baff90`, which has the door and not the notes.

@@ -2,7 +2,7 @@
 
 **Problem.** [L15](bugs/L15-overload-collapses-the-chat.md): a storm of retries. A prototype's door alone needed over 18 s to get over a surge of 5 s.
 
-Unless said otherwise, three nodes of 4 cores were offered 2.1 million messages a second each, three times their capacity. Each figure is from one run, beside other runs. [The final ones](../docs/benchmark.md#overload) are from three.
+Unless said otherwise, three nodes of 4 cores were offered 2.1 million messages a second each, three times their capacity. Each figure is from one run, beside other runs. [The manual](../docs/benchmark.md#overload) has the latest.
 
 ## Each step
 
@@ -45,15 +45,34 @@ The compiler's low priority matters too. At the usual one a cold start ended aft
 
 The target was then raised to 5 ms, for the same reason as the door's. That room was not run again.
 
+## Three runs of the first door
+
+| workload | carried, a node a second | p99 of accepted posts | calm after | audit |
+| --- | --- | --- | --- | --- |
+| `shapes/overload` | 977,000; 1,001,000; 1,075,000 | 74; 74; 72 ms | 1; 6; 1 s | passed |
+| `shapes/overload-ignored` | 707,000; 712,000; 807,000 | 100; 101; 93 ms | over 15; 14; 14 s | failed |
+| `sockets/overload` | 45,000; 43,000; 51,000 | 438; 3,277; 360 ms | 1; 1; 1 s | passed |
+
+## New requests go first
+
+Clients that ignored `retry_after_ms` kept a node refusing for 14 s or more after a surge, which failed the audit. The surge's posts came back for their 10 s, new posts lost the same lottery meanwhile, and those came back in turn.
+
+| Option | |
+| --- | --- |
+| Refuse a post until its time has come | Not built. It refuses while cores are idle |
+| Have clients mark their retries | Not built. These clients would not |
+| **A Bloom filter of refused posts, whose window is an eighth of that for new ones** | The audit passed, in one run. It carried 738,000 at a p99 of 139 ms, against 93 to 101 before |
+
 ## What is left
 
-- Clients that ignore `retry_after_ms` keep a node refusing for 14 s or more after a surge, which fails the audit.
 - Through sockets one run in three had a p99 of 3.3 s. The door does not see what waits in the clients' sockets or on the gateway's loops. It was not traced.
+  In a later run the p99 rose to 1.4 s before the door closed, and was 270 to 550 ms from ten seconds into the surge.
 - `shapes/every-fault-in-a-surge` passed on eight cores and failed twice on five. Once leases were lost at its very end, and rooms were not live again in time. Once nine clients of a killed node got two or so posts again. That was [L210](bugs/L210-a-client-goes-back-to-an-earlier-nodes-positions.md).
 - One run of `bot-feed` in five had three posts twice, around its kill. That was [T210](bugs/T210-an-eviction-forgets-a-key.md).
 - "A gap to a new epoch has no lost epoch behind it" came only with less than a core a node, and each time beside nodes that lost each other with no fault. So those epochs had probably ended with a lease. The audit counts only planned events.
+- On four cores `shapes/every-fault-in-a-surge` failed twice more, with 82 and 507 late signals. Nothing was lost or repeated.
 - `dense-death` was not run again.
-- A death has become slower since these changes came in among others: `small/node-death` on three cores recovers in about 8 s instead of 5.8. We suspect that the door sheds during a recovery, and that the new suspensions count in its time. Neither was tested alone.
+- [A death had become slower](what-the-redesigns-cost.md), in part because the door shed during a recovery.
 
 **Review.** A separate model review, by reading, found that one quickest round trip for all peers made an idle node shed for good once its only near peer had gone. Each peer now has its own.
 A peer that first answers under overload has that queue taken for its distance, until it answers sooner.

@@ -33,3 +33,23 @@ So the door makes the worst seconds ([L211](bugs/L211-the-door-refuses-bystander
 A count of the names' tasks then showed 4,000 users becoming ready in half a second, each as a *live* task, while live tasks waited 26 to 103 ms on average. A resource that nothing live waits for now becomes ready in recovery's queue.
 
 The profile also showed an older stall: a sender woke the names' thread while it held the lobby's lock, and that thread at once wanted the lock. It no longer takes it. By itself that showed no gain, in one run.
+
+## Afterwards
+
+On quiet cores, with a crowd of 2,048. The calm runs were side by side, and then swapped their cores.
+
+| | `54a85b3e` | With these changes |
+| --- | --- | --- |
+| `node-death`: bystanders' worst second, ms | 385, 317 | 541, 399 |
+| Its bystanders refused | 0, 0 | 0, 0 |
+| Its recovery, s | 6.1, 5.7 | 6.2, 6.3 |
+| Its cores a node before the kill | 1.23, 1.17 | 1.34, 1.36 |
+| `steady` at 500,000: µs of CPU for a post | 46.8, 51.9 | 45.3, 53.1 |
+| Its heap for a process, bytes | 1,547, 1,531 | 1,617, 1,617 |
+
+**The 15% in calm was mostly the host's drift:** one tree differs by that much between runs, and side by side the two are level. Smaller clusters on the same cores at once gave +4.6% before these changes and +1.8% after.
+A profile has 0.5% for the look at a pause in each turn, 0.4% for the benchmark's retries and 0.35% for a topic's pace. The outbox does not show.
+Of the heap, about 45 bytes are [keys](bugs/T210-an-eviction-forgets-a-key.md) and [left rooms](bugs/L212-the-benchmarks-clients-forget-rooms-that-they-left.md).
+
+**Not undone:** what the notes cost. Without them `node-death` took 1.17 cores before the kill, twice, so its 20 changes a second cost about 0.15 cores in saves.
+The next step for bystanders is to keep their look-ups out of the conversation that carries a recovery's claims, or to learn a route from the node's relay.
