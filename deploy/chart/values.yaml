@@ -6,11 +6,21 @@ image: ""
 imagePullSecrets: []
 
 # What a node runs. Its settings are in the file that TROUPE_CONFIG names, and in the environment.
-command: [tidewire, serve, $(TROUPE_CONFIG), --listen, "0.0.0.0:8080", --secret, /etc/troupe/secrets/tidewire.secret]
+command:
+  - tidewire
+  - serve
+  - $(TROUPE_CONFIG)
+  - --listen=0.0.0.0:8080
+  - --secret=/etc/troupe/secrets/tidewire.secret
+  - --api=0.0.0.0:8181
+  - --api-key=/etc/troupe/secrets/tidewire.api-key
 
 # Where that serves its clients, and says whether it is ready for them.
 port: 8080
 readyPath: /ready
+
+# A second port of the Service, for your own servers; 0 for none.
+apiPort: 8181
 
 # More settings of the nodes, such as retention-s: 120.
 settings: {}
@@ -26,7 +36,7 @@ storage:
   size: 20Gi
   className: ""
 
-# A Secret with ca.crt, tls.crt, tls.key, admin.token, metrics.token and, for the chat, tidewire.secret.
+# A Secret with ca.crt, tls.crt, tls.key, admin.token, metrics.token and, for the chat, tidewire.secret and tidewire.api-key.
 # If this is empty the chart makes one. A tool that only renders the chart, as Argo CD does, would make it anew each time.
 existingSecret: ""
 

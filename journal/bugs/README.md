@@ -24,6 +24,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [R18](R18-a-crowds-signals-are-late.md). The signals of a quarter of a million watchers are late
 
 **Ordinary deployments**
+- [C276](C276-equal-protobuf-messages-are-different-elements.md). Equal protobuf messages are different elements
 - [R270](R270-handlers-get-the-wrong-class-loader.md). Handlers get the wrong class loader
 - [D271](D271-a-store-that-can-never-open-passes-for-a-failing-disk.md). A store that can never open passes for a failing disk
 - [D272](D272-renewed-certificates-are-never-read.md). Renewed certificates are never read

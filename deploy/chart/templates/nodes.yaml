@@ -56,6 +56,9 @@ spec:
             {{- with .Values.env }}{{ toYaml . | nindent 12 }}{{ end }}
           ports:
             - {name: clients, containerPort: {{ .Values.port }}}
+            {{- with .Values.apiPort }}
+            - {name: api, containerPort: {{ . }}}
+            {{- end }}
             - {name: nodes, containerPort: 7400}
             - {name: admin, containerPort: 7500}
           # A node may convert its data folder before it answers.

@@ -12,7 +12,7 @@ data:
   ca.crt: {{ b64enc $authority.Cert }}
   tls.crt: {{ b64enc $node.Cert }}
   tls.key: {{ b64enc $node.Key }}
-  {{- range list "admin.token" "metrics.token" "tidewire.secret" }}
+  {{- range list "admin.token" "metrics.token" "tidewire.secret" "tidewire.api-key" }}
   {{ . }}: {{ randAlphaNum 48 | b64enc }}
   {{- end }}
   {{- end }}

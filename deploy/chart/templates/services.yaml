@@ -6,6 +6,9 @@ spec:
   selector: {{- include "troupe.selector" . | nindent 4 }}
   ports:
     - {name: clients, port: {{ .Values.port }}, targetPort: clients}
+    {{- with .Values.apiPort }}
+    - {name: api, port: {{ . }}, targetPort: api}
+    {{- end }}
 ---
 apiVersion: v1
 kind: Service

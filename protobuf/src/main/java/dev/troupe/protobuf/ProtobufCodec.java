@@ -52,11 +52,16 @@ public final class ProtobufCodec<T extends Message> implements MessageCodec<T> {
 
   @Override
   public Bytes encode(T value) throws IOException {
+    byte[] bytes = serialize(value);
+    return Bytes.copyOf(NotANumbers.mayBeIn(bytes) ? serialize(NotANumbers.unified(value)) : bytes);
+  }
+
+  private static byte[] serialize(Message value) throws IOException {
     byte[] bytes = new byte[value.getSerializedSize()];
     CodedOutputStream out = CodedOutputStream.newInstance(bytes);
     out.useDeterministicSerialization(); // Sorts the entries of maps.
     value.writeTo(out);
-    return Bytes.copyOf(bytes);
+    return bytes;
   }
 
   @Override

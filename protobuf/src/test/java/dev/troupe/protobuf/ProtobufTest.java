@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Empty;
+import com.google.protobuf.FloatValue;
 import com.google.protobuf.ListValue;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.Struct;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -129,6 +131,29 @@ class ProtobufTest {
     assertThat(codec.decode(codec.encode(newer), Empty.class))
         .isEqualTo(newer)
         .isNotEqualTo(Empty.getDefaultInstance());
+  }
+
+  /** C276. */
+  @Test
+  void everyNanGivesTheSameBytes() {
+    Function<Double, Struct> holding =
+        number ->
+            struct("a").toBuilder()
+                .putFields(
+                    "n",
+                    Value.newBuilder()
+                        .setListValue(
+                            ListValue.newBuilder()
+                                .addValues(Value.newBuilder().setNumberValue(number)))
+                        .build())
+                .build();
+    Struct odd = holding.apply(Double.longBitsToDouble(0xfff8_0000_0000_0001L));
+    codec.register(FloatValue.class);
+
+    assertThat(codec.encode(odd)).isEqualTo(codec.encode(holding.apply(Double.NaN)));
+    assertThat(codec.decode(codec.encode(odd), Struct.class)).isEqualTo(odd);
+    assertThat(codec.encode(FloatValue.of(Float.intBitsToFloat(0xffc0_0001))))
+        .isEqualTo(codec.encode(FloatValue.of(Float.NaN)));
   }
 
   @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +35,8 @@ class ChatCheck {
   private long lastStep = System.nanoTime();
 
   @Test
-  void itIsFoundedScaledAndGivenANewVolumeWithNoOperatorAndKeepsEveryMembership() throws Exception {
+  void itIsFoundedScaledAndGivenANewVolumeWithNoOperatorAndKeepsEveryMembershipAndPost()
+      throws Exception {
     var release = new Release(folder);
     try (var chat = new Installation(release)) {
       assertThatThrownBy(() -> chat.install("{}")).hasMessageContaining("Set 'image'");
@@ -86,6 +89,14 @@ class ChatCheck {
         joined.add(step);
         send(socket, Map.of("type", "post", "id", 2, "room", step, "text", "hello"));
         assertThat(inbox.next("post").path("text").asString()).isEqualTo("hello");
+        for (String room : joined) {
+          var history =
+              HttpRequest.newBuilder(chat.pod(1).uri("http", "api", "/v1/rooms/" + room + "/posts"))
+                  .header("Authorization", "Bearer " + chat.secret("tidewire.api-key"));
+          assertThat(http.send(history.build(), HttpResponse.BodyHandlers.ofString()).body())
+              .as(room)
+              .containsOnlyOnce("hello");
+        }
       } finally {
         socket.abort();
       }
