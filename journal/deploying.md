@@ -38,7 +38,14 @@ Only the last was built. The Job that founds the cluster is no Helm hook, since 
 In the first, four wallets were started again because their seats had not answered in time.
 
 `ChatCheck` ran on 8 cores. `troupe status` said that all is well 18 s after the start of the check, 8 s after a volume was replaced, 17 s after a scale from 6 to 4, 8 s after one to 5, and 13 s after one to zero and back. That cluster held next to no data.
+It passed again without root on two cores, by then also with each step's post in the history.
 `bin/release` takes 2 minutes on two cores with all downloads. The archive has 116 MiB.
 
 The stand-in for Kubernetes could have shared our own mistakes. So the chart was also [installed](../experiments/chart-control-plane/run) into a real API server of 1.34.3 with its controllers, but no kubelet.
 All seven pods were admitted as `restricted`, the Secret outlived an upgrade, and the stop hook decided rightly for three pods at each of 5, 4 and 0 replicas.
+Prometheus 2.34 evaluated all 14 alert rules against a running node, and each of the dashboard's 12 queries gave a series. No alert was made to fire.
+
+## Review
+
+A separate model review used the release from its manual alone: a Boot 4.2 project with seven odd types of beans, the archive without root, and 18 Kotlin values. It tried neither Boot 3.5 nor Helm, and only skimmed the changed tests.
+It found [C276](bugs/C276-equal-protobuf-messages-are-different-elements.md), that the chart lacked the chat's server API, and that the archive's manual links to files outside it. The first two are mended.
