@@ -8,6 +8,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -21,8 +22,12 @@ final class BulkFamilies {
   private static final long MIB = 1 << 20;
   private static final long BETWEEN_RECLAIMS = Duration.ofSeconds(20).toNanos();
 
+  /** RocksDB's default for how long a file may stay above the last level. */
+  private static final Duration USUAL_TTL = Duration.ofDays(30);
+
   private final byte shortLived;
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+  private boolean isReclaiming;
   private long nextReclaim = System.nanoTime();
 
   /** {@code shortLived} is the first byte of their keys. */
@@ -63,15 +68,20 @@ final class BulkFamilies {
     return handles.get(key.length > 0 && key[0] == shortLived ? 1 : 0);
   }
 
-  /** Has the room of deleted values freed soon. Otherwise only further writes lead to that. */
-  void reclaim(RocksDB database) throws RocksDBException {
-    if (System.nanoTime() - nextReclaim >= 0) {
+  /**
+   * While room is short, it has deletions compacted down to the values that they delete. Otherwise
+   * only further writes lead to that, and those are being refused.
+   */
+  void reclaimIf(boolean isShort, RocksDB database) throws RocksDBException {
+    if ((isShort || isReclaiming) && System.nanoTime() - nextReclaim >= 0) {
       nextReclaim = System.nanoTime() + BETWEEN_RECLAIMS;
+      isReclaiming = isShort;
+      long seconds = isShort ? 1 : USUAL_TTL.toSeconds();
+      for (ColumnFamilyHandle family : handles) {
+        database.setOptions(family, MutableColumnFamilyOptions.builder().setTtl(seconds).build());
+      }
       try (var options = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
         database.flush(options, handles);
-      }
-      for (ColumnFamilyHandle family : handles) {
-        database.suggestCompactRange(family);
       }
     }
   }

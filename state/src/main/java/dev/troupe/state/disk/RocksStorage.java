@@ -319,18 +319,22 @@ public final class RocksStorage implements Storage, Table {
 
   /** Compactions need room, and so does what else is on the disk. */
   @Override
-  public synchronized boolean isNearlyFull() {
+  public boolean isNearlyFull() {
     long size = directory.toFile().getTotalSpace();
     long reserve = Math.clamp(size / 50, Math.min(size / 4, 512 * MIB), 4096 * MIB);
     boolean isNearlyFull = directory.toFile().getUsableSpace() < reserve;
-    if (isNearlyFull && bulk != null && database != null) {
+    reclaimIf(isNearlyFull);
+    return isNearlyFull;
+  }
+
+  synchronized void reclaimIf(boolean isShort) {
+    if (bulk != null && database != null) {
       try {
-        bulk.reclaim(database);
+        bulk.reclaimIf(isShort, database);
       } catch (RocksDBException failure) {
         throw failed("compact", failure);
       }
     }
-    return isNearlyFull;
   }
 
   /** A node with a larger heap has more processes, and so more state. */

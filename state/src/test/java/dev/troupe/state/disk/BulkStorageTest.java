@@ -1,0 +1,68 @@
+package dev.troupe.state.disk;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A RocksDB that is laid out for large values. */
+class BulkStorageTest {
+  private static final byte[] LASTING = {'a'};
+  private static final byte[] BRIEF = {'p'};
+
+  private final Path directory;
+  private final RocksStorage storage;
+  private final byte[] large = new byte[4 << 20];
+
+  BulkStorageTest(@TempDir Path folder) {
+    directory = folder.resolve("store");
+    storage = RocksStorage.forBulk(directory, BRIEF[0]);
+    new Random(1).nextBytes(large);
+    storage.open();
+    setBoth(large);
+    storage.open();
+  }
+
+  @AfterEach
+  void close() {
+    storage.close();
+  }
+
+  @Test
+  void bothKindsOfValueOutlastAnOpening() {
+    assertThat(storage.get(LASTING)).isEqualTo(large);
+    assertThat(storage.get(BRIEF)).isEqualTo(large);
+  }
+
+  /** S243. */
+  @Test
+  void whileRoomIsShortDeletionsFreeItWithoutFurtherWrites() {
+    setBoth(null);
+
+    await()
+        .atMost(Duration.ofMinutes(3))
+        .until(
+            () -> {
+              storage.reclaimIf(true);
+              File[] files = requireNonNull(directory.toFile().listFiles());
+              return Arrays.stream(files).mapToLong(File::length).sum() < large.length;
+            });
+  }
+
+  private void setBoth(byte @Nullable [] value) {
+    var changes = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
+    changes.put(LASTING, value);
+    changes.put(BRIEF, value);
+    storage.commit(changes);
+  }
+}
