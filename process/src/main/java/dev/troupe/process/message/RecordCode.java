@@ -1,5 +1,6 @@
 package dev.troupe.process.message;
 
+import dev.troupe.process.NodeId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -56,7 +57,8 @@ public record RecordCode(boolean hasGeneratedEquals, boolean isPlain) {
       new ClassValue<>() {
         @Override
         protected RecordCode computeValue(Class<?> type) {
-          return inspect(type);
+          // Its methods are written out, and do what the compiler's would. Each ticket has one.
+          return type == NodeId.class ? new RecordCode(true, true) : inspect(type);
         }
       };
 

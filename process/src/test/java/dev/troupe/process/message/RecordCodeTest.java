@@ -2,6 +2,7 @@ package dev.troupe.process.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.process.NodeId;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -69,5 +70,10 @@ class RecordCodeTest {
     assertThat(RecordCode.of(Calling.class)).isEqualTo(new RecordCode(true, false));
     assertThat(RecordCode.of(Shown.class)).isEqualTo(new RecordCode(true, false));
     assertThat(RecordCode.of(Compared.class)).isEqualTo(new RecordCode(false, false));
+  }
+
+  @Test
+  void aNodeIdIsPlainAlthoughItsMethodsAreWrittenOut() {
+    assertThat(RecordCode.of(NodeId.class).isPlain()).isTrue();
   }
 }
