@@ -25,6 +25,12 @@ final class Carriers implements AutoCloseable {
   private static final int PATIENCE_TICKS_WITH_EVIDENCE = 100;
   private static final int CALM_TICKS_BEFORE_SHRINKING = 1000;
 
+  /**
+   * While only workers with a seat have carriers, a thread that waits has most likely been given
+   * one that lacks a core. To start threads then would only take more of the cores.
+   */
+  private static final int PATIENCE_TICKS_AMONG_WORKERS = 10 * PATIENCE_TICKS;
+
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   private int added;
@@ -42,8 +48,9 @@ final class Carriers implements AutoCloseable {
    * Called every tick. Returns whether threads are waiting for a carrier in vain.
    *
    * @param detached how many tasks run, or block in foreign code, on threads of their own
+   * @param awake how many workers with a seat run, or are about to
    */
-  boolean adjust(long progress, int detached) {
+  boolean adjust(long progress, int detached, int awake) {
     long waiting = POOL.getQueuedVirtualThreadCount();
     // While any thread gets its turn, the queue drains, and more carriers would only add to the
     // load. This must not get easier to meet as the pool grows, or overload would feed on itself.
@@ -57,7 +64,11 @@ final class Carriers implements AutoCloseable {
       if (idle() == 0 && starvedTicks >= patience + added / 8) {
         resize((int) Math.min(MAX_ADDED, added + Math.min(waiting + SPARE, added)));
       }
-      rouse((int) Math.min(Math.min(waiting, idle()), MAX_ROUSED));
+      if (starvedTicks % PATIENCE_TICKS_AMONG_WORKERS == 0
+          || detached > 0
+          || POOL.getMountedVirtualThreadCount() > awake) {
+        rouse((int) Math.min(Math.min(waiting, idle()), MAX_ROUSED));
+      }
     } else if (calmTicks >= CALM_TICKS_BEFORE_SHRINKING && added > SPARE) {
       calmTicks = 0;
       resize(Math.max(SPARE, added - idle() / 2));

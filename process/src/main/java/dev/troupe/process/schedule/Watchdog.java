@@ -101,7 +101,8 @@ final class Watchdog {
       if (scheduler.unaccounted() > 0) {
         scheduler.slowTasks.startMore();
       }
-      boolean starved = carriers.adjust(scheduler.progress(), scheduler.unaccounted());
+      boolean starved =
+          carriers.adjust(scheduler.progress(), scheduler.unaccounted(), scheduler.awake());
       quietTicks = worked || starved ? 0 : quietTicks + 1;
       if (quietTicks >= QUIET_TICKS_BEFORE_REST) {
         quietTicks = rest() ? 0 : QUIET_TICKS_BEFORE_REST;
