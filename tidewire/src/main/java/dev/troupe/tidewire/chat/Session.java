@@ -189,7 +189,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   @Override
   public void accept(Event<Post> event) throws Exception {
     client.onEvent(event);
-    if (submitter != null && event instanceof Event.Published<Post> read) {
+    if (client.wasEverSlow() && submitter != null && event instanceof Event.Published<Post> read) {
       submitter.onRead(read.message());
     }
   }

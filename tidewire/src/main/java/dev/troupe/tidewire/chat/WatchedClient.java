@@ -36,6 +36,7 @@ final class WatchedClient implements Client {
 
   private long debtForgivenAt;
   private long slowUntil;
+  private boolean wasEverSlow;
 
   WatchedClient(Client client, Chat chat) {
     this.client = client;
@@ -58,6 +59,11 @@ final class WatchedClient implements Client {
   /** Whether its posts may have piled up, here or in the client. */
   boolean wasSlowLately(long now) {
     return countsAsSlowFor(now) > 0;
+  }
+
+  /** If not, none of its posts has been paced. */
+  boolean wasEverSlow() {
+    return wasEverSlow;
   }
 
   /** In nanoseconds. */
@@ -150,6 +156,7 @@ final class WatchedClient implements Client {
       long debt = Math.max(0, debtForgivenAt - now) / 4 + (now - began);
       debtForgivenAt = now + 4 * Math.min(debt, LARGEST_DEBT);
       slowUntil = debt >= DEBT_OF_THE_SLOW ? debtForgivenAt : slowUntil;
+      wasEverSlow |= debt >= DEBT_OF_THE_SLOW;
     }
     return now;
   }

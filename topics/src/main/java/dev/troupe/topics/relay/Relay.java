@@ -450,7 +450,12 @@ final class Relay extends Upstream {
       if (isCurrent(number) && isAttached()) {
         assert entry.position().epoch() == epoch : "an attachment has one epoch";
         offset = entry.position().offset();
-        for (int end = Math.min(size, done + SLICE); done < end; done++) {
+        int end = Math.min(size, done + SLICE);
+        // Each send waits for its cache misses. Here those of all the mailboxes overlap.
+        for (int ahead = done; ahead < end; ahead++) {
+          var _ = subscribers[ahead].process.isCongested();
+        }
+        for (; done < end; done++) {
           subscribers[done].onEntry(entry, delivery);
         }
         delivery.finish();
