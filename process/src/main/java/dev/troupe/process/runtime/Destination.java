@@ -118,9 +118,11 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
   /**
    * Sends without ever blocking. Where {@link #send} would wait for room, this sends nothing and
    * returns false. It may overfill the caller's outbox, so the caller must bound what it has open.
+   *
+   * @param bytes from {@link dev.troupe.process.message.Messages#weigh}, which has checked it
    */
-  public final boolean trySend(M message) {
-    return Turn.ofCaller().trySend(this, message);
+  public final boolean trySend(M message, int bytes) {
+    return Turn.ofCaller().trySend(this, message, bytes);
   }
 
   @Override

@@ -183,18 +183,18 @@ final class Turn {
   <M> void send(Destination<M> target, M message) {
     target.awaitRoom();
     Outbox outbox = outbox(target);
-    deliver(target, message, outbox);
+    deliver(target, message, weigh(message), outbox);
     if (outbox != null) {
       outbox.pace();
     }
     target.pace();
   }
 
-  <M> boolean trySend(Destination<M> target, M message) {
+  <M> boolean trySend(Destination<M> target, M message, int bytes) {
     if (target.holdsCallerBack()) {
       return false;
     }
-    deliver(target, message, outbox(target));
+    deliver(target, message, bytes, outbox(target));
     return true;
   }
 
@@ -206,8 +206,7 @@ final class Turn {
     return isSent;
   }
 
-  private <M> void deliver(Destination<M> target, M message, @Nullable Outbox outbox) {
-    int bytes = weigh(message);
+  private <M> void deliver(Destination<M> target, M message, int bytes, @Nullable Outbox outbox) {
     enter();
     try {
       if (outbox == null) {

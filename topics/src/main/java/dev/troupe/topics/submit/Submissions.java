@@ -74,12 +74,13 @@ public final class Submissions {
     }
     long number = tickets.incrementAndGet();
     M message = request.apply(new Ticket(engine.id(), number, key));
-    int places = 1 + Math.min(PLACES / 4, Messages.weigh(message) / BYTES_A_PLACE);
+    int bytes = Messages.weigh(message);
+    int places = 1 + Math.min(PLACES / 4, bytes / BYTES_A_PLACE);
     placesTaken.addAndGet(places);
     open.put(number, new Open(engine.nanoTime(), places, then));
     sweepLater();
     try {
-      if (!Destination.of(entity).trySend(message)) {
+      if (!Destination.of(entity).trySend(message, bytes)) {
         onReceipt(number, new Receipt.Overloaded());
       }
     } catch (NameUnavailableException tooManyWait) {
