@@ -25,7 +25,7 @@ apiPort: 8181
 # More settings of the nodes, such as retention-s: 120.
 settings: {}
 env: []
-javaOptions: -XX:MaxRAMPercentage=60 -XX:+ExitOnOutOfMemoryError -XX:+UseCompactObjectHeaders
+javaOptions: -XX:InitialRAMPercentage=60 -XX:MaxRAMPercentage=60 -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -XX:+ExitOnOutOfMemoryError -XX:+UseCompactObjectHeaders
 
 # Set no limit on the CPU: a node that is throttled for 2.5 s loses its names.
 resources:
