@@ -45,6 +45,20 @@ The two marked tests pass with their assertions unchanged. These others changed:
 `versions` runs two versions on whole nodes with real logs. 150 fresh seeds were clean. It draws the cases seldom: with notes that are saved but not loaded, 1 of 12 seeds failed.
 Its first two forms caught that in 1 of 30 and 0 of 16. A lone node that is cut off cannot save a note, and so sends nothing; it takes one cut that follows another. The stories in `state` force each case, on a stand-in for the log.
 
+## What it costs
+
+Three real nodes in one JVM on three shared cores. Kept processes `set` a register, one write after another, of a text and of a record that holds it. The figures are writes a second, in three runs made in turn.
+
+| | Text, not noted | Record |
+| --- | --- | --- |
+| One process, 100 bytes | 127, 101, 117 | 86, 112, 109 |
+| One process, 500 KB | 81, 69, 54 | 50, 47, 52 |
+| 1,000 processes, 100 bytes | 11,100, 13,900, 12,300 | 7,200, 7,100, 7,700 |
+
+A cluster's first such write, which switches logs on, took 0.47 s.
+
+**Review.** Two separate model reviews read the change, and found the changed tests as strict or gone with their mechanism. One found [S200](bugs/S200-an-unsent-removal-hides-a-noted-add.md). The other missed a test of stored lineages, which `SparedTest` now has. After that, seeds 1 to 160 of `versions`, `entity-writes` and `upgrade` were clean.
+
 ## What is left
 
 Notes that a stopped node leaves stay until that process writes a record again. Notes that are lost with more disks than is promised leave only the plain fences.
