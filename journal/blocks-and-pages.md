@@ -68,3 +68,7 @@ So a commit costs a seat about twice what bare pages do, and not the "few micros
 | `write-back-without-block`, `any-block-filed`, `any-block-read`, `undecided-block-listed`, `sweep-of-one-seat` | 2 |
 | `gap-given-up-early` | 4 |
 | `spare-drops-at-once` | 44 |
+| `smaller-group-counted`, in `logs` | 178 |
+
+A group that steps before its homes have their blocks passed 200 seeds, whose histories are small. `RecordsStoriesTest` catches that, with 26 MB and slow disks.
+Two of the first 500 fresh seeds left a needless block on a spare, which had filed its newest block for a commit that came to nothing. That is mended.

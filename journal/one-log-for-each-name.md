@@ -81,7 +81,7 @@ Most of its 96 names lie still for seconds, since the next commit would write ov
 | `merge-from-any-majority` | 50 |
 
 Four more were not caught by the first 120 seeds, or not tried on them, so tests of their own catch them: `late-commit-overwrites` (which one stream's order rules out) and `merge-without-promises` in `AcceptorTest`, `excused-without-power-cut` and a lost store that votes in `SavedStoriesTest`.
-The model's `new-seat-votes` is the same line as `restarted-seat-votes`. `smaller-group-counted` was not planted, and `write-back-without-block` waits for blocks.
+The model's `new-seat-votes` is the same line as `restarted-seat-votes`. `smaller-group-counted` and `write-back-without-block` were planted [with the blocks](blocks-and-pages.md#the-simulator).
 
 - `saved` found a real bug at once: a successor that had waited 5 s for its killed predecessor's save then spun, since a `Wait` opens only once.
 - Seed 128 of `logs` lost a value. Two nodes of five were replaced beyond a cut, their side shrank the group to three, loaded an unacknowledged commit there on two disks, and both were then destroyed. That is two disks of three, which the invariant does not cover.
@@ -104,10 +104,6 @@ The machine was busy with other work throughout, so these are rough.
 | A local round trip, before and after `Pause`, alternately | 187, 196, 188, 186 ns and 187, 185, 181, 208 ns |
 
 So a takeover of 80,000 entities costs the survivors' logs about 7 s of CPU in all. That is arithmetic; no such takeover was run.
-
-## Not built
-
-Blocks and durable topics, reminders, and dropping the heads of cleared entities. A `Commit` has room for a block, a row has a format byte, and keys of other rows begin with other bytes.
 
 ## Review
 

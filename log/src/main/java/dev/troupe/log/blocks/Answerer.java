@@ -74,7 +74,7 @@ public final class Answerer {
     store.submitUnhurried(
         entries -> {
           entries.merge(shard, offered);
-          return entries.blocks().wholeThrough(shard, offered.name(), chain.epoch());
+          return entries.blocks().wholeThrough(shard, offered.name(), chain);
         },
         whole -> {
           reply(from, asked, new Reply.Whole(whole));

@@ -116,14 +116,18 @@ public final class Blocks {
     }
   }
 
-  /** Up to this offset it needs none of the blocks that a seat in this epoch has. */
-  public long wholeThrough(int shard, Bytes name, Epoch epoch) {
+  /** Up to this offset it needs none of the blocks that a seat with that chain has. */
+  public long wholeThrough(int shard, Bytes name, Chain theirs) {
     Slot slot = entries.slot(shard, name);
     if (!(slot.entry.head().chain() instanceof Chain chain)) {
       return 0;
     }
     long whole = wholeThrough(slot, chain);
-    return whole >= chain.epoch().sharedThrough(epoch) ? Long.MAX_VALUE : whole;
+    Block newest = chain.newest();
+    if (whole == newest.after() && newest.end().equals(theirs.newest().end())) {
+      whole = newest.last(); // The other may have filed it, for a commit that came to nothing.
+    }
+    return whole >= chain.epoch().sharedThrough(theirs.epoch()) ? Long.MAX_VALUE : whole;
   }
 
   /** Whether {@link #lackOf} has anything to do. It reads no blocks. */

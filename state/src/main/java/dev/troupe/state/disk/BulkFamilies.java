@@ -25,6 +25,11 @@ final class BulkFamilies {
   /** RocksDB's default for how long a file may stay above the last level. */
   private static final Duration USUAL_TTL = Duration.ofDays(30);
 
+  /** How many flushes a compaction waits for. */
+  private static final int LASTING_FLUSHES = 8;
+
+  private static final int BRIEF_FLUSHES = 2;
+
   private final byte shortLived;
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   private boolean isReclaiming;
@@ -44,13 +49,13 @@ final class BulkFamilies {
         .setBytesPerSync(MIB)
         .setWriteBufferSize(32 * MIB)
         .setMaxWriteBufferNumber(3)
-        .setLevel0FileNumCompactionTrigger(8)
+        .setLevel0FileNumCompactionTrigger(LASTING_FLUSHES)
         .setEnableBlobFiles(true)
         .setMinBlobSize(512);
     try (var whole = new DBOptions(options);
         var brief = new ColumnFamilyOptions(options);
         var lasting = new ColumnFamilyOptions(options)) {
-      brief.setLevel0FileNumCompactionTrigger(2);
+      brief.setLevel0FileNumCompactionTrigger(BRIEF_FLUSHES);
       lasting
           .setEnableBlobGarbageCollection(true)
           .setBlobGarbageCollectionAgeCutoff(0.05)
@@ -76,9 +81,11 @@ final class BulkFamilies {
     if ((isShort || isReclaiming) && System.nanoTime() - nextReclaim >= 0) {
       nextReclaim = System.nanoTime() + BETWEEN_RECLAIMS;
       isReclaiming = isShort;
-      long seconds = isShort ? 1 : USUAL_TTL.toSeconds();
+      var pace = MutableColumnFamilyOptions.builder().setTtl(isShort ? 1 : USUAL_TTL.toSeconds());
       for (ColumnFamilyHandle family : handles) {
-        database.setOptions(family, MutableColumnFamilyOptions.builder().setTtl(seconds).build());
+        int usual = family == handles.getFirst() ? LASTING_FLUSHES : BRIEF_FLUSHES;
+        database.setOptions(
+            family, pace.setLevel0FileNumCompactionTrigger(isShort ? 1 : usual).build());
       }
       try (var options = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
         database.flush(options, handles);

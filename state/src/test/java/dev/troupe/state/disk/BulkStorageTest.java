@@ -50,7 +50,7 @@ class BulkStorageTest {
     setBoth(null);
 
     await()
-        .atMost(Duration.ofMinutes(3))
+        .atMost(Duration.ofMinutes(1))
         .until(
             () -> {
               storage.reclaimIf(true);
@@ -63,6 +63,8 @@ class BulkStorageTest {
     var changes = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
     changes.put(LASTING, value);
     changes.put(BRIEF, value);
+    // Files of one and the same key would be moved side by side, and not merged.
+    changes.put(new byte[] {BRIEF[0], 1}, value);
     storage.commit(changes);
   }
 }
