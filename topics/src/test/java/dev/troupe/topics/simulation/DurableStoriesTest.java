@@ -1,5 +1,8 @@
 package dev.troupe.topics.simulation;
 
+import java.util.ArrayList;
+import dev.troupe.topics.Event;
+import dev.troupe.process.Pid;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -42,7 +45,9 @@ class DurableStoriesTest {
         .isEqualTo(new Receipt.Accepted(first.position(), true));
     cluster.post(0, LOBBY, "again");
     cluster.awaitRest();
-    assertThat(ada.transcript()).containsExactly("Live", "hello", "Suspended", "Live", "again");
+    // The first post may have been on its way to the subscriber when its node died.
+    assertThat(String.join(" ", ada.transcript()))
+        .isIn("Live hello Suspended Live again", "Live Suspended hello Live again");
   }
 
   @Test
@@ -151,6 +156,33 @@ class DurableStoriesTest {
     assertThat(brief(cluster.await(lobby.history(joined, 9, joined)))).isEqualTo("[]");
     assertThat(brief(cluster.await(lobby.history(new Position(7, 99), 9, joined)))).isEqualTo("[]");
     assertThatIllegalArgumentException().isThrownBy(() -> lobby.history(null, 0, null));
+  }
+
+  @Test
+  void aRestoreBeginsAnEpochAndKeepsTheHistoryAndItsLimits() {
+    var cluster = TopicCluster.startDurable(12, 3, TopicCluster.AMPLE);
+    Topic<String> before = restartWith(cluster, true);
+    Position joined = ((Receipt.Accepted) cluster.await(before.publish("secret"))).position();
+    cluster.await(before.publish("old"));
+
+    cluster.name = "restored";
+    Topic<String> after = restartWith(cluster, true);
+    cluster.await(after.publish("new"));
+    var heard = new ArrayList<String>();
+    Pid<Event<String>> ada =
+        TopicsNode.of(cluster.machine(0).node())
+            .processes()
+            .spawn((_, event) -> heard.add(BareTopics.brief(event)));
+    var forged = new Position(cluster.await(after.head()).epoch(), 0);
+    after.subscribe(ada, From.after(forged).notBefore(joined), event -> event);
+    cluster.simulation().runUntil(Duration.ofSeconds(10), () -> heard.contains("Live"));
+
+    assertThat(forged.epoch()).isNotEqualTo(joined.epoch());
+    assertThat(heard).hasSize(3).endsWith("new", "Live");
+    assertThat(heard.getFirst()).startsWith("Gap");
+    assertThat(cluster.await(after.history(null, 9, joined)).messages())
+        .map(Event.Published::message)
+        .containsExactly("old", "new");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.troupe.topics.simulation;
 
+import dev.troupe.log.protocol.LogSettings;
 import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.cluster.simulation.Machine;
@@ -57,6 +58,10 @@ public final class TopicCluster {
   final Excuses excuses;
   final Archive archive;
   final SimulatedCluster nodes;
+
+  /** That of the cluster, for nodes that start from now on. A restore changes it. */
+  String name = "simulated";
+
   private final Simulation simulation;
   private final Map<TopicName, Publications> topics = new LinkedHashMap<>();
   private final Map<TopicName, Integer> entityStarts = new HashMap<>();
@@ -82,7 +87,7 @@ public final class TopicCluster {
               SimulatedNode node = whole.simulated();
               excuses.onRestart();
               if (isDurable) {
-                SavingNode.install(simulation, whole);
+                SavingNode.install(simulation, whole, new LogSettings(3, Long.MAX_VALUE, name));
               }
               node.attach(new TopicsNode(this, whole));
               node.attach(new Author(simulation, node));
