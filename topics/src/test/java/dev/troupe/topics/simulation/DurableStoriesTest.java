@@ -1,8 +1,5 @@
 package dev.troupe.topics.simulation;
 
-import java.util.ArrayList;
-import dev.troupe.topics.Event;
-import dev.troupe.process.Pid;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -10,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.log.simulation.LogDisk;
+import dev.troupe.process.Pid;
 import dev.troupe.state.disk.MemoryStorage.Condition;
 import dev.troupe.topics.Durability;
+import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
 import dev.troupe.topics.History;
 import dev.troupe.topics.Key;
@@ -21,6 +20,7 @@ import dev.troupe.topics.Topic;
 import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.Topics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,12 +1,12 @@
 package dev.troupe.topics.simulation;
 
-import dev.troupe.log.protocol.LogSettings;
 import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.log.Saved;
+import dev.troupe.log.protocol.LogSettings;
 import dev.troupe.log.simulation.SavingNode;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
