@@ -112,6 +112,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S242](S242-a-deposed-holder-goes-on-after-a-sweep.md). A deposed holder of an empty log goes on after a sweep
 - [S225](S225-a-second-cut-outlasts-a-write.md). A second cut makes a write end `Unknown`, although three nodes stay in reach
 - [S243](S243-a-full-disk-stays-full.md). A nearly full disk refuses posts for good
+- [S310](S310-a-reminder-that-threw-does-not-come-again.md). A reminder whose handler threw does not come again in an entity that is soon passivated
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`

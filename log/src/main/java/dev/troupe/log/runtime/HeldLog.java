@@ -52,6 +52,9 @@ public final class HeldLog implements Resource {
   /** The names of the reminders that a run was given and has not got through, the newest last. */
   volatile List<Bytes> unfinishedReminders = List.of();
 
+  /** When the first run began after the newest of those was given, or the maximum until then. */
+  volatile long restartedAtMillis = Long.MAX_VALUE;
+
   private volatile @Nullable CompletableFuture<Boolean> unconfirmedSave;
 
   /** Tells the saver's futures that its process has died first. */

@@ -43,8 +43,14 @@ final class Reminders {
     this.log = log;
     this.beforeChange = beforeChange;
     all = log.reminders();
-    List<Bytes> suspects = log.unfinishedReminders;
-    all.forEach(it -> arm(it, (suspects.indexOf(it.name()) + 1) * AFTER_A_CRASH_MILLIS));
+    // The wait began with the first run after the crash, which need not have lasted that long.
+    long now = kind.nowMillis();
+    log.restartedAtMillis = Math.min(log.restartedAtMillis, now);
+    long waited = now - log.restartedAtMillis;
+    for (Reminder reminder : all) {
+      int place = log.unfinishedReminders.indexOf(reminder.name()) + 1;
+      arm(reminder, Math.max(0, place * AFTER_A_CRASH_MILLIS - waited));
+    }
   }
 
   Map<String, Instant> times() {
@@ -118,6 +124,7 @@ final class Reminders {
     names.removeIf(it -> it.equals(name) || !alarms.containsKey(it));
     if (isSo) {
       names.add(name);
+      log.restartedAtMillis = Long.MAX_VALUE;
     }
     log.unfinishedReminders = List.copyOf(names);
   }
