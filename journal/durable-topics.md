@@ -55,3 +55,6 @@ The small `node-death`, `partition` and `every-event` passed with nothing missed
 
 In the first runs, of 12 cores the workers took 3.5 to 4.2, the store 1.8, the log's thread 1.3, the network 1.2 and RocksDB's background 0.7. The workers' share has not been profiled.
 Suspects are two more hops between threads for each post, and the count of open writes, which is a shared map. JetStream was not run, and neither were ordinary topics against the code before this.
+
+**Review.** A separate model review read the owner's side, history, the exporter and the changed checks. It found T250 and that mistake of the audit. The audit has only gained checks, and the simulator's one new excuse, a log's unsound disk, is for durable kinds alone.
+It ran 36 fresh seeds of `durable-topics`, and one small `--durable` workload with a cut, a kill and heavy churn on five real nodes. All passed. It did not read the later change for restores.
