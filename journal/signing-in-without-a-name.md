@@ -1,6 +1,6 @@
 # Signing in without a name
 
-**Not in the product.** A prototype is on the branch `wip/notes`. It has not yet shown a faster recovery, and it still gives up guarantees.
+**Not in the product.** A prototype is in [`experiments/forwarders`](../experiments/forwarders), with its two workloads. It has not yet shown a faster recovery, and it still gives up guarantees.
 
 **The problem.** After a death each lost user is claimed, started and looked up before its clients can sign in, and mostly on the wrong node. Users are four names in five.
 
@@ -30,11 +30,11 @@ One silent death among four nodes, with runs made in turn on a busy machine. All
 
 The recovery differs by less than the noise. In calm the prototype costs more, probably since each join now starts and stops an entity.
 
-Sending changes by name was also tried by itself, on today's users. `MovingTest#joinsAndLeavesDuringMovesAreDoneInOrder` still failed in 10 of 10 runs with two copies to a core. A join there must still find the user, and get its list and head from one run.
+Sending changes by name was also tried by itself, on today's users. `MovingTest#joinsAndLeavesDuringMovesAreDoneInOrder` still failed in 10 of 10 runs with two copies to a core. The prototype failed 4 of 4 under that load too, and both pass alone. So that starvation has another cause, which was not found.
 
 ## What it lacks
 
 - Existing memberships are not copied into `members/ROOM`, and neither is what others write to `rooms/USER`. Each list reads the whole set.
 - Every change challenges its client, since the entity no longer knows the sessions.
 - A forwarder whose entity stays away goes on with its old list, where today its sessions are interrupted.
-- Of the 60 chat and gateway tests that finished on the first form, 3 failed. `MovingTest` does not compile, as it uses the colocator.
+- Of the 59 chat and gateway tests that finished on the first form, 3 failed. `MovingTest` does not compile, as it uses the colocator.
