@@ -72,3 +72,5 @@ So a commit costs a seat about twice what bare pages do, and not the "few micros
 
 A group that steps before its homes have their blocks passed 200 seeds, whose histories are small. `RecordsStoriesTest` catches that, with 26 MB and slow disks.
 Two of the first 500 fresh seeds left a needless block on a spare, which had filed its newest block for a commit that came to nothing. That is mended.
+
+A separate model review read the sweep, the store, the repair and the reads, and found S240 and S241. It found the later changes to the tests no less strict, and ran 80 fresh seeds each of `records`, `logs` and `notes`, which were clean. It ran nothing on real nodes.

@@ -57,7 +57,7 @@ Three real nodes in one JVM on three shared cores. Kept processes `set` a regist
 
 A cluster's first such write, which switches logs on, took 0.47 s.
 
-**Review.** Two separate model reviews read the change, and found the changed tests as strict or gone with their mechanism. One found [S200](bugs/S200-an-unsent-removal-hides-a-noted-add.md). The other missed a test of stored lineages, which `SparedTest` now has. After that, seeds 1 to 160 of `versions`, `entity-writes` and `upgrade` were clean.
+**Review.** Two separate model reviews read the change, and found the changed tests as strict or gone with their mechanism. One found [S200](bugs/S200-an-unsent-removal-hides-a-noted-add.md). The other missed a test of stored lineages, which `SparedTest` now has. After that, seeds 1 to 160 of `versions`, `entity-writes` and `upgrade` were clean, and later 80 fresh ones of `versions`. Its two planted bugs were then caught in 2 of 13 and 2 of 12 seeds, each time by a tag. No random seed was seen to catch S22's lost field.
 
 ## What is left
 

@@ -30,7 +30,7 @@ One silent death among four nodes, with runs made in turn on a busy machine. All
 
 The recovery differs by less than the noise. In calm the prototype costs more, probably since each join now starts and stops an entity.
 
-Sending changes by name was also tried by itself, on today's users. `MovingTest#joinsAndLeavesDuringMovesAreDoneInOrder` still failed in 10 of 10 runs with two copies to a core. The prototype failed 4 of 4 under that load too, and both pass alone. So that starvation has another cause, which was not found.
+Sending changes by name was also tried by itself, on today's users. `MovingTest#joinsAndLeavesDuringMovesAreDoneInOrder` still failed in 10 of 10 runs with two copies to a core. The prototype failed 4 of 4 under that load too, and both pass alone. In a traced run of the prototype, the changes that timed out had each seen their `ask` by name fail, although the moves were planned. Why was not found.
 
 ## What it lacks
 
