@@ -10,6 +10,6 @@
 
 **Test.** `GivenUpTest#soDoesOneWhoseNameGoesToAnEmptyDiskInTheSameView`, which failed without the fix. It was not tried on real nodes, and only its author has reviewed it.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** The test had one delay, 100 ms, and a later change moved the ticks so that it no longer gave one view. It now checks the reads at nine delays, that one included, and demands one view of at least one.
 
 **Cost.** A removed node that was not yet excused and joins again with its own disk leaves a doubt too, until a roll call is conclusive. After a crash it was in doubt anyway.

@@ -70,9 +70,24 @@ class GivenUpTest {
     assertUnsureUntil(cut);
   }
 
-  /** D52. The two nodes have the same name and nothing else in common. */
+  /**
+   * D52. The two nodes have the same name and nothing else in common. Which delays put both changes
+   * into one view depends on the phases of the nodes' ticks.
+   */
   @Test
   void soDoesOneWhoseNameGoesToAnEmptyDiskInTheSameView() {
+    boolean wasInTheSameView = false;
+    for (int delay = 0; delay <= 400; delay += 50) {
+      var story = new GivenUpTest();
+      story.start();
+      wasInTheSameView |= story.replaceByAnEmptyDisk(delay);
+    }
+
+    assertThat(wasInTheSameView).as("at some delay it joined as it was unlisted").isTrue();
+  }
+
+  /** Returns whether one view has unlisted the old start and admitted the new one. */
+  private boolean replaceByAnEmptyDisk(int delayMillis) {
     Machine machine = zone.getFirst();
     Damage cut = leaveTwoBeyondTheCut();
     String earlier = machine.node().id().toString();
@@ -80,14 +95,15 @@ class GivenUpTest {
     machine.emptyDisk();
 
     var _ = membership().declareDown(earlier);
-    simulation.runFor(ofMillis(100));
+    simulation.runFor(ofMillis(delayMillis));
     machine.start();
     awaitListed(2);
     long unlistedIn = membership().status().view();
     simulation.runUntil(ofSeconds(10), () -> view().members().containsKey(machine.name()));
-    assertThat(view().number()).as("the view in which it joined").isEqualTo(unlistedIn);
+    long joinedIn = view().number();
 
     assertUnsureUntil(cut);
+    return joinedIn == unlistedIn;
   }
 
   @Test
