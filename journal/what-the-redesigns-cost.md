@@ -53,3 +53,21 @@ Of the heap, about 45 bytes are [keys](bugs/T210-an-eviction-forgets-a-key.md) a
 
 **Not undone:** what the notes cost. Without them `node-death` took 1.17 cores before the kill, twice, so its 20 changes a second cost about 0.15 cores in saves.
 The next step for bystanders is to keep their look-ups out of the conversation that carries a recovery's claims, or to learn a route from the node's relay.
+
+## All together
+
+`54a85b3e` against `61bcc195`, in turn on a quiet machine of 32 cores. The second has the door's fixes and [the first mended accidents](accidents-on-a-posts-way.md). Calm is `steady` at 500,000 on 12 cores, and the death is `node-death` on 24. Every audit passed.
+
+| | `54a85b3e` | `61bcc195` |
+| --- | --- | --- |
+| calm, µs a post | 47.6, 45.8, 42.8 | 38.6, 40.6, 36.9 |
+| calm p99, ms | 4.6, 4.4, 4.3 | 3.8, 4.0, 4.0 |
+| sign-in p99, ms | 4.3, 3.8, 4.4 | 3.7, 3.8, 6.1 |
+| heap, bytes a process | 1,547, 1,545, 1,545 | 1,611, 1,628, 1,629 |
+| recovery, s | 6.5, 6.3, 6.0 | 6.0, 6.2, 5.8 |
+| bystanders' worst second, ms | 319, 319, 324 | 319, 395, 322 |
+| signalled misses | 5, 3, 0 | 0, 0, 10 |
+
+The gain includes a change to the benchmark's own sending. Posts are kept in memory in both. `bin/verify deadlines` passed its 25 tests there.
+
+One thing got worse and is not traced: the marked test of [L3](bugs/L3-a-recovery-takes-longer-than-ten-seconds.md) stops at its first needless suspensions, and counts 469 of them where it counted 1.
