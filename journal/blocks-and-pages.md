@@ -59,6 +59,11 @@ So a commit costs a seat about twice what bare pages do, and not the "few micros
 | Before the last step | 191, 22, 40 | 6,816, 293, 256 | 399,819, 3,164, 0 | 3.6, 3.0, 3.3 |
 | The same with recycled log files, gathering for 1 ms; dropped | 37, 36, 78 | 518, 326, 725 | 8,907, 0, 78,741 | 3.3, 3.3, 3.5 |
 
+One run after the last step, on a busy machine and beside another cluster, took only 65,500 posts a second, with a p50 of 259 ms. So the p99 of 25 ms is missed, and that step's gain for the whole chat is not shown.
+
+**A small disk.** On a file system of 1,000 MB, posts were refused at 573 MB of blocks and 770 MB of files, and taken again about 15 s after the first had expired. That needed [S243](bugs/S243-a-full-disk-stays-full.md).
+With 180 MB of blocks in a steady state, the files took 400 to 600 MB. Nothing was run for an hour, or beyond a few gigabytes.
+
 ## The simulator
 
 `records` is `logs` with blocks, readers and lists, in half of its runs with a sweep every few seconds.
@@ -72,5 +77,8 @@ So a commit costs a seat about twice what bare pages do, and not the "few micros
 
 A group that steps before its homes have their blocks passed 200 seeds, whose histories are small. `RecordsStoriesTest` catches that, with 26 MB and slow disks.
 Two of the first 500 fresh seeds left a needless block on a spare, which had filed its newest block for a commit that came to nothing. That is mended.
+3,000 fresh seeds were then clean, of which 194 went beyond the promise and so lost their safety checks part-way. The model's `two-excused`, `three-excuse-one` and its mistakes of the read were not planted here.
+
+## Review
 
 A separate model review read the sweep, the store, the repair and the reads, and found S240 and S241. It found the later changes to the tests no less strict, and ran 80 fresh seeds each of `records`, `logs` and `notes`, which were clean. It ran nothing on real nodes.

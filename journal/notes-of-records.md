@@ -62,3 +62,7 @@ A cluster's first such write, which switches logs on, took 0.47 s.
 ## What is left
 
 Notes that a stopped node leaves stay until that process writes a record again. Notes that are lost with more disks than is promised leave only the plain fences.
+
+## Review
+
+A separate model review read the notes and the read of a head, and found no wrong answer. Each changed test asserts one exact outcome, or went with its mechanism. 30 fresh seeds each of `versions` and `notes` were clean. It ran no real nodes, and did not read the sign-in.

@@ -39,3 +39,7 @@ One run on five real nodes that shared 8 cores, with one reminder for each entit
 | 5,000 that fell due as all nodes were started again after a kill | 16.6 s | 18.7 s | 18.9 s |
 
 So a crowd is served at about 10,000 a second, which is about as fast as entities with a saved state start.
+
+## Review
+
+A separate model review read the waking and the delivery, and found no wrong answer; it missed S310. 30 fresh seeds of `reminders` were clean. It ran no real nodes.
