@@ -35,7 +35,7 @@ Only the last was built. The Job that founds the cluster is no Helm hook, since 
 | 4.2.0 | 25,136 | 3.6 s | 12.1 s |
 | 3.5.16 | 24,220 | 4.0 s | 1.8 s |
 
-In the first, four wallets were started again because their seats had not answered in time.
+In the first, four wallets were started again because their seats had not answered in time. One node set its own store aside as stale, which was not traced.
 
 `ChatCheck` ran on 8 cores. `troupe status` said that all is well 18 s after the start of the check, 8 s after a volume was replaced, 17 s after a scale from 6 to 4, 8 s after one to 5, and 13 s after one to zero and back. That cluster held next to no data.
 It passed again without root on two cores, by then also with each step's post in the history.
