@@ -34,12 +34,14 @@ Only the last was built. The Job that founds the cluster is no Helm hook, since 
 | --- | --- | --- | --- |
 | 4.2.0 | 25,136 | 3.6 s | 12.1 s |
 | 3.5.16 | 24,220 | 4.0 s | 1.8 s |
+| 4.2.0 again, at `e46bc8f2` | 21,663 | 4.3 s | 1.7 s |
 
 In the first, four wallets were started again because their seats had not answered in time. One node set its own store aside as stale, which was not traced.
 
 `ChatCheck` ran on 8 cores. `troupe status` said that all is well 18 s after the start of the check, 8 s after a volume was replaced, 17 s after a scale from 6 to 4, 8 s after one to 5, and 13 s after one to zero and back. That cluster held next to no data.
 It passed again without root on two cores, by then also with each step's post in the history.
 `bin/release` takes 2 minutes on two cores with all downloads. The archive has 116 MiB.
+All 23 trials of ordinary deployments, which all failed at `54a85b3e`, pass. That of stale DNS does so only because the manual names the setting.
 
 The stand-in for Kubernetes could have shared our own mistakes. So the chart was also [installed](../experiments/chart-control-plane/run) into a real API server of 1.34.3 with its controllers, but no kubelet.
 All seven pods were admitted as `restricted`, the Secret outlived an upgrade, and the stop hook decided rightly for three pods at each of 5, 4 and 0 replicas.
