@@ -56,3 +56,8 @@ A node whose thread runs once a second answers often enough to be chosen, and is
 The third failed where the node's clock ran slow: at 996 ms no lease looked silent, so it won names late and took seconds more to start them. One late tick does not count, since a collection or a pause is over when it is noticed.
 Taking back is deleted. Without it the longest waits for a share are 3.0 s (starved) and 3.7 s (slow packets), in 300 seeds each.
 **The cost** is that a cluster whose nodes all starve like that starts nothing until one has a tick on time.
+
+## Review
+A separate model review read the window, the starved node's rule and N230's fix. The changed tests are as strict or stricter.
+It ran the tests that call `moveTo`, and one failed: [N292](bugs/N292-senders-wait-for-a-stalled-heir.md). It also took the diverted `moveTo` for a bug and not a limit: [N290](bugs/N290-a-look-up-diverts-a-move.md).
+Two doubts remain, by reading only. Each further round of a drain gets a new 30 s. And a move that starts nothing, as of a process that was given up, can set the quickest time of its kind, so that only the schedule widens the window.
