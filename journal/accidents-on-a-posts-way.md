@@ -16,7 +16,7 @@ Each row is one such pair, and builds on the row before. The same code differed 
 | all four, under a profiler | 47.2 | 42.0 | 0.890 | |
 
 **We had expected 4% from the clock**, since a read waits for all cache misses under way. Probably the locked instructions of a turn wait for them anyway, and the benchmark's client reads the clock itself.
-It would have needed a public coarse clock, so it went. The last row but two is within the noise too. It stayed since it is ten lines, and `Submitter.onRead` had 3.3% of the samples before and is out of the profile.
+It would have needed a public coarse clock, so it went. The fourth row is within the noise too. It stayed since it is ten lines, and `Submitter.onRead` had 3.3% of the samples before and is out of the profile.
 
 Three more changes came too late for a pair, so **their gains are not measured**:
 

@@ -88,3 +88,6 @@ These ran while [the pace of drains](pacing-a-drain.md) was changed, and before 
 - **The outside checker**, unchanged, passed at its full load (seed 50301, 1,536,399 cases), at its light one (50302, 976,601) and with planned faults only (50304, 2,466,062).
 - **Planted bugs.** The simulator caught 93 of 95. `skipped-stop-hook` and `topic-leaves-before-copy` survived their 40 and 80 seeds, and were caught two commits later at seeds 13 and 64. They now have 600, and stop at the first catch.
 - **A call through repeated cuts** had its outcome after 14.0, 15.0 and 12.5 s, so the 15 s have no margin. Each is 3 s after the last cut began. By reading, the call is in a live holder's mailbox by then, and only the end of the stream can fail it.
+
+**That sweep ended at 10,000 seeds: 9,999 passed, and the other is N291.** They were 2,000 of `node`, 1,500 of `stranded`, 1,000 each of `names`, `resources`, `entity-writes` and `two-writers`, and 500 of each of the rest. They ran on four builds, and only the last 200 with the fixes of N290 and N292.
+With those, seeds 1 to 160 of seven scenarios passed, and 420 fresh seeds of `node`, `stranded`, `entity-writes` and `resources`. The changed check still catches `monitor-ignores-successor` (seed 47), and `heir-is-not-told` is caught at seed 52.
