@@ -77,5 +77,5 @@ Clients that ignored `retry_after_ms` kept a node refusing for 14 s or more afte
 **Review.** A separate model review, by reading, found that one quickest round trip for all peers made an idle node shed for good once its only near peer had gone. Each peer now has its own.
 A peer that first answers under overload has that queue taken for its distance, until it answers sooner.
 
-**A separate model review** read the trickle rule, the retries' window, T210, W280, L210 and L212, and found no wrong answer. `DoorTest` now asks 50 times as often, which went with the trickle rule.
+**A separate model review** read the trickle rule, the retries' window, T210, W280, L210 and L212, and found no wrong answer. 100 fresh seeds of the scenario `topics`, from 620000, passed. `DoorTest` now asks 50 times as often, which went with the trickle rule.
 A retry that has waited as it was told has the same narrow window as one that has not; that was not measured.
