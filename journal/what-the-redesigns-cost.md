@@ -25,7 +25,7 @@ So the door makes the worst seconds ([L211](bugs/L211-the-door-refuses-bystander
 | A long patience for 10 s after a death | Not built. It misses drains, heals and noisy hosts |
 | Close only after half a second | Not built. At three times the capacity that is 1.5 s of backlog |
 | Late means 40 ms with 2,048 requests behind the probe, or else 500 ms | Through sockets a surge went unrefused for 3 s, and the p99 was 1.7 s |
-| **The same with 1,024** | A node at its capacity has that many in 12 ms, or in 130 through sockets |
+| **The same with 1,024** | A node at its capacity has that many in 12 ms, or in 130 through sockets. One run there had a p99 of 373 ms and was calm after 4 s, but the machine was quicker and carried 59,000 of 60,000 |
 
 ## Whom the notes held up
 
@@ -50,6 +50,8 @@ On quiet cores, with a crowd of 2,048. The calm runs were side by side, and then
 **The 15% in calm was mostly the host's drift:** one tree differs by that much between runs, and side by side the two are level. Smaller clusters on the same cores at once gave +4.6% before these changes and +1.8% after.
 A profile has 0.5% for the look at a pause in each turn, 0.4% for the benchmark's retries and 0.35% for a topic's pace. The outbox does not show.
 Of the heap, about 45 bytes are [keys](bugs/T210-an-eviction-forgets-a-key.md) and [left rooms](bugs/L212-the-benchmarks-clients-forget-rooms-that-they-left.md).
+
+`shapes/overload` then carried 917,000 at a p99 of 79 ms, and was calm after 1 s, in one run.
 
 **Not undone:** what the notes cost. Without them `node-death` took 1.17 cores before the kill, twice, so its 20 changes a second cost about 0.15 cores in saves.
 The next step for bystanders is to keep their look-ups out of the conversation that carries a recovery's claims, or to learn a route from the node's relay.
