@@ -60,7 +60,7 @@ All that were changed or deleted from `d8134bce` to `55cdfb16` were compared, bu
 | `DiskFaults` | A lost disk now counts until its posts are back too, so the next loss may come later. Without posts it is the same |
 | `DurableStoriesTest` takes two orders after a death | Yes. Both have each post once, one `Suspended` and no gap. Nothing promises a delivery before the poster's receipt |
 | `GivenUpTest` tries nine delays | Stricter. All must hold, the old one among them, and one must still put both changes into one view |
-| `MovingTest` has four cores for two | Its timing and assertions are the same, so it finds the same wrong answers. **But it meets [W281](bugs/W281-a-change-starves-while-its-user-keeps-moving.md) less often**, which is the system's fault, is not mended, and has no test of its own |
+| `MovingTest` has four cores for two | Its timing and assertions are the same, so it finds the same wrong answers. **But it meets [W281](bugs/W281-a-change-starves-while-its-user-keeps-moving.md) less often**, which is the system's fault, is not mended, and has no test of its own. The change was therefore undone |
 | The checks of topics, `ProtocolTest`, `SuccessorTest` | Stricter. An eviction excuses no repeated key for 15 s, a kill no lost post, and 6 s became 4 |
 
 The rest follow a changed signature or limit, or have moved. `InvoiceNumbersTest` runs its right counter for five seeds, where the wrong one took 80 to fail, so it is an example and no check.

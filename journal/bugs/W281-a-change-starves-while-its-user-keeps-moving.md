@@ -8,4 +8,4 @@
 
 **What failed.** Sending the change by name still failed 10 runs of 10.
 
-**Test.** None is marked, since it shows only on starved cores. The parallel runner had given that test's three nodes two cores; they now get four. Its timing and assertions are unchanged.
+**Test.** None is marked, since it shows only on starved cores. That test was briefly given four cores. A separate model review found that this hides the bug, so it has its two again.

@@ -12,7 +12,6 @@ import dev.troupe.node.Node;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.RestartLimit;
-import dev.troupe.suite.Cores;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.nio.file.Path;
@@ -40,7 +39,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Users that start on node 1, with sessions on node 0 and rooms on node 2. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@Cores(4)
 class MovingTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final RestartLimit LIMIT = new RestartLimit(1000, Duration.ofSeconds(1));
