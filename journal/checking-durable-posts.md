@@ -64,3 +64,17 @@ All that were changed or deleted from `d8134bce` to `55cdfb16` were compared, bu
 | The checks of topics, `ProtocolTest`, `SuccessorTest` | Stricter. An eviction excuses no repeated key for 15 s, a kill no lost post, and 6 s became 4 |
 
 The rest follow a changed signature or limit, or have moved. `InvoiceNumbersTest` runs its right counter for five seeds, where the wrong one took 80 to fail, so it is an example and no check.
+
+## Afterwards
+
+A whole run at `d74f854b` failed `LimitsTest#aClientCannotSitOnAReplay`. The test signed in, and only then stopped reading. With a pause of 150 or 400 ms put between the two, its client read all 300 posts, was rightly left open, and the test failed in the same way. With 80 ms or less it passed.
+That the failed run had such a pause is inferred. The client now stops before it signs in, and passes with all eight pauses. The limits and the assertion are the same.
+
+Full size on a machine of 32 cores, with the same library code, three runs each. Nothing was lost or repeated.
+
+| | Audit | Recovery, s |
+| --- | --- | --- |
+| `shapes/faults-in-a-surge` | passed 3 of 3 | 4.0, 3.8, 4.0 |
+| `shapes/every-fault-in-a-surge` | passed 2 of 3 | 7.4, 39.7, 7.6 |
+
+In the failed run, names were lost near its end, and their rooms were not live again before it finished. Its virtual cores had waited 875 s in all for their host, against 1 to 8 s in the other runs. It was not traced further.

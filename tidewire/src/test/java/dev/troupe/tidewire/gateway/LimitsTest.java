@@ -164,7 +164,12 @@ class LimitsTest {
     await().atMost(PATIENCE).until(() -> sessions().size() == 1);
     IntStream.range(0, 300).forEach(_ -> poster.say("hall", "語".repeat(4000)));
 
-    resume("hoarder", Map.of()).stopReading();
+    // It stops before it signs in, or it could have read the replay by then.
+    var hoarder = Talker.connect(server.gateway().uri());
+    hoarder.stopReading();
+    String token = tokens.sign("hoarder", Talker.TOKEN_LIFE);
+    hoarder.send(Map.of("type", "sign_in", "token", token, "positions", Map.of()));
+    hoarder.first("signed_in");
 
     await().atMost(PATIENCE).until(() -> sessions().size() == 1);
   }
