@@ -9,37 +9,23 @@ import org.jspecify.annotations.Nullable;
  * and otherwise for their {@linkplain Shares share} of its time.
  *
  * <p>Invariant: only the upper half of the seats take them, which leaves cores free for live work
- * and for the network's thread, and they take no recovery while a signal waits. But once signals
- * have kept coming for half a second they are <em>overdue</em>: every seat takes them, and for most
- * of its time. A node is missed after 3 s, and its signals are promised within 5.
+ * and for the network's thread, and they take no recovery while a signal waits. But tasks that have
+ * kept coming for half a second are <em>overdue</em>, and every seat takes them. Overdue signals
+ * get most of its time: a node is missed after 3 s, and its signals are promised within 5. Overdue
+ * recovery gets from the lower seats only the time in which they would sleep.
  *
  * <p>A process is in each queue at most once, which bounds them.
  */
 final class DeferredTasks {
-  private static final long OVERDUE_NANOS = 500_000_000;
-
-  /** A signal that finds none waiting, and none added or taken for so long, begins a new wave. */
-  private static final long BETWEEN_WAVES_NANOS = 50_000_000;
-
-  private static final long PRECISION_NANOS = 1_000_000;
-
-  private final Queue<Task> signals = new ConcurrentLinkedQueue<>();
-  private final Queue<Task> recovery = new ConcurrentLinkedQueue<>();
+  private final Waves signals = new Waves();
+  private final Waves recovery = new Waves();
   private final int firstSeat;
-
-  private volatile long waveBegan = System.nanoTime();
-  private volatile long lastSignal = waveBegan;
 
   DeferredTasks(int seats) {
     firstSeat = seats - Math.max(1, seats / 2);
   }
 
   void addSignal(Task task) {
-    long now = System.nanoTime();
-    if (now - lastSignal > BETWEEN_WAVES_NANOS && signals.isEmpty()) {
-      waveBegan = now;
-    }
-    noteSignalAt(now);
     signals.add(task);
   }
 
@@ -51,32 +37,74 @@ final class DeferredTasks {
     return signals.isEmpty() && recovery.isEmpty();
   }
 
+  /** Whether signals are overdue. */
   boolean isOverdue() {
-    return !signals.isEmpty() && System.nanoTime() - waveBegan > OVERDUE_NANOS;
+    return signals.isOverdue();
   }
 
   /** The seats from this one on take these tasks at present. */
   int firstSeat() {
-    return isOverdue() ? 0 : firstSeat;
+    return signals.isOverdue() || recovery.isOverdue() ? 0 : firstSeat;
   }
 
+  /** Whether a task waits that has a claim to a share of the seat's time. */
   boolean hasTaskFor(int seat) {
     return seat >= firstSeat ? !isEmpty() : isOverdue();
   }
 
   @Nullable Task poll(int seat) {
     Task signal = hasTaskFor(seat) ? signals.poll() : null;
-    if (signal != null) {
-      noteSignalAt(System.nanoTime());
-      return signal;
-    }
-    return seat >= firstSeat ? recovery.poll() : null;
+    return signal == null && seat >= firstSeat ? recovery.poll() : signal;
   }
 
-  /** Every seat reads this object between tasks, so it is written only now and then. */
-  private void noteSignalAt(long now) {
-    if (now - lastSignal > PRECISION_NANOS) {
-      lastSignal = now;
+  /** A task for a seat that has found no other on the whole node. */
+  @Nullable Task pollInsteadOfSleeping() {
+    return recovery.isOverdue() ? recovery.poll() : null;
+  }
+
+  /** A queue that knows since when its tasks have kept coming. */
+  private static final class Waves {
+    private static final long OVERDUE_NANOS = 500_000_000;
+
+    /** A task that finds none waiting, and none added or taken for so long, begins a new wave. */
+    private static final long BETWEEN_WAVES_NANOS = 50_000_000;
+
+    private static final long PRECISION_NANOS = 1_000_000;
+
+    private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
+    private volatile long waveBegan = System.nanoTime();
+    private volatile long lastTask = waveBegan;
+
+    void add(Task task) {
+      long now = System.nanoTime();
+      if (now - lastTask > BETWEEN_WAVES_NANOS && tasks.isEmpty()) {
+        waveBegan = now;
+      }
+      noteTaskAt(now);
+      tasks.add(task);
+    }
+
+    @Nullable Task poll() {
+      Task task = tasks.poll();
+      if (task != null) {
+        noteTaskAt(System.nanoTime());
+      }
+      return task;
+    }
+
+    boolean isEmpty() {
+      return tasks.isEmpty();
+    }
+
+    boolean isOverdue() {
+      return !tasks.isEmpty() && System.nanoTime() - waveBegan > OVERDUE_NANOS;
+    }
+
+    /** Every seat reads this object between tasks, so it is written only now and then. */
+    private void noteTaskAt(long now) {
+      if (now - lastTask > PRECISION_NANOS) {
+        lastTask = now;
+      }
     }
   }
 }

@@ -439,7 +439,7 @@ public final class Worker extends TaskThread {
         return next;
       }
     } while (steal());
-    return null;
+    return scheduler.deferred.pollInsteadOfSleeping();
   }
 
   private boolean findLiveTasks() {

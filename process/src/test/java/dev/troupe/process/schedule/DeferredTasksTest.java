@@ -9,6 +9,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** How real workers share their time among the priorities. */
 class DeferredTasksTest {
@@ -58,21 +60,31 @@ class DeferredTasksTest {
     }
   }
 
-  @Test
-  void recoveryKeepsToHalfOfTheSeatsAndOverdueSignalsDoNot() {
-    Set<Integer> ofRecovery = ConcurrentHashMap.newKeySet();
-    Set<Integer> ofSignals = ConcurrentHashMap.newKeySet();
+  @ParameterizedTest
+  @EnumSource(names = {"SIGNAL", "RECOVERY"})
+  void overdueTasksRunOnEverySeat(Priority priority) {
+    Set<Integer> seats = ConcurrentHashMap.newKeySet();
     try (var scheduler = new Scheduler("test", 4)) {
       for (int i = 0; i < 8; i++) {
-        repeat(scheduler, Priority.RECOVERY, () -> noteSeat(ofRecovery));
+        repeat(scheduler, priority, () -> noteSeat(seats));
       }
-      awaitThat(() -> ofRecovery.size() == 2);
-      for (int i = 0; i < 8; i++) {
-        repeat(scheduler, Priority.SIGNAL, () -> noteSeat(ofSignals));
-      }
-      awaitThat(() -> ofSignals.size() == 4);
-      assertThat(ofRecovery).containsOnly(2, 3);
+      awaitThat(() -> seats.size() == 4);
     }
+  }
+
+  @Test
+  void aLowerSeatTakesRecoveryOnlyOnceItIsOverdueAndOnlyInsteadOfSleeping() {
+    long began = System.nanoTime();
+    var deferred = new DeferredTasks(4);
+    deferred.addRecovery(_ -> {});
+    deferred.addRecovery(_ -> {});
+
+    awaitThat(() -> deferred.pollInsteadOfSleeping() != null);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(HALF_A_SECOND);
+    assertThat(deferred.hasTaskFor(1)).isFalse();
+    assertThat(deferred.poll(1)).isNull();
+    assertThat(deferred.poll(2)).isNotNull();
   }
 
   @Test
