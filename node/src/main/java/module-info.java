@@ -8,6 +8,7 @@ open module dev.troupe.node {
   requires transitive dev.troupe.log;
   requires transitive dev.troupe.topics;
   requires transitive micrometer.core;
+  requires transitive micrometer.observation;
   requires info.picocli;
   requires io.netty.buffer;
   requires io.netty.codec;

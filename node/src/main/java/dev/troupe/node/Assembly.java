@@ -16,6 +16,7 @@ import dev.troupe.node.admin.Commands;
 import dev.troupe.node.admin.Endpoint;
 import dev.troupe.node.inspect.Subject;
 import dev.troupe.node.metrics.ClusterEvents;
+import dev.troupe.node.metrics.Observers;
 import dev.troupe.node.settings.Settings;
 import dev.troupe.node.stall.StallWatch;
 import dev.troupe.process.runtime.Engine;
@@ -25,6 +26,7 @@ import dev.troupe.process.schedule.ThreadPriorities;
 import dev.troupe.process.time.SystemClock;
 import dev.troupe.state.service.StateService;
 import dev.troupe.topics.runtime.TopicsService;
+import io.micrometer.observation.ObservationRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +56,12 @@ final class Assembly {
   private final @Nullable Transport transport;
   private final StallWatch stalls;
 
-  Assembly(Settings settings, List<Class<?>> messages, Lifetime lifetime) throws IOException {
+  Assembly(
+      Settings settings,
+      List<Class<?>> messages,
+      @Nullable ObservationRegistry observations,
+      Lifetime lifetime)
+      throws IOException {
     DataFolder folder = lifetime.own(openFolder(settings));
     StateService.checkUsable(folder.store());
     Path urlFile = folder.resolve(Endpoint.URL_FILE);
@@ -68,6 +75,7 @@ final class Assembly {
     var scheduler = new Scheduler("troupe-" + settings.name(), sizes.workers());
     var clock = new SystemClock("troupe-" + settings.name() + "-timers");
     engine = lifetime.own(Engine.start(sizes, clock, scheduler));
+    Observers.install(engine, settings.timers(), observations);
     Settings.Network network = settings.network().orElse(null);
     transport = network == null ? null : lifetime.own(listen(network, settings.zone()));
     Streams streams =

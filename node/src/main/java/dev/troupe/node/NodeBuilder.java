@@ -4,12 +4,15 @@ import dev.troupe.node.settings.Setting;
 import dev.troupe.node.settings.Settings;
 import dev.troupe.node.settings.SettingsSheet;
 import dev.troupe.node.stall.SideLog;
+import io.micrometer.observation.ObservationRegistry;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers a node's settings, which {@code docs/configuration.md} lists. A later call overrides an
@@ -20,6 +23,7 @@ public final class NodeBuilder {
 
   private final SettingsSheet sheet = new SettingsSheet();
   private final List<Class<?>> messages = new ArrayList<>();
+  private @Nullable ObservationRegistry observations;
   private int founders;
   private boolean shutdownHook = true;
   private Consumer<NodeFailedException> onFailure = NodeBuilder::exit;
@@ -138,6 +142,19 @@ public final class NodeBuilder {
     return this;
   }
 
+  /**
+   * Has the caller's observation and MDC follow what it sends, asks and publishes, also to other
+   * nodes. See {@code docs/tracing.md}.
+   *
+   * <p>It is off by default because each message within a trace costs two spans. Turn it on where
+   * you collect traces; messages outside one cost next to nothing ({@code
+   * journal/traces-and-timers.md}).
+   */
+  public NodeBuilder observations(ObservationRegistry registry) {
+    observations = Objects.requireNonNull(registry, "registry");
+    return this;
+  }
+
   /** Runs once the node has failed and stopped. By default the JVM exits with status 70. */
   public NodeBuilder onFailure(Consumer<NodeFailedException> handler) {
     onFailure = handler;
@@ -168,7 +185,7 @@ public final class NodeBuilder {
       Founding.requireLoopback(settings);
       Founding.requireEnoughSeeds(settings, founders);
     }
-    Node node = RunningNode.start(settings, messages, shutdownHook, onFailure);
+    Node node = RunningNode.start(settings, messages, observations, shutdownHook, onFailure);
     if (founders != 0) {
       node.found(founders);
     }

@@ -31,6 +31,7 @@ import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Topics;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import io.micrometer.observation.ObservationRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -59,11 +60,13 @@ final class RunningNode implements Node {
   static Node start(
       Settings settings,
       List<Class<?>> messages,
+      @Nullable ObservationRegistry observations,
       boolean shutdownHook,
       Consumer<NodeFailedException> onFailure) {
     var lifetime = new Lifetime(settings.name());
     try {
-      var node = new RunningNode(new Assembly(settings, messages, lifetime), lifetime);
+      var node =
+          new RunningNode(new Assembly(settings, messages, observations, lifetime), lifetime);
       if (shutdownHook) {
         lifetime.stopAtExit(() -> Lifetime.await(node.drain(), Departure.TO_DRAIN, "Draining"));
       }

@@ -8,6 +8,7 @@ import dev.troupe.cluster.stream.Stream;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.message.Traced;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import java.util.Map;
@@ -39,7 +40,7 @@ final class Peers implements PidMapping {
     this.engine = engine;
     this.events = new NodeEvents(engine);
     this.nursery = nursery;
-    this.codec = new Codec(this).register(Control.class, NodeEvent.class);
+    this.codec = new Codec(this).register(Control.class, NodeEvent.class, Traced.class);
   }
 
   /** Whether a local process that ends now, for this reason, is taken to end with its node. */

@@ -24,6 +24,11 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
   }
 
   @Override
+  public String kindName() {
+    return Keys.kind(name());
+  }
+
+  @Override
   public CompletableFuture<Pid<M>> start() {
     return start(finder.placementOfKind().apply(Keys.kind(name())));
   }

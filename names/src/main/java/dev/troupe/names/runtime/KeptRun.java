@@ -50,6 +50,11 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
     super(desk, name);
   }
 
+  @Override
+  public String kindName() {
+    return Keys.kind(name);
+  }
+
   /** Makes the behaviours of one kind. */
   interface Behaviors<M> {
     Behavior<M> make(String id, @Nullable Resource resource);

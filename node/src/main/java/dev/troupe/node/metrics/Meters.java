@@ -17,7 +17,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -40,6 +39,9 @@ public final class Meters implements MeterBinder {
 
   @Override
   public synchronized void bindTo(MeterRegistry registry) {
+    if (subject.engine().observer() instanceof Timers timers) {
+      timers.bindTo(registry);
+    }
     processes(registry);
     cluster(registry);
     subject.streams().ifPresent(streams -> streams(new Source<>(registry, streams)));
@@ -58,7 +60,7 @@ public final class Meters implements MeterBinder {
     engine.counter("restarts", (Engine it) -> it.restarts().total());
     var stalls = new Source<>(registry, subject::stalls);
     for (Cause cause : Cause.values()) {
-      stalls.counter("stalls", it -> it.applyAsLong(cause), "cause", word(cause));
+      stalls.counter("stalls", it -> it.applyAsLong(cause), "cause", Words.of(cause));
     }
   }
 
@@ -82,10 +84,10 @@ public final class Meters implements MeterBinder {
     streams.counter("stream.turned.away", StreamStatistics::turnedAway);
     for (Ending.Cause cause : Ending.Cause.values()) {
       streams.counter(
-          "stream.endings", it -> it.endings().getOrDefault(cause, 0L), "cause", word(cause));
+          "stream.endings", it -> it.endings().getOrDefault(cause, 0L), "cause", Words.of(cause));
     }
     for (Lane lane : Lane.values()) {
-      String[] tag = {"lane", word(lane)};
+      String[] tag = {"lane", Words.of(lane)};
       streams.counter("stream.sent.bytes", it -> it.total().lane(lane).bytesSent(), tag);
       streams.counter("stream.sent.frames", it -> it.total().lane(lane).framesSent(), tag);
       streams.counter("stream.received.bytes", it -> it.total().lane(lane).bytesReceived(), tag);
@@ -138,10 +140,6 @@ public final class Meters implements MeterBinder {
     topics.gauge("topics.subscribers", TopicsService.Counts::subscribers);
     topics.gauge("topics.log.bytes", TopicsService.Counts::logBytes);
     topics.counter("topics.refused", TopicsService.Counts::refused);
-  }
-
-  private static String word(Enum<?> constant) {
-    return constant.name().toLowerCase(Locale.ROOT);
   }
 
   /** The meters that read one part. */

@@ -25,6 +25,10 @@ public enum Setting {
   // secret. Turn it on wherever metrics are scraped. There is no gain to measure
   // (journal/operating-a-cluster.md).
   METRICS_TOKEN("metrics.token"),
+  // This adds the histogram troupe.latency, by kind. It is off because it times every handler,
+  // which costs about as much as a short one takes. Turn it on unless the node's cores are mostly
+  // spent on tiny messages (journal/traces-and-timers.md).
+  METRICS_TIMERS("metrics.timers"),
   MACHINE("machine"),
   SHARDS("shards"),
   REPAIR_AFTER_S("repair-after-s"),

@@ -37,6 +37,10 @@ public final class Flaw extends RuntimeException {
 
   /** The error for the sender of {@code message}. */
   public InvalidMessageException in(Object message) {
+    if (message instanceof Traced traced) {
+      path.pollFirst();
+      return in(traced.message());
+    }
     StringBuilder text = new StringBuilder();
     text.append(
         Shape.of(message.getClass()) instanceof Shape.Composite

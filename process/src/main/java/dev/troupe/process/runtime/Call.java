@@ -5,6 +5,7 @@ import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
+import dev.troupe.process.message.Traced;
 import dev.troupe.process.schedule.Wait;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.process.time.Clock;
@@ -100,7 +101,7 @@ final class Call<R> extends Phantom<R> {
       throw call.failure(Reason.CALLING_SELF);
     }
     Patience patience = Patience.of(call.engine, Clock.nanos(timeout));
-    call.send(bound, request, true);
+    call.send(target, bound, request, true);
     if (patience.inProcess()) {
       Turn.ofCaller().await(wait, patience);
     } else {
@@ -132,7 +133,9 @@ final class Call<R> extends Phantom<R> {
                       }
                     });
     Destination<M> bound = target.bindForCall();
-    new Call<>(bound, Style.FUTURE, complete).send(bound, request, false).failAfter(timeout);
+    new Call<>(bound, Style.FUTURE, complete)
+        .send(target, bound, request, false)
+        .failAfter(timeout);
     return future;
   }
 
@@ -146,7 +149,7 @@ final class Call<R> extends Phantom<R> {
       Consumer<Outcome<R>> listener) {
     Destination<M> bound = target.bindForCall();
     new Call<>(bound, Style.CALLBACK, listener)
-        .send(bound, request, timeout.compareTo(BRIEF) > 0)
+        .send(target, bound, request, timeout.compareTo(BRIEF) > 0)
         .failAfter(timeout);
   }
 
@@ -166,8 +169,9 @@ final class Call<R> extends Phantom<R> {
   }
 
   @Override
+  @SuppressWarnings("unchecked") // What was wrapped is an R.
   public void deliver(R reply, int bytes) {
-    settle(new Outcome.Replied<>(reply));
+    settle(new Outcome.Replied<>((R) Traced.unwrap(reply)));
   }
 
   @Override
@@ -196,6 +200,24 @@ final class Call<R> extends Phantom<R> {
       }
     }
     watch.cut();
+  }
+
+  private <M> Call<R> send(
+      Destination<M> named, Destination<M> to, Function<Pid<R>, ? extends M> request, boolean tie) {
+    if (!(engine.observer() instanceof Observer observer)) {
+      return send(to, request, tie);
+    }
+    Observed.<Pid<R>, M, Outcome<R>>request(
+        observer,
+        Observer.Request.CALL,
+        named,
+        request,
+        listener,
+        (observedRequest, observedListener) -> {
+          listener = observedListener;
+          send(to, observedRequest, tie);
+        });
+    return this;
   }
 
   private <M> Call<R> send(Destination<M> to, Function<Pid<R>, ? extends M> request, boolean tie) {

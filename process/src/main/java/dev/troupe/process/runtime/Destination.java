@@ -33,6 +33,11 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
   /** The engine of the node that this object lives on. */
   public abstract Engine engine();
 
+  /** What timers and spans call it. There are few of these, however many processes there are. */
+  public String kindName() {
+    return "other";
+  }
+
   /** Takes a message that has been checked, and whose estimated size is {@code bytes}. */
   public abstract void deliver(M message, int bytes);
 
@@ -131,7 +136,8 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
   }
 
   @Override
-  public final boolean offer(M message, Duration patience) {
+  public final boolean offer(M content, Duration patience) {
+    M message = Observed.outgoing(engine(), content);
     Turn turn = Turn.ofCaller();
     int bytes = turn.weigh(message);
     // Polling needs no list of waiters in each mailbox, and works across nodes as well.

@@ -13,6 +13,7 @@ import dev.troupe.process.Recipient;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.Undelivered;
 import dev.troupe.process.WorkClass;
+import dev.troupe.process.message.Traced;
 import dev.troupe.process.schedule.Scheduler;
 import dev.troupe.process.schedule.TaskScheduler;
 import dev.troupe.process.schedule.TaskThread;
@@ -51,6 +52,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   private final LocalGroups groups = new LocalGroups(this);
   private final RestartTally restarts = new RestartTally();
   private volatile boolean closed;
+  private @Nullable Observer observer;
 
   private Engine(EngineSettings settings, Clock clock, TaskScheduler scheduler) {
     FullHeap.prepare();
@@ -77,6 +79,16 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   /** Starts an engine that has no thread of its own. It closes the other two in the end. */
   public static Engine start(EngineSettings settings, Clock clock, TaskScheduler scheduler) {
     return new Engine(settings, clock, scheduler);
+  }
+
+  /** Has all that processes do timed or traced. Call it before the first one is spawned. */
+  public void observeWith(Observer observer) {
+    this.observer = observer;
+  }
+
+  /** Null unless timers or traces have been turned on. */
+  public @Nullable Observer observer() {
+    return observer;
   }
 
   /** The process that the calling thread is running, if any. */
@@ -169,8 +181,9 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   public <T> AnyPid<T> endpoint(Consumer<T> handler) {
     return new Phantom<>(this) {
       @Override
+      @SuppressWarnings("unchecked") // What was wrapped is a T.
       public void deliver(T message, int bytes) {
-        handler.accept(message);
+        handler.accept((T) Traced.unwrap(message));
       }
     };
   }

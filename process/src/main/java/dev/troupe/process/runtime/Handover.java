@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.message.Traced;
 import dev.troupe.process.schedule.Task;
 import dev.troupe.process.schedule.TaskThread;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,9 @@ final class Handover implements Task {
 
   @Override
   public Class<?> subject() {
-    return letter instanceof Letter first ? first.content.getClass() : receiver.subject();
+    return letter instanceof Letter first
+        ? Traced.unwrap(first.content).getClass()
+        : receiver.subject();
   }
 
   @Override

@@ -4,6 +4,8 @@ import dev.troupe.process.Down;
 import dev.troupe.process.Exit;
 import dev.troupe.process.Signal;
 import dev.troupe.process.message.Messages;
+import dev.troupe.process.message.Trace;
+import dev.troupe.process.message.Traced;
 import dev.troupe.process.schedule.Rank;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +74,13 @@ final class Letter {
 
   /** The message in a letter that {@link #isMessage is one}. For the receiver's turns only. */
   Object open() {
-    return content instanceof LazyMessage lazy ? lazy.get() : content;
+    return content instanceof LazyMessage lazy ? lazy.get() : Traced.unwrap(content);
+  }
+
+  /** The trace that the message was sent within, once it has been {@linkplain #open opened}. */
+  @Nullable Trace trace() {
+    Object source = content instanceof LazyMessage lazy ? lazy.source : content;
+    return source instanceof Trace.Carrier carrier ? carrier.trace() : null;
   }
 
   /** The signal in this letter, if it holds one. */

@@ -2,6 +2,7 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Reason;
+import dev.troupe.process.message.Traced;
 import dev.troupe.process.schedule.Fields;
 import dev.troupe.process.schedule.Priority;
 import dev.troupe.process.schedule.Rank;
@@ -84,7 +85,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   @Override
   public final Class<?> subject() {
     Object known = oldest instanceof Letter first ? first : inbox;
-    return known instanceof Letter letter ? letter.content.getClass() : Void.class;
+    return known instanceof Letter letter ? Traced.unwrap(letter.content).getClass() : Void.class;
   }
 
   /** Takes a turn, which begins with {@code first} if there is one. */

@@ -9,6 +9,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
 import dev.troupe.process.Undelivered;
 import dev.troupe.process.message.Messages;
+import dev.troupe.process.message.Traced;
 import dev.troupe.process.schedule.Rank;
 import dev.troupe.process.schedule.TaskThread;
 import java.util.List;
@@ -47,6 +48,17 @@ final class Process<M> extends Mortal<M> {
   @Override
   public Class<?> kind() {
     return behavior.getClass();
+  }
+
+  @Override
+  public String kindName() {
+    for (Attachment held : attachments()) {
+      if (held instanceof Labelled labelled && labelled.kindName() instanceof String kind) {
+        return kind;
+      }
+    }
+    // A lambda's own name differs at each start.
+    return (kind().isHidden() ? kind().getNestHost() : kind()).getName();
   }
 
   @Override
@@ -182,7 +194,9 @@ final class Process<M> extends Mortal<M> {
    * From any thread. A script has no callbacks, and would never take the notice. A behaviour that
    * ignores such notices may yet become one that does not, so it gets them until they are a burden.
    */
-  void tell(Undelivered undelivered) {
+  void tell(Undelivered dropped) {
+    var undelivered =
+        new Undelivered(dropped.recipient(), Traced.unwrap(dropped.message()), dropped.reason());
     Behavior<M> current = behavior;
     int bytes = Messages.weigh(undelivered.message());
     if (!(current instanceof Script)
@@ -332,11 +346,25 @@ final class Process<M> extends Mortal<M> {
   }
 
   @SuppressWarnings("unchecked") // Only a Pid<M> or a Context<M> puts messages here.
+  private void onMessage(Letter letter, ProcessContext<M> self) throws Exception {
+    M message = (M) letter.open();
+    if (engine.observer() instanceof Observer observer) {
+      Observed.handle(
+          observer,
+          this,
+          message.getClass(),
+          letter.trace(),
+          () -> behavior.onMessage(self, message));
+    } else {
+      behavior.onMessage(self, message);
+    }
+  }
+
   private void handle(Letter letter, ProcessContext<M> self) throws Exception {
     if (letter.isMessage()) {
       onActivity();
       if (!(letter.content instanceof CountedNotice(Object notice))) {
-        behavior.onMessage(self, (M) letter.open());
+        onMessage(letter, self);
       } else if (notice instanceof Exit exit) {
         behavior.onExit(self, exit);
       } else {

@@ -68,8 +68,9 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
       Recipient<Q> target,
       Function<Pid<R>, ? extends Q> request,
       Duration timeout,
-      Callback<Outcome<R>> then) {
+      Callback<Outcome<R>> onOutcome) {
     requireCallbacks("call()");
+    Callback<Outcome<R>> then = Observed.callback(process, onOutcome);
     var callback = new PendingCallback(process, true);
     Call.<Q, R>withListener(
         Destination.of(target),
@@ -81,16 +82,17 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
 
   @Override
   public <T> void onComplete(
-      CompletionStage<T> stage, Callback<T> then, Callback<Throwable> otherwise) {
+      CompletionStage<T> stage, Callback<T> onValue, Callback<Throwable> onFailure) {
     requireCallbacks("the future's get()");
     Headroom.require();
+    Callback<Errand> inTrace = Observed.callback(process, Errand::run);
     var callback = new PendingCallback(process, false);
     stage.whenComplete(
         (value, failure) ->
             callback.post(
                 failure == null
-                    ? () -> then.accept(value)
-                    : () -> otherwise.accept(cause(failure))));
+                    ? () -> inTrace.accept(() -> onValue.accept(value))
+                    : () -> inTrace.accept(() -> onFailure.accept(cause(failure)))));
     if (!AfterOwnEnd.awaitsEndOf(process, stage)) {
       callback.count();
     }

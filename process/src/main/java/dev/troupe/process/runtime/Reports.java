@@ -2,6 +2,7 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Reason;
+import dev.troupe.process.message.Traced;
 import dev.troupe.process.time.Clock;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -167,7 +168,7 @@ final class Reports {
     return switch (content) {
       case Errand _ -> "a callback";
       case Summons summons -> summons.toString();
-      default -> content.getClass().getName();
+      default -> Traced.unwrap(content).getClass().getName();
     };
   }
 

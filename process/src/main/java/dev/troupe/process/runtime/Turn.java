@@ -180,7 +180,8 @@ final class Turn {
         : Messages.weigh(message);
   }
 
-  <M> void send(Destination<M> target, M message) {
+  <M> void send(Destination<M> target, M content) {
+    M message = Observed.outgoing(target.engine(), content);
     target.awaitRoom();
     Outbox outbox = outbox(target);
     deliver(target, message, weigh(message), outbox);
@@ -225,10 +226,14 @@ final class Turn {
   }
 
   @SuppressWarnings("unchecked") // Each receiver accepts M or a supertype.
-  <M> void sendAll(Collection<? extends Pid<? super M>> receivers, M message) {
-    int bytes = weigh(message);
+  <M> void sendAll(Collection<? extends Pid<? super M>> receivers, M content) {
     // A copy, so that no application code runs in the middle of the effect.
     Object[] all = receivers.toArray();
+    M message =
+        all.length > 0 && all[0] instanceof AnyPid<?> first
+            ? Observed.outgoing(first.engine(), content)
+            : content;
+    int bytes = weigh(message);
     List<AnyPid<M>> remote = null;
     for (Object receiver : all) {
       if (!(receiver instanceof LocalPid)) {

@@ -1,10 +1,13 @@
 package dev.troupe.topics.owner;
 
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.process.message.Trace;
 import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.Observer;
 import dev.troupe.process.runtime.Staging;
 import dev.troupe.process.schedule.Wait;
 import dev.troupe.process.time.Clock;
+import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Publisher;
@@ -113,6 +116,10 @@ final class EntityPublisher<E> implements Publisher<E> {
 
   private Position append(@Nullable Key key, E message, long now) {
     var frame = new Frame(key, message, codec);
+    if (engine.observer() instanceof Observer observer
+        && observer.onSend(Event.Published.class) instanceof Trace trace) {
+      frame.carry(trace, codec);
+    }
     return act(
         () -> {
           Position position = outlet.publish(key, frame, now);

@@ -3,8 +3,12 @@ package dev.troupe.topics.runtime;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.Kept;
 import dev.troupe.process.Pid;
+import dev.troupe.process.message.Trace;
 import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.Observed;
+import dev.troupe.process.runtime.Observer;
 import dev.troupe.topics.EntityTopic;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Event;
@@ -23,6 +27,7 @@ import dev.troupe.topics.Update;
 import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.relay.HeadRequest;
 import dev.troupe.topics.relay.RelayKind;
+import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.wire.Question;
 import dev.troupe.topics.wire.TopicName;
 import java.util.Objects;
@@ -132,14 +137,15 @@ record DeclaredTopics<M, E>(
             replyTo + " is not a process of this node. Use the submit() that returns a future");
       }
       AnyPid<R> process = AnyPid.of(replyTo);
-      kind.parts
-          .submissions()
-          .submit(
-              entity,
-              key,
-              request,
-              receipt ->
-                  engine.deliverLazily(process, () -> toMessage.apply(receipt), RECEIPT_BYTES));
+      Trace trace = engine.observer() instanceof Observer it ? it.onSend(Receipt.class) : null;
+      submit(
+          key,
+          request,
+          receipt ->
+              engine.deliverLazily(
+                  process,
+                  Observed.<R>within(trace, () -> toMessage.apply(receipt)),
+                  RECEIPT_BYTES));
     }
 
     @Override
@@ -147,10 +153,24 @@ record DeclaredTopics<M, E>(
         @Nullable Key key, Function<Ticket, ? extends M> request) {
       var future = new CompletableFuture<Receipt>();
       Engine engine = kind.parts.engine();
-      kind.parts
-          .submissions()
-          .submit(entity, key, request, receipt -> engine.execute(() -> future.complete(receipt)));
+      submit(key, request, receipt -> engine.execute(() -> future.complete(receipt)));
       return future;
+    }
+
+    private void submit(
+        @Nullable Key key, Function<Ticket, ? extends M> request, Consumer<Receipt> then) {
+      Submissions submissions = kind.parts.submissions();
+      if (kind.parts.engine().observer() instanceof Observer observer) {
+        Observed.<Ticket, M, Receipt>request(
+            observer,
+            Observer.Request.PUBLISH,
+            Destination.of(entity),
+            request,
+            then,
+            (observed, onReceipt) -> submissions.submit(entity, key, observed, onReceipt));
+      } else {
+        submissions.submit(entity, key, request, then);
+      }
     }
 
     @Override

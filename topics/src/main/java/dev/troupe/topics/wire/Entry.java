@@ -4,6 +4,7 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.cluster.codec.Input;
 import dev.troupe.cluster.codec.Output;
+import dev.troupe.process.message.Trace;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * One published message on a subscribing node. If it has come as bytes, it is decoded by the first
  * subscriber that looks at it, so the network's thread never runs an application's constructor.
  */
-public final class Entry {
+public final class Entry implements Trace.Carrier {
   private static final Logger LOG = LoggerFactory.getLogger(Entry.class);
 
   /** About what the objects around a message weigh. */
@@ -28,8 +29,16 @@ public final class Entry {
   private volatile byte @Nullable [] encoded;
   private volatile @Nullable Update<Object> opened;
 
+  /** Written before {@link #opened}. */
+  private @Nullable Trace trace;
+
   /** For a message that was published on this node, and weighs so much. */
   public Entry(Event.Published<Object> published, int weight) {
+    this(published, weight, null);
+  }
+
+  Entry(Event.Published<Object> published, int weight, @Nullable Trace trace) {
+    this.trace = trace;
     this.position = published.position();
     this.weight = OVERHEAD_BYTES + weight;
     encoded = null;
@@ -59,6 +68,11 @@ public final class Entry {
 
   public Position position() {
     return position;
+  }
+
+  @Override
+  public @Nullable Trace trace() {
+    return trace;
   }
 
   /** About how many bytes of the heap it takes. */
@@ -92,7 +106,9 @@ public final class Entry {
     try {
       Input in = new Input().wrap(bytes, 0, bytes.length);
       Key key = in.readByte() != 0 ? codec.decode(in, Key.class) : null;
-      return new Event.Published<>(topic, position, key, codec.decode(in, type));
+      Object message = codec.decode(in, type);
+      trace = in.remaining() > 0 ? codec.decode(in, Trace.class) : null;
+      return new Event.Published<>(topic, position, key, message);
     } catch (DecodeException failure) {
       LOG.warn(
           "The subscribers of topic '{}' on this node get a gap at {}: {}. Deploy a new type everywhere before you publish it",

@@ -5,6 +5,7 @@ import dev.troupe.cluster.codec.Output;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.message.Messages;
+import dev.troupe.process.message.Trace;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * the log and to every node. For one thread at a time.
  *
  * <p>On the wire it is the byte {@link #TAG}, then attachment, epoch and offset in 8 bytes each,
- * and then the {@link Entry}.
+ * and then the {@link Entry}. A {@link Trace} may follow, which no log retains.
  */
 public final class Frame {
   /**
@@ -38,6 +39,8 @@ public final class Frame {
   private final Object message;
   private final int weight;
   private final int messageStart;
+  private final int messageEnd;
+  private @Nullable Trace trace;
   private @Nullable Entry entry;
 
   /**
@@ -57,11 +60,18 @@ public final class Frame {
     } else {
       codec.encode(message, out);
     }
+    messageEnd = out.size();
     if (entryLength() > MOST_BYTES) {
       throw new InvalidMessageException(
           "A published message may take 16 MiB, and this one takes %d bytes; publish it in pieces"
               .formatted(entryLength()));
     }
+  }
+
+  /** Has live subscribers handle it within the publisher's trace. Call it once at most. */
+  public void carry(Trace trace, Codec codec) {
+    this.trace = trace;
+    codec.encode(trace, out);
   }
 
   public byte[] bytes() {
@@ -70,16 +80,16 @@ public final class Frame {
 
   /** A copy of the message's bytes, for a {@link Verbatim}. */
   public Bytes encodedMessage() {
-    return Bytes.copyOf(out.array(), messageStart, out.size() - messageStart);
+    return Bytes.copyOf(out.array(), messageStart, messageEnd - messageStart);
   }
 
   public int entryLength() {
-    return out.size() - HEADER_BYTES;
+    return messageEnd - HEADER_BYTES;
   }
 
   /** Says where it has been published. It can be sent after that. */
   public void setPosition(String topic, Position position) {
-    entry = new Entry(new Event.Published<>(topic, position, key, message), weight);
+    entry = new Entry(new Event.Published<>(topic, position, key, message), weight, trace);
     overwrite(1, position.epoch());
     overwrite(2, position.offset());
   }
