@@ -18,8 +18,6 @@ import org.junit.jupiter.api.Test
 import org.junit.jupiter.api.Timeout
 import org.junit.jupiter.api.io.TempDir
 
-fun <T> List<T>.frozen(): List<T> = java.util.List.copyOf(this)
-
 @TypeName("shop.Basket")
 data class Basket(val items: List<String> = emptyList())
 
@@ -27,7 +25,7 @@ data class Add(val item: String, val reply: Pid<Basket>)
 
 class Cart(private val basket: Saved<Basket>) : Behavior<Add> {
   override fun onMessage(self: Context<Add>, message: Add) {
-    val next = Basket((basket.get().items + message.item).frozen())
+    val next = Basket(basket.get().items + message.item)
     self.onComplete(basket.save(next)) { message.reply.send(it) }
   }
 }
@@ -51,7 +49,7 @@ class CartsTest {
       assertThat(basket.items).containsExactly("item 0", "item 1", "item 2")
 
       val before = orders[0].head().join()
-      orders[0].publish(basket).join()
+      orders[0].publish(Basket(basket.items.toMutableList())).join()
       nodes.zip(orders).forEach { (node, topic) ->
         val heard = CompletableFuture<Basket>()
         val reader = node.spawn(Behavior<Event<Basket>> { _, event -> if (event is Event.Published) heard.complete(event.message) })

@@ -1,9 +1,13 @@
 package dev.troupe.kotlin
 
 import dev.troupe.cluster.codec.Codec
+import dev.troupe.node.Node
+import dev.troupe.process.Behavior
 import dev.troupe.process.Bytes
 import dev.troupe.process.TypeName
 import dev.troupe.process.message.Messages
+import java.util.concurrent.LinkedBlockingQueue
+import java.util.concurrent.TimeUnit
 import org.assertj.core.api.Assertions.assertThat
 import org.assertj.core.api.Assertions.assertThatThrownBy
 import org.junit.jupiter.api.Test
@@ -76,6 +80,12 @@ object Registry {
   val names = mutableListOf<String>()
 }
 
+data class Shelf(val options: List<Options?>, val names: Set<String>, val byName: Map<String, List<String>>, val signed: Signed)
+
+data class Branch(val twigs: List<Branch>)
+
+data class Bag(val items: ArrayList<String>)
+
 class Ordinary(val text: String)
 
 class KotlinMessagesTest {
@@ -125,8 +135,41 @@ class KotlinMessagesTest {
   }
 
   @Test
-  fun aListThatCanChangeIsRefusedInTheSender() {
-    assertThatThrownBy { Messages.weigh(zeros.copy(tags = zeros.tags + "a")) }
-      .hasMessage("Options.tags is a java.util.ArrayList; use List.copyOf")
+  fun aSendCopiesCollectionsOfAnyLengthSoThatTheSenderCannotChangeThem() {
+    Node.start().use { node ->
+      val got = LinkedBlockingQueue<Shelf>()
+      val pid = node.spawn(Behavior<Shelf> { _, shelf -> got.add(shelf) })
+      for (size in listOf(0, 1, 2, 1000)) {
+        fun shelfOf(names: List<String>) =
+          Shelf(listOf(zeros.copy(tags = names), null), names.toSet(), names.associateWith { listOf(it, it) }, Signed(UserId("a"), names.map(::UserId)))
+        val names = MutableList(size) { "n$it" }
+        val sent = shelfOf(names)
+        pid.send(sent)
+        val expected = shelfOf(names.toList())
+        names.add("late")
+
+        assertThat(got.poll(1, TimeUnit.MINUTES)).isEqualTo(expected)
+      }
+    }
+  }
+
+  @Test
+  fun whatIsImmutableIsNotCopiedAndWhatIsSharedIsCopiedOnce() {
+    assertThat(Messages.frozen(zeros)).isSameAs(zeros)
+
+    val ladder = (1..45).fold(Branch(mutableListOf())) { below, _ -> Branch(listOf(below, below)) }
+    assertThat(Messages.weigh(Messages.frozen(ladder))).isPositive()
+  }
+
+  @Test
+  fun whatCannotBeCopiedIsRefusedInTheSender() {
+    fun refusalOf(message: Any) = assertThatThrownBy { Messages.weigh(Messages.frozen(message)) }
+    val ring = mutableListOf<Branch>().apply { add(Branch(this)) }
+
+    refusalOf(Branch(ring)).hasMessageContaining("nested more than 100 deep")
+    refusalOf(Bag(arrayListOf("a"))).hasMessage("Bag.items is a java.util.ArrayList; use List.copyOf")
+    refusalOf("a" to setOf("b", null)).hasMessageContaining("with a null in it")
+    refusalOf("a" to listOf(StringBuilder(), "b")).hasMessageStartingWith("Pair.second[0] is a java.lang.StringBuilder")
+    refusalOf(listOf("a", "b")).hasMessageEndingWith("use List.copyOf")
   }
 }

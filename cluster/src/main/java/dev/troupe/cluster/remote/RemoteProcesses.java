@@ -141,7 +141,7 @@ public final class RemoteProcesses implements Cluster {
   private <A, M> RemoteStart<M> starting(
       String node, Factory<A, M> factory, A argument, Duration timeout) {
     register(factory.argument(), factory.messages());
-    Messages.weigh(argument);
+    Messages.weigh(Messages.frozen(argument));
     return new RemoteStart<>(
         peers, node, factory, Bytes.copyOf(peers.codec.encode(argument)), timeout);
   }

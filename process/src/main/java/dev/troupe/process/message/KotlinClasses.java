@@ -109,7 +109,7 @@ final class KotlinClasses {
         && (field.getType().isPrimitive() || field.getType() == String.class);
   }
 
-  private static boolean has(Class<?> type, String annotation) {
+  static boolean has(Class<?> type, String annotation) {
     return Arrays.stream(type.getDeclaredAnnotations())
         .anyMatch(each -> each.annotationType().getName().equals(annotation));
   }

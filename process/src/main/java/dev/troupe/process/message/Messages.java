@@ -11,6 +11,14 @@ public final class Messages {
   private Messages() {}
 
   /**
+   * What to check and send in place of a message. That is the message itself, unless it is of a
+   * Kotlin class and holds collections that could change.
+   */
+  public static <M> M frozen(M message) {
+    return KotlinCollections.IS_KOTLIN_IN_USE ? KotlinCollections.freeze(message) : message;
+  }
+
+  /**
    * Checks that a message is deeply immutable. Fields may be null; the message may not.
    *
    * @return an estimate of its bytes on the heap, at most {@link Integer#MAX_VALUE}

@@ -34,10 +34,11 @@ public final class Broadcast<M> extends OutboxEntry {
   public static <M> CompletableFuture<Integer> sendLater(
       Engine engine,
       CompletableFuture<List<Pid<M>>> receivers,
-      M message,
+      M content,
       boolean isOutOfReach,
       Supplier<? extends RuntimeException> unsent) {
     Turn turn = Turn.ofCaller();
+    M message = Observed.outgoing(engine, content);
     var entry = new Broadcast<>(Outbox.ofCaller(engine), message, turn.weigh(message), unsent);
     turn.act(entry::add);
     if (isOutOfReach) {

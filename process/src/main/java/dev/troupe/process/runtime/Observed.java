@@ -2,6 +2,7 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Outcome;
+import dev.troupe.process.message.Messages;
 import dev.troupe.process.message.Trace;
 import dev.troupe.process.message.Traced;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,8 +29,9 @@ public final class Observed {
 
   private Observed() {}
 
-  /** What the calling thread is to send in place of {@code message}. */
-  static <M> M outgoing(Engine engine, M message) {
+  /** What the calling thread is to send in place of {@code content}. */
+  static <M> M outgoing(Engine engine, M content) {
+    M message = Messages.frozen(content);
     Observer observer = engine.observer();
     return observer == null || message == null || message instanceof Traced
         ? message
@@ -62,7 +64,7 @@ public final class Observed {
     var isOver = new AtomicBoolean();
     try {
       send.accept(
-          address -> wrap(request.apply(address), span.trace()),
+          address -> wrap(Messages.<M>frozen(request.apply(address)), span.trace()),
           outcome -> {
             if (!isOver.getAndSet(true)) {
               span.end(

@@ -13,6 +13,7 @@ import dev.troupe.process.Script;
 import dev.troupe.process.Signal;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.Timer;
+import dev.troupe.process.message.Messages;
 import dev.troupe.process.time.Clock;
 import java.time.Duration;
 import java.util.Collection;
@@ -140,13 +141,15 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   }
 
   @Override
-  public Timer sendAfter(Duration delay, M message) {
+  public Timer sendAfter(Duration delay, M content) {
+    M message = Messages.frozen(content);
     turn().weigh(message);
     return ProcessTimer.once(process, Clock.nanos(delay), message);
   }
 
   @Override
-  public Timer sendEvery(Duration period, M message) {
+  public Timer sendEvery(Duration period, M content) {
+    M message = Messages.frozen(content);
     turn().weigh(message);
     if (!period.isPositive()) {
       throw new IllegalArgumentException("A period must be positive, not " + period);
@@ -161,8 +164,9 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   }
 
   @Override
-  public void continueWith(M message) {
+  public void continueWith(M content) {
     Turn turn = turn();
+    M message = Observed.outgoing(process.engine, content);
     var letter = Letter.message(message, turn.weigh(message));
     turn.act(() -> process.agenda().continueWith(letter));
   }
@@ -232,7 +236,8 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   }
 
   @Override
-  public <R> void stopAndReply(Reason reason, Pid<R> caller, R reply) {
+  public <R> void stopAndReply(Reason reason, Pid<R> caller, R content) {
+    R reply = Messages.frozen(content);
     turn().weigh(reply);
     process.agenda().stop(Objects.requireNonNull(reason, "reason"), () -> caller.send(reply));
   }

@@ -61,7 +61,8 @@ final class Audience<M> implements Follower {
   }
 
   /** Null if this audience has been closed, so that the caller needs a new one. */
-  @Nullable CompletableFuture<Integer> publish(M message) {
+  @Nullable CompletableFuture<Integer> publish(M content) {
+    M message = Messages.frozen(content);
     while (true) {
       if (lock.getInTurn(this::receiversIfCurrent).orElse(null) instanceof List<Pid<M>> now) {
         gateway.processes().sendAll(now, message);

@@ -73,7 +73,7 @@ public final class Submissions {
       return;
     }
     long number = tickets.incrementAndGet();
-    M message = request.apply(new Ticket(engine.id(), number, key));
+    M message = Messages.<M>frozen(request.apply(new Ticket(engine.id(), number, key)));
     int bytes = Messages.weigh(message);
     int places = 1 + Math.min(PLACES / 4, bytes / BYTES_A_PLACE);
     placesTaken.addAndGet(places);

@@ -50,7 +50,8 @@ public final class Frame {
    */
   public Frame(@Nullable Key key, Object message, Codec codec) {
     this.key = key;
-    this.message = message instanceof Verbatim verbatim ? verbatim.message() : message;
+    this.message =
+        message instanceof Verbatim verbatim ? verbatim.message() : Messages.frozen(message);
     weight = Messages.weigh(this.message);
     out.writeByte(TAG).writeLong(0).writeLong(0).writeLong(0);
     Entry.encodeKey(key, codec, out);
@@ -58,7 +59,7 @@ public final class Frame {
     if (message instanceof Verbatim verbatim) {
       out.write(verbatim.encoded());
     } else {
-      codec.encode(message, out);
+      codec.encode(this.message, out);
     }
     messageEnd = out.size();
     if (entryLength() > MOST_BYTES) {

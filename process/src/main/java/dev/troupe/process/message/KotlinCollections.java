@@ -1,0 +1,160 @@
+package dev.troupe.process.message;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the collections within a message of a Kotlin class. Kotlin's lists, sets and maps are only
+ * read-only views, which are immutable or not by their length, so its users cannot be asked to send
+ * immutable ones. What cannot be copied stays as it is, for the check to refuse.
+ */
+final class KotlinCollections {
+  static final boolean IS_KOTLIN_IN_USE =
+      KotlinCollections.class.getClassLoader().getResource("kotlin/Metadata.class") != null;
+
+  private static final ClassValue<Boolean> IS_KOTLINS =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return KotlinClasses.has(type, "kotlin.Metadata");
+        }
+      };
+
+  private static final ClassValue<Optional<Constructor<?>>> CONSTRUCTORS =
+      new ClassValue<>() {
+        @Override
+        protected Optional<Constructor<?>> computeValue(Class<?> type) {
+          Object[] fields =
+              ((Shape.Composite) Shape.of(type))
+                  .components().stream().map(Component::type).toArray();
+          return Arrays.stream(type.getDeclaredConstructors())
+              .filter(it -> Arrays.equals(it.getParameterTypes(), fields) && it.trySetAccessible())
+              .findAny();
+        }
+      };
+
+  /** After so many, each part is copied once, however many ways lead to it. */
+  private static final int FEW_PARTS = 64;
+
+  private int parts;
+  private @Nullable Map<Object, Object> copies;
+
+  private KotlinCollections() {}
+
+  @SuppressWarnings("unchecked") // A record's copy is of its own class.
+  static <M> M freeze(M message) {
+    if (message == null
+        || !IS_KOTLINS.get(message.getClass())
+        || !(Shape.of(message.getClass()) instanceof Shape.Composite)) {
+      return message;
+    }
+    try {
+      return (M) new KotlinCollections().frozen(message, 0);
+    } catch (Flaw flaw) {
+      throw flaw.in(message);
+    }
+  }
+
+  private Object frozen(Object value, int depth) {
+    Shape shape = Shape.of(value.getClass());
+    if (copies != null && copies.get(value) instanceof Object copy) {
+      return copy;
+    }
+    @Nullable Object[] held = partsOf(value, shape);
+    if (held == null) {
+      return value;
+    }
+    if (depth >= Messages.MAX_DEPTH) {
+      throw Flaw.tooDeep();
+    }
+    boolean needsCopy = shape instanceof Shape.Refused;
+    for (int i = 0; i < held.length; i++) {
+      if (held[i] instanceof Object part && !(part instanceof String)) {
+        held[i] = frozen(part, depth + 1);
+        needsCopy |= held[i] != part;
+      }
+    }
+    Object result = needsCopy ? copy(value, shape, held) : value;
+    if (++parts > FEW_PARTS) {
+      copies = copies != null ? copies : new IdentityHashMap<>();
+      copies.put(value, result);
+    }
+    return result;
+  }
+
+  /** Null for anything but a record or a collection. A map's keys and values take turns. */
+  private static @Nullable Object @Nullable [] partsOf(Object value, Shape shape) {
+    if (shape instanceof Shape.Composite(_, List<Component> components)) {
+      @Nullable Object[] fields = new Object[components.size()];
+      try {
+        for (int i = 0; i < fields.length; i++) {
+          fields[i] = components.get(i).getter().invoke(value);
+        }
+      } catch (RuntimeException | Error unchecked) {
+        throw unchecked;
+      } catch (Throwable impossible) {
+        throw new AssertionError(impossible);
+      }
+      return fields;
+    }
+    if (!(shape instanceof Shape.Container || shape instanceof Shape.Refused)) {
+      return null;
+    }
+    return switch (value) {
+      case List<?> list -> new ArrayList<>(list).toArray();
+      case Set<?> set -> new ArrayList<>(set).toArray();
+      case Map<?, ?> map -> {
+        var both = new ArrayList<@Nullable Object>(2 * map.size());
+        map.forEach(
+            (key, held) -> {
+              both.add(key);
+              both.add(held);
+            });
+        yield both.toArray();
+      }
+      default -> null;
+    };
+  }
+
+  private static Object copy(Object value, Shape shape, @Nullable Object[] held) {
+    if (shape instanceof Shape.Composite) {
+      return construct(value, held);
+    }
+    if (value instanceof List) {
+      return Arrays.stream(held).toList();
+    }
+    if (Arrays.stream(held).anyMatch(Objects::isNull)) {
+      throw new Flaw("has a set or map with a null in it; leave that out, or use a List");
+    }
+    List<Object> all = List.of(held);
+    if (value instanceof Set) {
+      return IndexedSet.copyOf(all);
+    }
+    var entries = new ArrayList<Map.Entry<Object, Object>>(all.size() / 2);
+    for (int i = 0; i < all.size(); i += 2) {
+      entries.add(Map.entry(all.get(i), all.get(i + 1)));
+    }
+    return IndexedMap.copyOf(entries);
+  }
+
+  private static Object construct(Object original, @Nullable Object[] fields) {
+    try {
+      return CONSTRUCTORS.get(original.getClass()).orElse(null) instanceof Constructor<?> known
+          ? known.newInstance(fields)
+          : original;
+    } catch (InvocationTargetException refused) {
+      throw new Flaw("could not be copied, since a constructor threw " + refused.getCause());
+    } catch (ReflectiveOperationException | IllegalArgumentException _) {
+      return original; // A property is declared as a mutable class, such as ArrayList.
+    }
+  }
+}
