@@ -21,6 +21,7 @@ public final class Micro {
     MEASUREMENTS.put("remote_round_trip_us", RoundTrip::remote);
     MEASUREMENTS.put("remote_one_way_per_s", RemoteOneWay::take);
     MEASUREMENTS.put("durable_writes_per_s", DurableWrites::take);
+    MEASUREMENTS.put("presence_us", ReturningCrowd::take);
     MEASUREMENTS.put("saves_per_s", Saves::take);
     MEASUREMENTS.put("seat_commit_us", SeatCommits::take);
     MEASUREMENTS.put("keys_to_joiner_s", KeysToJoiner::take);

@@ -25,6 +25,7 @@ import dev.troupe.state.peer.Holders.Roll;
 import dev.troupe.state.protocol.StateProtocol;
 import dev.troupe.state.read.Follower;
 import dev.troupe.state.read.Scan;
+import dev.troupe.state.read.Subject;
 import dev.troupe.state.store.Slice;
 import dev.troupe.state.write.Ending;
 import dev.troupe.state.write.Mutation;
@@ -60,17 +61,24 @@ public final class Gateway {
   private static final long MAX_UNDECODED_BYTES = 256 << 20;
 
   private static final int LARGE_READ_BYTES = 1 << 10;
-  private static final int MAX_FOLLOWERS = 1_000_000;
+
+  /** One for each 2 KiB of the heap, of which they then take about a quarter. */
+  private static final long MAX_FOLLOWERS =
+      Math.max(1_000_000, Runtime.getRuntime().maxMemory() / 2048);
+
   private static final Duration BETWEEN_RETRIES = Duration.ofNanos(25_000);
   private static final String STOPPED = "this node has stopped";
+
+  /** The weight of some writes in flight, and those that wait for less of it. */
+  private record Budget(AtomicLong used, RetryQueue overloaded) {}
 
   private final Host<StateMessage> host;
   private final Intake intake;
   private final ProcessPort processes;
-  private final RetryQueue overloaded;
+  private final Budget forPresence;
+  private final Budget forOthers;
   private final StateProtocol protocol;
   private final Set<Runnable> onClose = ConcurrentHashMap.newKeySet();
-  private final AtomicLong writeWeight = new AtomicLong();
   private final AtomicInteger writes = new AtomicInteger();
   private final AtomicInteger pausing = new AtomicInteger();
   private final AtomicInteger reads = new AtomicInteger();
@@ -90,12 +98,25 @@ public final class Gateway {
     this.host = host;
     intake = new Intake(host::execute);
     this.processes = processes;
-    overloaded =
+    forPresence = newBudget();
+    forOthers = newBudget();
+    protocol = new StateProtocol(host, storage, copies, pid -> processes.watch(pid, onDeath));
+  }
+
+  private Budget newBudget() {
+    var used = new AtomicLong();
+    return new Budget(
+        used,
         new RetryQueue(
             host::nanoTime,
-            () -> writeWeight.get() < WRITE_WEIGHT_FOR_RETRIES,
-            (delay, task) -> intake.add(() -> host.schedule(delay, () -> processes.execute(task))));
-    protocol = new StateProtocol(host, storage, copies, pid -> processes.watch(pid, onDeath));
+            () -> used.get() < WRITE_WEIGHT_FOR_RETRIES,
+            (delay, task) ->
+                intake.add(() -> host.schedule(delay, () -> processes.execute(task)))));
+  }
+
+  /** A crowd of processes that come back after a fault must not have other writes refused. */
+  private Budget budgetOf(Mutation mutation) {
+    return mutation.isPresence() ? forPresence : forOthers;
   }
 
   /** What it is the way into. */
@@ -120,6 +141,7 @@ public final class Gateway {
     }
     var write = new PendingWrite(this, author);
     int weight = mutation.weight();
+    AtomicLong writeWeight = budgetOf(mutation).used;
     if (writeWeight.addAndGet(weight) > MAX_WRITE_WEIGHT) {
       writeWeight.addAndGet(-weight);
       String detail = "this node has too many writes in flight. Wait for some to end";
@@ -142,7 +164,7 @@ public final class Gateway {
     Runnable abort = () -> end(write, new Ending(new WriteOutcome.Unknown(STOPPED), null));
     Consumer<Ending> done =
         ending -> {
-          writeWeight.addAndGet(-weight);
+          budgetOf(mutation).used.addAndGet(-weight);
           writes.decrementAndGet();
           if (author != null) {
             author.endWrite();
@@ -152,10 +174,10 @@ public final class Gateway {
               abort,
               () -> {
                 end(write, ending);
-                overloaded.onRoom();
+                budgetOf(mutation).overloaded.onRoom();
               });
         };
-    enter(abort, () -> protocol.admission().submit(mutation, author, madeAt, done));
+    enter(abort, () -> protocol.admission().submit(mutation, author, madeAt, workClass, done));
   }
 
   /** A write that is refused for its size, now and at every retry. */
@@ -348,6 +370,22 @@ public final class Gateway {
     }
   }
 
+  /** Completes once a follower has been told all that a home had at some time after this call. */
+  public CompletableFuture<Follower> confirm(Follower follower) {
+    Subject subject = follower.subject();
+    Supplier<Follower> unconfirmed =
+        () -> {
+          throw new StateUnavailableException(
+              "No home has confirmed the subscription to '%s' in time, or it has ended"
+                  .formatted(subject.key()));
+        };
+    return request(
+        result ->
+            protocol
+                .mirrors()
+                .confirm(subject, isSo -> result.accept(isSo ? () -> follower : unconfirmed)));
+  }
+
   /** Undoes {@link #follow}, if that is still to be done. */
   public void unfollow(Follower follower) {
     if (followersLock.getInTurn(() -> followers.remove(follower) != null)) {
@@ -378,7 +416,8 @@ public final class Gateway {
   }
 
   /** Runs a retry once there is room for it, or after {@code patience}, or when the node stops. */
-  void whenThereIsRoom(Duration patience, Runnable retry) {
+  void whenThereIsRoom(Mutation mutation, Duration patience, Runnable retry) {
+    RetryQueue overloaded = budgetOf(mutation).overloaded;
     overloaded.add(patience, WorkClass.inherit(retry));
     if (closed) {
       overloaded.drain();
@@ -418,7 +457,8 @@ public final class Gateway {
   public void close() {
     closed = true;
     onClose.forEach(this::abort);
-    overloaded.drain();
+    forPresence.overloaded.drain();
+    forOthers.overloaded.drain();
     followersLock.get(() -> followers.values().toList()).forEach(Follower::onStopped);
   }
 

@@ -9,6 +9,7 @@ import dev.troupe.state.write.Mutation;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +79,7 @@ final class PendingWrite extends Write {
       Runnable retry =
           () -> next(attempt).thenAccept(next -> persist(next, start, patience, longer));
       if (isRefused(attempt.ending, WriteOutcome.Why.OVERLOADED)) {
-        gateway.whenThereIsRoom(left, retry);
+        gateway.whenThereIsRoom(Objects.requireNonNull(attempt.ending.retry()), left, retry);
       } else {
         gateway.beforeRetry(pause, left, retry);
       }

@@ -3,6 +3,7 @@ package dev.troupe.state.handle;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.WorkClass;
+import dev.troupe.state.StateUnavailableException;
 import dev.troupe.state.Subscription;
 import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.fact.Places;
@@ -34,8 +35,8 @@ final class Subscriber<C, M> implements Subscription, Follower, Lookouts.Ward, C
   private static final long MAX_WAITING_BYTES = MailboxLimit.DEFAULT.bytes();
   private static final long REFERENCE_BYTES = 4;
 
-  /** Decodes and sends one change, which holds on to so many bytes. */
-  private record Sending(long bytes, Runnable task) {}
+  /** Decodes and sends one change, which holds on to so many bytes; or ends a {@link #catchUp}. */
+  private record Sending(long bytes, Runnable task, Runnable ifDropped) {}
 
   private final Handle<?, C> handle;
   private final Pid<M> process;
@@ -195,12 +196,33 @@ final class Subscriber<C, M> implements Subscription, Follower, Lookouts.Ward, C
   }
 
   @Override
+  public CompletableFuture<Subscription> catchUp() {
+    return handle.location.gateway().confirm(this).thenCompose(_ -> whenAllIsSent());
+  }
+
+  private synchronized CompletableFuture<Subscription> whenAllIsSent() {
+    var sent = new CompletableFuture<Subscription>();
+    Runnable fail =
+        () ->
+            sent.completeExceptionally(
+                new StateUnavailableException("The subscription to " + handle + " has ended"));
+    if (closed) {
+      fail.run();
+    } else if (waiting == null) {
+      sent.complete(this);
+    } else {
+      waiting.add(new Sending(0, WorkClass.inherit(() -> sent.complete(this)), fail));
+    }
+    return sent;
+  }
+
+  @Override
   public void close() {
     end(null);
   }
 
   private void onWorker(long bytes, Runnable sending) {
-    if (enqueue(new Sending(bytes, sending))) {
+    if (enqueue(new Sending(bytes, sending, () -> {}))) {
       processes().execute(this::sendWaiting);
     }
   }
@@ -260,6 +282,7 @@ final class Subscriber<C, M> implements Subscription, Follower, Lookouts.Ward, C
   private void end(@Nullable Throwable failure) {
     Runnable release;
     Runnable releaseLookout;
+    Queue<Sending> dropped;
     synchronized (this) {
       if (closed) {
         return;
@@ -267,7 +290,11 @@ final class Subscriber<C, M> implements Subscription, Follower, Lookouts.Ward, C
       closed = true;
       release = unwatch;
       releaseLookout = endLookout;
+      dropped = waiting;
       waiting = null;
+    }
+    if (dropped != null) {
+      processes().execute(() -> dropped.forEach(sending -> sending.ifDropped.run()));
     }
     handle.location.gateway().unfollow(this);
     if (release != null) {

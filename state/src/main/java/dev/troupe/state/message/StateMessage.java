@@ -75,10 +75,28 @@ public sealed interface StateMessage {
   /** The first keys of those shards that this node can answer for. */
   record Keys(long id, List<Integer> shards, List<String> keys) implements StateMessage {}
 
-  /** Starts and stops feeds of changes. It is answered by their updates. */
+  /** Changes what feeds bring. A feed is of one shard, and begins with its first place. */
   record Follow(List<Request> requests) implements StateMessage {
-    /** Starts or stops the feed of one place. */
-    public record Request(long feed, boolean start, String key, Bytes scope) {}
+    /** What a request is for. */
+    public enum Action {
+      /** Puts a place into a slot. It is answered by its rows, and then by their changes. */
+      START,
+      /** Asks for an update of a slot, even if nothing has changed. */
+      CONFIRM,
+      /** Empties a slot. */
+      STOP,
+      /** Empties all slots. */
+      END_FEED
+    }
+
+    /** Only a start has a key and a scope. A node's tickets rise. */
+    public record Request(
+        Action action, long feed, int slot, long ticket, String key, Bytes scope) {
+      /** Any but a start. */
+      public Request(Action action, long feed, int slot, long ticket) {
+        this(action, feed, slot, ticket, "", Bytes.EMPTY);
+      }
+    }
   }
 
   /** News on some feeds. With no updates it is a sign of life. */

@@ -4,23 +4,33 @@ import dev.troupe.state.fact.Row;
 import java.util.List;
 
 /**
- * News on one feed: apply {@code added}, then {@code removed}.
+ * News of the place in one slot of a feed: apply {@code added}, then {@code removed}.
  *
+ * @param ticket that of the newest request for the slot that the store had passed by then
  * @param otherType with {@link Phase#ENDED}: what the key holds, if it is of the wrong type
  */
-public record Update(long feed, Phase phase, List<Row> added, List<Row> removed, String otherType) {
-  /** How far a feed has come. */
+public record Update(
+    long feed,
+    int slot,
+    long ticket,
+    Phase phase,
+    List<Row> added,
+    List<Row> removed,
+    String otherType) {
+  /** How far a place has come. */
   public enum Phase {
     /** Some rows have not been sent yet. */
     LOADING,
     /** With this, the follower has what the replica has. */
     CURRENT,
-    /** The replica will send no more. */
-    ENDED
+    /** The replica will send no more of this place. */
+    ENDED,
+    /** Nor of any other in the feed, as it does not answer for the shard. */
+    FEED_ENDED
   }
 
   /** The last of a feed. */
-  public static Update ended(long feed, String otherType) {
-    return new Update(feed, Phase.ENDED, List.of(), List.of(), otherType);
+  public static Update feedEnded(long feed) {
+    return new Update(feed, 0, 0, Phase.FEED_ENDED, List.of(), List.of(), "");
   }
 }

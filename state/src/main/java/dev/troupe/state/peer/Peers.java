@@ -160,10 +160,12 @@ public final class Peers {
 
   /** Where to read a key, best first: its homes in reach, or only {@code replica} if given. */
   public List<NodeId> sources(String key, @Nullable String replica) {
-    if (!hasJoined()) {
-      return List.of();
-    }
-    List<NodeId> all = homesByPreference(view.shardOf(Fence.subjectOf(key)));
+    return hasJoined() ? sources(view.shardOf(Fence.subjectOf(key)), replica) : List.of();
+  }
+
+  /** The same for a shard. */
+  public List<NodeId> sources(int shard, @Nullable String replica) {
+    List<NodeId> all = homesByPreference(shard);
     return replica == null
         ? all
         : all.stream().filter(home -> home.name().equals(replica)).toList();

@@ -331,7 +331,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
       case Answers(var answers) -> answers.forEach(answer -> reader.onAnswer(from, answer));
       case ListKeys request -> replica.onListKeys(from, request);
       case Keys keys -> lister.onKeys(keys);
-      case Follow(var requests) -> requests.forEach(request -> feeds.onRequest(from, request));
+      case Follow follow -> feeds.onFollow(from, follow);
       case Updates updates -> mirrors.onUpdates(from, updates);
       case Offers offers -> puller.onOffers(from, offers);
       case Census census -> {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A read: it takes the first answer of a home that has caught up, and moves on from a slow one. */
 final class Lookup extends Fetch {
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   final boolean isRecovery = WorkClass.current() == WorkClass.RECOVERY;
   private final @Nullable String replica;

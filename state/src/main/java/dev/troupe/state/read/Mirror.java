@@ -2,9 +2,9 @@ package dev.troupe.state.read;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.troupe.process.NodeId;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.message.Update;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,9 +19,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Mirror {
   final Subject subject;
-  @Nullable NodeId source;
-  long feed;
-  int attempts;
+  final int slot;
+
+  /** The ticket of the request that started it, or 0 if it must be started anew. */
+  long ticket;
+
+  /** Null unless it has any. */
+  @Nullable Deque<Confirmations.Waiter> waiters;
 
   private @Nullable Follower first;
   private @Nullable Set<Follower> others;
@@ -33,8 +37,9 @@ final class Mirror {
   private @Nullable RowSet loading;
   private boolean hasHeldEphemeralRows;
 
-  Mirror(Subject subject) {
+  Mirror(Subject subject, int slot) {
     this.subject = subject;
+    this.slot = slot;
   }
 
   void add(Follower follower) {
@@ -68,15 +73,15 @@ final class Mirror {
     }
   }
 
-  boolean mayHideRows() {
-    return hasHeldEphemeralRows;
+  boolean isLoading() {
+    return loading != null;
   }
 
   boolean hasSnapshot() {
     return visible != null;
   }
 
-  /** A new feed begins. Followers see the old rows until it has caught up. */
+  /** Its rows are sent anew. Followers see the old ones until all have come. */
   void startLoading() {
     loading = new RowSet(subject);
   }

@@ -5,31 +5,35 @@ import static java.util.Objects.requireNonNull;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Group;
-import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
-import dev.troupe.process.index.Index;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Follow;
+import dev.troupe.state.message.StateMessage.Follow.Action;
+import dev.troupe.state.message.StateMessage.Follow.Request;
 import dev.troupe.state.message.StateMessage.Updates;
 import dev.troupe.state.message.Update;
+import dev.troupe.state.message.Update.Phase;
 import dev.troupe.state.peer.Alarm;
 import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.peer.Peers;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps each mirror fed by one home, and moves it to another when that one ends or falls silent.
- * Only so many load at a time, so a node's death does not bury the other homes in requests. A
- * mirror leaves a silent home only when its turn comes, so a home that was merely busy loses few.
+ * Keeps the mirrors of each shard fed by one home, and moves them to another when that one ends or
+ * falls silent. Only so many load at a time, so a node's death does not bury the other homes in
+ * requests. A shard leaves a silent home only when its turn comes, so a home that was merely busy
+ * loses few.
+ *
+ * <p>Invariant: the loss of a home takes a step for its shards, and none for all their mirrors.
  */
 public final class Mirrors {
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(100);
@@ -37,77 +41,113 @@ public final class Mirrors {
   private static final Duration BEFORE_TRYING_AGAIN = Duration.ofMillis(500);
   private static final int WINDOW = 2048;
   private static final int WINDOW_PER_SOURCE = 64;
-  private static final int NO_SHARD_YET = -1;
+  private static final int MIRRORS_PER_STEP = 1024;
 
   /** A cut takes or returns a hundred peers at once, and one pass over the mirrors serves many. */
   private static final Duration BEFORE_REFILTERING = Duration.ofMillis(50);
 
-  private static final int REFILTERED_PER_STEP = 64;
-
   private static final class Source {
-    final Index<Long, Mirror> feeds = new Index<>(mirror -> mirror.feed);
+    final Map<Long, ShardMirrors> feeds = new LinkedHashMap<>();
     long lastHeard;
 
-    /** While it is silent: its mirrors that have yet to be moved. They stay if it speaks again. */
-    final Deque<Mirror> leaving = new ArrayDeque<>(0);
+    /** While it is silent: its shards that have yet to be moved. They stay if it speaks again. */
+    final Set<ShardMirrors> leaving = new HashSet<>();
   }
 
   private final Host<StateMessage> host;
   private final Peers peers;
-  private final Outbox<Follow.Request> requests;
+  private final Outbox<Request> requests;
+  private final Confirmations confirmations;
   private final Alarm check;
   private final Alarm nextTry;
   private final Alarm refilter;
-  private final Index<Subject, Mirror> mirrors = new Index<>(mirror -> mirror.subject);
-  private final Index<Subject, Mirror> ofProcesses = new Index<>(mirror -> mirror.subject);
-  private final Deque<Mirror> unfiltered = new ArrayDeque<>();
+  private final Map<ShardMirrors.Name, ShardMirrors> shards = new LinkedHashMap<>();
   private final Map<NodeId, Source> sources = new LinkedHashMap<>();
+  private final LinkedHashSet<ShardMirrors> unfiltered = new LinkedHashSet<>();
 
-  // A mirror is in at most one of these.
-  private final LinkedHashSet<Mirror> due = new LinkedHashSet<>();
-  private final Set<Mirror> unanswered = new HashSet<>();
-  private final Set<Mirror> declined = new LinkedHashSet<>();
-  private final Map<Integer, Set<Mirror>> withoutHomeByShard = new TreeMap<>();
-  private final Deque<NodeId> silent = new ArrayDeque<>();
-  private long lastFeed;
+  /** They came before the first view, which tells the number of shards. */
+  private final Set<Follower> early = new LinkedHashSet<>();
 
-  /** Callers bound the number of followers. */
+  // A shard is in at most one of these.
+  private final LinkedHashSet<ShardMirrors> due = new LinkedHashSet<>();
+  private final Set<ShardMirrors> declined = new LinkedHashSet<>();
+  private final Set<ShardMirrors> withoutHome = new LinkedHashSet<>();
+
+  /** The mirrors for which their home had no room. */
+  private final List<Mirror> crowdedOut = new ArrayList<>();
+
+  private boolean isAskingDue;
+  private long lastTicket;
+  private int size;
+  private int unanswered;
+
+  /** Callers bound the number of followers and of confirmations. */
   public Mirrors(Host<StateMessage> host, Peers peers) {
     this.host = host;
     this.peers = peers;
     requests = new Outbox<>(host, (to, items) -> host.send(to, Lane.LIVE, new Follow(items)));
+    confirmations = new Confirmations(host);
     check = new Alarm(host, BETWEEN_CHECKS, this::check);
     refilter = new Alarm(host, BEFORE_REFILTERING, this::refilter);
-    nextTry = new Alarm(host, BEFORE_TRYING_AGAIN, () -> retry(declined));
+    nextTry = new Alarm(host, BEFORE_TRYING_AGAIN, this::tryAgain);
   }
 
   /** How many places are mirrored. */
   public int size() {
-    return mirrors.size();
+    return size;
   }
 
   /** Adds a follower. */
   public void follow(Follower follower) {
-    Mirror mirror = mirrors.get(follower.subject());
+    if (!peers.hasJoined()) {
+      early.add(follower);
+      return;
+    }
+    Subject subject = follower.subject();
+    ShardMirrors shard = shards.computeIfAbsent(nameOf(subject), ShardMirrors::new);
+    Mirror mirror = shard.get(subject);
     if (mirror == null) {
-      mirror = new Mirror(follower.subject());
-      mirrors.put(mirror);
-      due.add(mirror);
-      attachDue();
+      mirror = shard.add(subject);
+      size++;
+      askSoon(shard, mirror);
     }
     mirror.add(follower);
-    if (isOutOfReach(mirror)) {
+    if (!mirror.hasSnapshot() && withoutHome.contains(shard)) {
       follower.onOutOfReach();
     }
   }
 
   /** Undoes {@link #follow}. */
   public void unfollow(Follower follower) {
-    Mirror mirror = mirrors.get(follower.subject());
-    if (mirror != null && !mirror.remove(follower)) {
-      close(mirror);
-      attachDue();
+    early.remove(follower);
+    Subject subject = follower.subject();
+    if (shardOf(subject) instanceof ShardMirrors shard
+        && shard.get(subject) instanceof Mirror mirror
+        && !mirror.remove(follower)) {
+      close(shard, mirror);
     }
+  }
+
+  /**
+   * Says "true" once the followers of a subject have been told all that a home had at some time
+   * after this call, or "false" if that takes as long as a read may.
+   */
+  public void confirm(Subject subject, Consumer<Boolean> done) {
+    if (shardOf(subject) instanceof ShardMirrors shard
+        && shard.get(subject) instanceof Mirror mirror) {
+      confirmations.add(mirror, lastTicket, done);
+      askSoon(shard, mirror);
+    } else {
+      done.accept(false);
+    }
+  }
+
+  private @Nullable ShardMirrors shardOf(Subject subject) {
+    return peers.hasJoined() ? shards.get(nameOf(subject)) : null;
+  }
+
+  private ShardMirrors.Name nameOf(Subject subject) {
+    return new ShardMirrors.Name(peers.view().shardOf(subject.key()), subject.replica());
   }
 
   /** Takes in news from a home. */
@@ -119,35 +159,52 @@ public final class Mirrors {
     source.lastHeard = host.nanoTime();
     source.leaving.clear();
     for (Update update : news.updates()) {
-      Mirror mirror = source.feeds.get(update.feed());
-      if (mirror != null) {
-        apply(mirror, update);
+      if (source.feeds.get(update.feed()) instanceof ShardMirrors shard) {
+        apply(shard, update);
       }
     }
-    attachDue();
+    askSoon();
   }
 
-  private void apply(Mirror mirror, Update update) {
-    if (update.phase() != Update.Phase.ENDED) {
-      unanswered.remove(mirror);
-      mirror.attempts = 0;
-      boolean wasKnown = mirror.mayHideRows();
+  private void apply(ShardMirrors shard, Update update) {
+    if (update.phase() == Phase.FEED_ENDED) {
+      detach(shard);
+      due.remove(shard);
+      (++shard.attempts < Group.HOMES ? due : declined).add(shard);
+      nextTry.set();
+    } else if (shard.at(update.slot()) instanceof Mirror mirror
+        && mirror.ticket > shard.feed
+        && update.ticket() >= mirror.ticket) {
+      shard.attempts = 0;
+      unanswered += shard.setUnanswered(mirror, false);
+      apply(shard, mirror, update);
+    }
+  }
+
+  private void apply(ShardMirrors shard, Mirror mirror, Update update) {
+    if (update.phase() != Phase.ENDED) {
       mirror.apply(update, peers::shows);
-      if (!wasKnown && mirror.mayHideRows()) {
-        ofProcesses.put(mirror);
+      if (update.phase() == Phase.CURRENT) {
+        confirmations.onCurrent(mirror, update.ticket());
       }
     } else if (!update.otherType().isEmpty()) {
-      close(mirror);
       mirror.tell(follower -> follower.onWrongType(update.otherType()));
-    } else {
-      detach(mirror);
-      (++mirror.attempts < Group.HOMES ? due : declined).add(mirror);
+      close(shard, mirror);
+    } else if (mirror.isLoading()) {
+      mirror.ticket = 0;
+      crowdedOut.add(mirror);
       nextTry.set();
+    } else {
+      mirror.ticket = 0;
+      askSoon(shard, mirror);
     }
   }
 
-  /** There may be a home for the mirrors that had none. */
+  /** There may be a home for the shards that had none. */
   public void onView() {
+    List<Follower> waited = List.copyOf(early);
+    early.clear();
+    waited.forEach(this::follow);
     retryWithoutHome();
   }
 
@@ -157,33 +214,34 @@ public final class Mirrors {
     refilter.set();
   }
 
-  /** Hides its processes, and moves the mirrors that it fed. */
+  /** Hides its processes, and moves the shards that it fed. */
   public void onPeerDown(NodeId peer) {
-    for (Mirror mirror : fedBy(peer)) {
-      detach(mirror);
-      resume(mirror);
+    if (sources.get(peer) instanceof Source source) {
+      for (ShardMirrors shard : List.copyOf(source.feeds.values())) {
+        detach(shard);
+        resume(shard);
+      }
     }
     requests.discard(peer);
     refilter.set();
-    attachDue();
   }
 
   private void refilter() {
     boolean isUnderWay = !unfiltered.isEmpty();
-    unfiltered.clear();
-    ofProcesses.values().forEach(unfiltered::add);
+    unfiltered.addAll(shards.values());
     if (!isUnderWay) {
-      refilterSome();
+      refilterNext();
     }
   }
 
   /** A few at a time, since repair and writes need this thread most just now. */
-  private void refilterSome() {
-    for (int i = 0; i < REFILTERED_PER_STEP && !unfiltered.isEmpty(); i++) {
-      unfiltered.remove().refilter(peers::shows);
+  private void refilterNext() {
+    for (int left = MIRRORS_PER_STEP; left > 0 && !unfiltered.isEmpty(); ) {
+      left -= unfiltered.getFirst().size();
+      unfiltered.removeFirst().all().forEach(mirror -> mirror.refilter(peers::shows));
     }
     if (!unfiltered.isEmpty()) {
-      host.execute(this::refilterSome);
+      host.execute(this::refilterNext);
     }
   }
 
@@ -194,154 +252,173 @@ public final class Mirrors {
   }
 
   private void leaveThoseSilentAt(long time) {
-    for (NodeId node : List.copyOf(sources.keySet())) {
-      if (time - requireNonNull(sources.get(node)).lastHeard > SILENCE.toNanos()) {
-        leave(node);
-      }
-    }
-    attachDue();
+    sources.forEach(
+        (node, source) -> {
+          if (time - source.lastHeard > SILENCE.toNanos()) {
+            leave(node, source);
+          }
+        });
     if (!sources.isEmpty()) {
       check.set();
     }
   }
 
-  private void leave(NodeId node) {
+  private void leave(NodeId node, Source source) {
     peers.setLate(node, true);
-    Source source = requireNonNull(sources.get(node));
     source.lastHeard = host.nanoTime();
-    unanswered.removeIf(mirror -> node.equals(mirror.source));
-    if (source.leaving.isEmpty()) {
-      source.leaving.addAll(fedBy(node));
-      silent.remove(node);
-      silent.add(node);
+    for (ShardMirrors shard : source.feeds.values()) {
+      unanswered -= shard.forgetUnanswered();
+      source.leaving.add(shard);
+      resume(shard);
     }
   }
 
-  /** A mirror stays with a silent source if it has no other, as starting again would not help. */
-  private void moveNextFrom(NodeId node) {
-    Source source = sources.get(node);
-    Mirror mirror = source == null ? null : source.leaving.poll();
-    if (mirror == null) {
-      silent.remove(node);
-    } else if (node.equals(mirror.source)) {
-      List<NodeId> candidates = candidates(mirror);
-      if (!candidates.equals(List.of(node))) {
-        detach(mirror);
-        mirror.attempts = candidates.indexOf(node) + 1;
-        attachOrPark(mirror);
-      }
-    }
+  /** Its followers are seeing old rows, so it comes before those that have only new ones. */
+  private void resume(ShardMirrors shard) {
+    due.addFirst(shard);
+    askSoon();
   }
 
-  /** Followers that are seeing old rows come before those that have yet to see any. */
-  private void resume(Mirror mirror) {
-    if (mirror.hasSnapshot()) {
-      due.addFirst(mirror);
-    } else {
-      due.addLast(mirror);
-    }
-  }
-
-  /** Shard by shard, since a heal brings a hundred peers, and each is a home of only a few. */
   private void retryWithoutHome() {
-    for (int shard : List.copyOf(withoutHomeByShard.keySet())) {
-      if (shard == NO_SHARD_YET || !peers.homesInReach(shard).isEmpty()) {
-        requireNonNull(withoutHomeByShard.remove(shard)).forEach(this::resume);
-      }
-    }
-    attachDue();
-  }
-
-  private int shardOf(Mirror mirror) {
-    return peers.hasJoined() ? peers.view().shardOf(mirror.subject.key()) : NO_SHARD_YET;
-  }
-
-  private void retry(Set<Mirror> waiting) {
-    waiting.forEach(this::resume);
-    waiting.clear();
-    attachDue();
-  }
-
-  private void attachDue() {
-    while (unanswered.size() < WINDOW + WINDOW_PER_SOURCE * sources.size()) {
-      if (!silent.isEmpty()) {
-        moveNextFrom(silent.getFirst());
-      } else if (!due.isEmpty()) {
-        attachOrPark(due.removeFirst());
-      } else {
-        return;
+    for (ShardMirrors shard : List.copyOf(withoutHome)) {
+      if (!candidates(shard).isEmpty()) {
+        withoutHome.remove(shard);
+        resume(shard);
       }
     }
   }
 
-  private void attachOrPark(Mirror mirror) {
-    List<NodeId> candidates = candidates(mirror);
-    if (candidates.isEmpty()) {
-      withoutHomeByShard.computeIfAbsent(shardOf(mirror), _ -> new LinkedHashSet<>()).add(mirror);
-      if (isOutOfReach(mirror)) {
-        mirror.tell(Follower::onOutOfReach);
+  private void tryAgain() {
+    declined.forEach(this::resume);
+    declined.clear();
+    for (Mirror mirror : crowdedOut) {
+      if (shardOf(mirror.subject) instanceof ShardMirrors shard
+          && shard.get(mirror.subject) == mirror) {
+        askSoon(shard, mirror);
       }
-    } else {
-      attach(mirror, candidates.get(mirror.attempts % candidates.size()));
+    }
+    crowdedOut.clear();
+  }
+
+  private void askSoon(ShardMirrors shard, Mirror mirror) {
+    shard.setDue(mirror);
+    if (!declined.contains(shard) && !withoutHome.contains(shard)) {
+      due.add(shard);
+      askSoon();
     }
   }
 
-  private boolean isOutOfReach(Mirror mirror) {
-    return mirror.source == null
-        && !mirror.hasSnapshot()
-        && peers.hasJoined()
-        && candidates(mirror).isEmpty();
+  /** After the steps that are waiting, whose confirmations a start then answers too. */
+  private void askSoon() {
+    if (!isAskingDue && !due.isEmpty() && hasRoom()) {
+      isAskingDue = true;
+      host.execute(this::askDue);
+    }
   }
 
-  private void attach(Mirror mirror, NodeId node) {
+  private boolean hasRoom() {
+    return unanswered < WINDOW + WINDOW_PER_SOURCE * sources.size();
+  }
+
+  private void askDue() {
+    for (int left = MIRRORS_PER_STEP; left > 0 && !due.isEmpty() && hasRoom(); left--) {
+      ShardMirrors shard = due.getFirst();
+      if (!(sourceFor(shard) instanceof NodeId source)) {
+        park(due.removeFirst());
+        left -= shard.size();
+      } else if (shard.takeDue() instanceof Mirror mirror) {
+        ask(source, shard, mirror);
+      } else if (due.removeFirst().hasDue()) {
+        due.add(shard);
+      }
+    }
+    isAskingDue = false;
+    askSoon();
+  }
+
+  /** A shard stays with a silent source if it has no other, as starting again would not help. */
+  private @Nullable NodeId sourceFor(ShardMirrors shard) {
+    if (shard.source instanceof NodeId node
+        && requireNonNull(sources.get(node)).leaving.remove(shard)
+        && !candidates(shard).equals(List.of(node))) {
+      detach(shard);
+      shard.attempts = candidates(shard).indexOf(node) + 1;
+    }
+    if (shard.source == null) {
+      List<NodeId> candidates = candidates(shard);
+      if (!candidates.isEmpty()) {
+        attach(shard, candidates.get(shard.attempts % candidates.size()));
+      }
+    }
+    return shard.source;
+  }
+
+  private void park(ShardMirrors shard) {
+    withoutHome.add(shard);
+    shard
+        .all()
+        .filter(mirror -> !mirror.hasSnapshot())
+        .forEach(mirror -> mirror.tell(Follower::onOutOfReach));
+  }
+
+  private void ask(NodeId source, ShardMirrors shard, Mirror mirror) {
+    unanswered += shard.setUnanswered(mirror, !peers.isLate(source));
+    if (mirror.ticket > shard.feed) {
+      requests.add(source, new Request(Action.CONFIRM, shard.feed, mirror.slot, ++lastTicket), 1);
+      return;
+    }
+    mirror.ticket = ++lastTicket;
+    mirror.startLoading();
+    Subject place = mirror.subject;
+    requests.add(
+        source,
+        new Request(Action.START, shard.feed, mirror.slot, lastTicket, place.key(), place.scope()),
+        1);
+  }
+
+  private void attach(ShardMirrors shard, NodeId node) {
     Source source = sources.computeIfAbsent(node, _ -> new Source());
-    if (source.feeds.size() == 0) {
+    if (source.feeds.isEmpty()) {
       source.lastHeard = host.nanoTime();
     }
-    mirror.source = node;
-    mirror.feed = ++lastFeed;
-    mirror.startLoading();
-    source.feeds.put(mirror);
-    if (!peers.isLate(node)) {
-      unanswered.add(mirror);
-    }
-    Subject subject = mirror.subject;
-    requests.add(node, new Follow.Request(mirror.feed, true, subject.key(), subject.scope()), 1);
+    shard.source = node;
+    shard.feed = ++lastTicket;
+    shard.setAllDue();
+    source.feeds.put(shard.feed, shard);
     check.set();
   }
 
-  private void detach(Mirror mirror) {
-    NodeId node = mirror.source;
-    if (node != null) {
-      mirror.source = null;
-      unanswered.remove(mirror);
-      Index<Long, Mirror> feeds = requireNonNull(sources.get(node)).feeds;
-      feeds.remove(mirror.feed);
-      if (feeds.size() == 0) {
+  private void detach(ShardMirrors shard) {
+    if (shard.source instanceof NodeId node) {
+      shard.source = null;
+      unanswered -= shard.forgetUnanswered();
+      Source source = requireNonNull(sources.get(node));
+      source.feeds.remove(shard.feed);
+      source.leaving.remove(shard);
+      if (source.feeds.isEmpty()) {
         sources.remove(node);
       }
-      requests.add(node, new Follow.Request(mirror.feed, false, "", Bytes.EMPTY), 1);
+      requests.add(node, new Request(Action.END_FEED, shard.feed, 0, 0), 1);
     }
   }
 
-  private void close(Mirror mirror) {
-    detach(mirror);
-    due.remove(mirror);
-    declined.remove(mirror);
-    Set<Mirror> withoutHome = withoutHomeByShard.get(shardOf(mirror));
-    if (withoutHome != null) {
-      withoutHome.remove(mirror);
+  private void close(ShardMirrors shard, Mirror mirror) {
+    unanswered += shard.setUnanswered(mirror, false);
+    confirmations.onClosed(mirror);
+    shard.remove(mirror);
+    size--;
+    if (shard.size() == 0) {
+      detach(shard);
+      shards.remove(shard.name);
+      due.remove(shard);
+      declined.remove(shard);
+      withoutHome.remove(shard);
+    } else if (shard.source instanceof NodeId source && mirror.ticket > shard.feed) {
+      requests.add(source, new Request(Action.STOP, shard.feed, mirror.slot, 0), 1);
     }
-    mirrors.remove(mirror.subject);
-    ofProcesses.remove(mirror.subject);
   }
 
-  private List<Mirror> fedBy(NodeId node) {
-    Source source = sources.get(node);
-    return source == null ? List.of() : source.feeds.values().toList();
-  }
-
-  private List<NodeId> candidates(Mirror mirror) {
-    return peers.sources(mirror.subject.key(), mirror.subject.replica());
+  private List<NodeId> candidates(ShardMirrors shard) {
+    return peers.sources(shard.name.shard(), shard.name.replica());
   }
 }

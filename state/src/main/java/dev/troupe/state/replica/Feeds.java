@@ -6,7 +6,6 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
-import dev.troupe.process.index.Index;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
@@ -19,20 +18,24 @@ import dev.troupe.state.message.Update.Phase;
 import dev.troupe.state.peer.Alarm;
 import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.peer.Peers;
+import dev.troupe.state.replica.Followed.Feed;
+import dev.troupe.state.replica.Followed.Place;
 import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.store.Slice;
+import dev.troupe.state.store.Store;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends followers the rows within a place, slice by slice, and every change to them.
+ * Sends followers the rows within places, slice by slice, and every change to them.
  *
  * <p>Invariant: slices and changes leave in the order in which the store's turns produced them, so
  * a follower that applies them in order ends up with the replica's rows.
@@ -43,28 +46,10 @@ public final class Feeds {
   private static final int CONGESTED_BYTES = 256 << 10;
   private static final int FIRST_SLICE = 64;
   private static final int LATER_SLICES = 1024;
+  private static final int CLEARED_PER_STEP = 512;
 
-  private static final class Feed {
-    final NodeId follower;
-    final long id;
-    final String key;
-    final int shard;
-    final Bytes scope;
-
-    /** Null until the first slice is read: earlier changes are part of that. */
-    @Nullable Phase phase;
-
-    @Nullable Feed nextOfKey;
-    @Nullable Feed previousOfKey;
-
-    Feed(NodeId follower, long id, String key, int shard, Bytes scope) {
-      this.shard = shard;
-      this.follower = follower;
-      this.id = id;
-      this.key = key;
-      this.scope = scope;
-    }
-  }
+  /** Reads a slice of a place, and answers a ticket. With a limit of 0 it only answers. */
+  private record Reading(Place place, long ticket, Bytes from, int limit) {}
 
   private final Host<StateMessage> host;
   private final Peers peers;
@@ -73,15 +58,11 @@ public final class Feeds {
   private final Backlog backlog;
   private final Outbox<Update> updates;
   private final Alarm signOfLife;
-  private final Map<NodeId, Index<Long, Feed>> byFollower = new LinkedHashMap<>();
+  private final Followed followed = new Followed();
+  private final Map<NodeId, Map<Long, Feed>> byFollower = new LinkedHashMap<>();
 
-  /** The first feed of each key. */
-  private final Index<String, Feed> byKey = new Index<>(feed -> feed.key);
-
-  /** The shards that may have feeds, so that most views need no pass over those. */
-  private final BitSet fed = new BitSet();
-
-  private Bytes lastScope = Bytes.EMPTY;
+  /** The feeds that have ended, and whose places are still being cleared away. */
+  private final Deque<Feed> ended = new ArrayDeque<>();
 
   /** {@code caughtUp} tells the shards for which reads may be answered. */
   public Feeds(Host<StateMessage> host, Peers peers, StoreQueue queue, IntPredicate caughtUp) {
@@ -94,133 +75,174 @@ public final class Feeds {
     signOfLife = new Alarm(host, BETWEEN_SIGNS_OF_LIFE, this::showLife);
   }
 
-  /** Starts or stops a feed. */
-  public void onRequest(NodeId from, Follow.Request request) {
-    if (!request.start()) {
-      Index<Long, Feed> ofFollower = byFollower.get(from);
-      Feed feed = ofFollower == null ? null : ofFollower.get(request.feed());
-      if (feed != null) {
-        drop(feed);
+  /** Carries out some requests, with one job of the store for all. */
+  public void onFollow(NodeId from, Follow follow) {
+    var readings = new ArrayList<Reading>(follow.requests().size());
+    for (Follow.Request request : follow.requests()) {
+      if (feedFor(from, request) instanceof Feed feed) {
+        onRequest(feed, request, readings);
       }
-    } else if (canServe(request.key())) {
-      // Feeds come in runs of one type, which can share the bytes of their scope.
-      lastScope = request.scope().equals(lastScope) ? lastScope : request.scope();
-      Feed other = byKey.get(request.key());
-      var feed =
-          new Feed(
-              from,
-              request.feed(),
-              other == null ? request.key() : other.key,
-              peers.view().shardOf(request.key()),
-              lastScope);
-      fed.set(feed.shard);
-      feed.nextOfKey = other;
-      if (other != null) {
-        other.previousOfKey = feed;
+    }
+    unwatch();
+    read(readings);
+  }
+
+  private @Nullable Feed feedFor(NodeId from, Follow.Request request) {
+    Feed feed = byFollower.getOrDefault(from, Map.of()).get(request.feed());
+    if (feed != null || request.action() != Follow.Action.START) {
+      return feed;
+    }
+    if (!peers.hasJoined() || !caughtUp.test(peers.view().shardOf(request.key()))) {
+      updates.add(from, Update.feedEnded(request.feed()), 1);
+      return null;
+    }
+    feed = followed.newFeed(from, request.feed(), peers.view().shardOf(request.key()));
+    byFollower.computeIfAbsent(from, _ -> new LinkedHashMap<>()).put(feed.id, feed);
+    signOfLife.set();
+    return feed;
+  }
+
+  private void onRequest(Feed feed, Follow.Request request, List<Reading> readings) {
+    Place held = feed.at(request.slot());
+    switch (request.action()) {
+      case START -> {
+        Place place = followed.add(feed, request.slot(), request.key(), request.scope());
+        place.ticket = request.ticket();
+        readings.add(new Reading(place, request.ticket(), Bytes.EMPTY, FIRST_SLICE));
       }
-      byKey.put(feed);
-      byFollower.computeIfAbsent(from, _ -> new Index<>(each -> each.id)).put(feed);
-      signOfLife.set();
-      load(feed, Bytes.EMPTY, FIRST_SLICE);
-    } else {
-      updates.add(from, Update.ended(request.feed(), ""), 1);
+      case CONFIRM -> {
+        if (held != null) {
+          readings.add(new Reading(held, request.ticket(), Bytes.EMPTY, 0));
+        }
+      }
+      case STOP -> {
+        if (held != null) {
+          followed.remove(held);
+        }
+      }
+      case END_FEED -> drop(feed);
     }
   }
 
   /** Passes on what a turn has changed, ahead of the acknowledgements of those writes. */
   public void onCommitted(List<KeyChange> changes) {
+    if (changes.isEmpty() || byFollower.isEmpty()) {
+      return;
+    }
     for (KeyChange change : changes) {
-      for (Feed feed = byKey.get(change.key()); feed != null; feed = feed.nextOfKey) {
-        List<Row> added = within(change.added(), feed.scope);
-        List<Row> removed = within(change.removed(), feed.scope);
-        if (feed.phase != null && !(added.isEmpty() && removed.isEmpty())) {
-          send(feed, feed.phase, added, removed);
+      Place place = followed.firstOf(peers.view().shardOf(change.key()), change.key());
+      for (; place != null; place = place.nextOfKey) {
+        List<Row> added = within(change.added(), place.scope);
+        List<Row> removed = within(change.removed(), place.scope);
+        if (!(added.isEmpty() && removed.isEmpty())) {
+          send(place, added, removed);
         }
       }
     }
-    if (!changes.isEmpty()) {
-      updates.flush();
-    }
+    updates.flush();
   }
 
   /** Ends the feeds of shards that this node no longer answers for. */
   public void endUnserved() {
-    int[] unserved = fed.stream().filter(caughtUp.negate()).toArray();
-    if (unserved.length == 0) {
-      return;
+    List<Feed> unserved =
+        byFollower.values().stream()
+            .flatMap(feeds -> feeds.values().stream())
+            .filter(feed -> !caughtUp.test(feed.shard))
+            .toList();
+    for (Feed feed : unserved) {
+      drop(feed);
+      updates.add(feed.follower, Update.feedEnded(feed.id), 1);
     }
-    Arrays.stream(unserved).forEach(fed::clear);
-    byFollower.values().stream()
-        .flatMap(Index::values)
-        .filter(feed -> !fed.get(feed.shard))
-        .toList()
-        .forEach(feed -> end(feed, ""));
   }
 
   /** A follower's feeds end with its stream. */
   public void onPeerDown(NodeId peer) {
-    Index<Long, Feed> ofFollower = byFollower.get(peer);
-    if (ofFollower != null) {
-      ofFollower.values().toList().forEach(this::drop);
-    }
+    List.copyOf(byFollower.getOrDefault(peer, Map.of()).values()).forEach(this::drop);
     updates.discard(peer);
   }
 
-  private boolean canServe(String key) {
-    return peers.hasJoined() && caughtUp.test(peers.view().shardOf(key));
-  }
-
-  private void load(Feed feed, Bytes from, int limit) {
-    if (feed.phase == Phase.ENDED) {
-      return;
-    }
-    Runnable later = () -> host.schedule(WHILE_CONGESTED, () -> load(feed, from, limit));
-    if (from.length() > 0 && host.backlog(feed.follower, Lane.LIVE) > CONGESTED_BYTES) {
-      later.run();
+  private void read(List<Reading> wanted) {
+    var readings = new ArrayList<>(wanted);
+    readings.removeIf(reading -> reading.place.hasEnded());
+    if (readings.isEmpty()) {
       return;
     }
     queue
         .clients()
         .run(
-            Query.weight(limit),
-            store -> {
-              store.watch(feed.key, true);
-              return queue
-                  .allowance()
-                  .read(
-                      List.of(feed.key, feed.scope, from),
-                      () ->
-                          store.rows().within(feed.shard, feed.key, feed.scope, from, limit, true),
-                      slice -> Row.bytes(slice.rows()));
+            readings.stream().mapToInt(reading -> Query.weight(reading.limit)).sum(),
+            store -> readings.stream().map(reading -> sliceFor(reading, store)).toList(),
+            slices -> {
+              for (int i = 0; i < slices.size(); i++) {
+                onRead(readings.get(i), slices.get(i).orElse(null));
+              }
             },
-            found -> found.ifPresentOrElse(slice -> loaded(feed, slice), later),
-            () -> end(feed, ""));
+            () -> readings.forEach(reading -> end(reading.place, "")));
   }
 
-  private void loaded(Feed feed, Slice slice) {
-    if (!slice.otherType().isEmpty()) {
-      end(feed, slice.otherType());
-    } else if (feed.phase != Phase.ENDED) {
-      feed.phase = slice.hasMore() ? Phase.LOADING : Phase.CURRENT;
-      send(feed, feed.phase, slice.rows(), List.of());
+  /** In a turn of the store. It is empty if that has no room. */
+  private Optional<Slice> sliceFor(Reading reading, Store store) {
+    if (reading.limit == 0) {
+      return Optional.of(Slice.EMPTY);
+    }
+    Place place = reading.place;
+    int shard = place.feed.shard;
+    store.watch(shard, place.key, true);
+    return queue
+        .allowance()
+        .read(
+            List.of(place.key, place.scope, reading.from),
+            () ->
+                store
+                    .rows()
+                    .within(shard, place.key, place.scope, reading.from, reading.limit, true),
+            slice -> Row.bytes(slice.rows()));
+  }
+
+  private void onRead(Reading reading, @Nullable Slice slice) {
+    Place place = reading.place;
+    place.ticket = Math.max(place.ticket, reading.ticket);
+    if (slice == null) {
+      host.schedule(WHILE_CONGESTED, () -> readOn(reading));
+    } else if (!slice.otherType().isEmpty()) {
+      end(place, slice.otherType());
+    } else if (!place.hasEnded()) {
+      if (reading.limit > 0) {
+        place.phase = slice.hasMore() ? Phase.LOADING : Phase.CURRENT;
+      }
+      send(place, slice.rows(), List.of());
       if (slice.hasMore()) {
-        load(feed, slice.next(), LATER_SLICES);
+        readOn(new Reading(place, reading.ticket, slice.next(), LATER_SLICES));
       }
     }
   }
 
+  private void readOn(Reading reading) {
+    if (reading.from.length() > 0
+        && !reading.place.hasEnded()
+        && host.backlog(reading.place.feed.follower, Lane.LIVE) > CONGESTED_BYTES) {
+      host.schedule(WHILE_CONGESTED, () -> readOn(reading));
+    } else {
+      read(List.of(reading));
+    }
+  }
+
   /**
-   * A change that is too large for a message ends the feed. The follower then loads the rows anew,
+   * A change that is too large for a message ends the place. The follower then loads the rows anew,
    * slice by slice, and still sees the change all at once.
    */
-  private void send(Feed feed, Phase phase, List<Row> added, List<Row> removed) {
+  private void send(Place place, List<Row> added, List<Row> removed) {
+    if (place.phase == null || place.hasEnded()) {
+      return;
+    }
+    Feed feed = place.feed;
     long bytes = bytes(added) + bytes(removed);
     if (bytes > Backlog.MAX_FOR_ONE || !backlog.hasRoom(feed.follower, (int) bytes)) {
-      end(feed, "");
+      end(place, "");
     } else {
       updates.add(
           feed.follower,
-          new Update(feed.id, phase, added, removed, ""),
+          new Update(feed.id, place.slot, place.ticket, place.phase, added, removed, ""),
           Delta.weight(1, (int) bytes));
     }
   }
@@ -233,31 +255,60 @@ public final class Feeds {
     return bytes;
   }
 
-  private void end(Feed feed, String otherType) {
-    if (feed.phase != Phase.ENDED) {
-      drop(feed);
-      updates.add(feed.follower, Update.ended(feed.id, otherType), 1);
+  private void end(Place place, String otherType) {
+    if (!place.hasEnded()) {
+      followed.remove(place);
+      unwatch();
+      updates.add(
+          place.feed.follower,
+          new Update(
+              place.feed.id,
+              place.slot,
+              place.ticket,
+              Phase.ENDED,
+              List.of(),
+              List.of(),
+              otherType),
+          1);
     }
   }
 
   private void drop(Feed feed) {
-    feed.phase = Phase.ENDED;
-    Index<Long, Feed> ofFollower = requireNonNull(byFollower.get(feed.follower));
+    feed.hasEnded = true;
+    Map<Long, Feed> ofFollower = requireNonNull(byFollower.get(feed.follower));
     ofFollower.remove(feed.id);
-    if (ofFollower.size() == 0) {
+    if (ofFollower.isEmpty()) {
       byFollower.remove(feed.follower);
     }
-    String key = feed.key;
-    if (feed.nextOfKey != null) {
-      feed.nextOfKey.previousOfKey = feed.previousOfKey;
+    if (ended.isEmpty()) {
+      host.execute(this::clearSome);
     }
-    if (feed.previousOfKey != null) {
-      feed.previousOfKey.nextOfKey = feed.nextOfKey;
-    } else if (feed.nextOfKey != null) {
-      byKey.put(feed.nextOfKey);
-    } else {
-      byKey.remove(key);
-      queue.clients().run(0, store -> store.watch(key, false), _ -> {}, () -> {});
+    ended.add(feed);
+  }
+
+  private void clearSome() {
+    if (!followed.removeSome(ended.getFirst(), CLEARED_PER_STEP)) {
+      ended.remove();
+    }
+    unwatch();
+    if (!ended.isEmpty()) {
+      host.execute(this::clearSome);
+    }
+  }
+
+  private void unwatch() {
+    List<Place> gone = followed.takeUnfollowed();
+    if (!gone.isEmpty()) {
+      queue
+          .clients()
+          .run(
+              0,
+              store -> {
+                gone.forEach(place -> store.watch(place.feed.shard, place.key, false));
+                return gone;
+              },
+              _ -> {},
+              () -> {});
     }
   }
 

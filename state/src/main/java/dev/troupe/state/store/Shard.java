@@ -209,7 +209,7 @@ final class Shard {
 
   private void delete(long writer, int counter) {
     byte[] entry = recent.remove(writer, counter);
-    watched.onRemoved(entry != null ? entry : settled.remove(writer, counter), counter);
+    watched.onRemoved(number, entry != null ? entry : settled.remove(writer, counter), counter);
   }
 
   /** Whether a row's record in a page of the log is the one that keeps a recent row durable. */

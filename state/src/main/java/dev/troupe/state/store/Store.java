@@ -111,11 +111,19 @@ public final class Store {
     return shards.all().stream().mapToLong(shard -> shard.ledger().liveCount()).sum();
   }
 
-  /** What the key of a delta's first row holds instead of that row's type, if anything. */
+  /**
+   * What the key of a delta's first row holds instead of that row's type, if anything. Of presence
+   * entries, each of which is a write of its own, it is the first such type.
+   */
   public Optional<String> typeInsteadOf(Delta delta) {
-    Row row = delta.rows().getFirst();
-    String held = shard(delta.shard()).typeInsteadOf(row.key(), row.place());
-    return held.isEmpty() ? Optional.empty() : Optional.of(held);
+    Shard shard = shard(delta.shard());
+    for (Row row : delta.addsPresence() ? delta.rows() : delta.rows().subList(0, 1)) {
+      String held = shard.typeInsteadOf(row.key(), row.place());
+      if (!held.isEmpty()) {
+        return Optional.of(held);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Takes in facts, up to the next commit. Returns the size of those rows that were news. */
@@ -228,10 +236,9 @@ public final class Store {
     return cells.isCrowded();
   }
 
-  /** Starts or stops reporting the changes under a key, and returns the key. */
-  public String watch(String key, boolean watching) {
-    watched.set(key, watching);
-    return key;
+  /** Starts or stops reporting the changes under a key. */
+  public void watch(int shard, String key, boolean watching) {
+    watched.set(shard, key, watching);
   }
 
   /**

@@ -15,23 +15,32 @@ import java.util.Map;
  * {@linkplain Baseline baselines} are reported whether or not anybody follows their key.
  */
 final class Watched {
-  private final Index<String, String> keys = new Index<>(key -> key);
+  /** By shard, so that a delta looks into one small index. */
+  private final List<Index<String, String>> keys = new ArrayList<>();
+
   private final Map<Share, Integer> shardsOfChangedShares = new LinkedHashMap<>();
   private Map<String, KeyChange> changes = new LinkedHashMap<>();
 
-  void set(String key, boolean watching) {
+  void set(int shard, String key, boolean watching) {
     if (watching) {
-      keys.put(key);
+      keysOf(shard).put(key);
     } else {
-      keys.remove(key);
+      keysOf(shard).remove(key);
     }
+  }
+
+  private Index<String, String> keysOf(int shard) {
+    while (keys.size() <= shard) {
+      keys.add(new Index<>(key -> key));
+    }
+    return keys.get(shard);
   }
 
   void onAdded(int shard, Row row) {
     if (Baseline.is(row)) {
       changeOf(row.key()).added().add(row);
       onChanged(shard, Baseline.share(row));
-    } else if (keys.get(row.key()) != null) {
+    } else if (keysOf(shard).get(row.key()) != null) {
       if (Share.isRowOfAny(row)) {
         onChanged(shard, Share.of(row));
       } else {
@@ -41,14 +50,14 @@ final class Watched {
   }
 
   private void onChanged(int shard, Share share) {
-    if (keys.get(share.key()) != null) {
+    if (keysOf(shard).get(share.key()) != null) {
       shardsOfChangedShares.put(share, shard);
     }
   }
 
-  void onRemoved(byte[] entry, int counter) {
+  void onRemoved(int shard, byte[] entry, int counter) {
     String key = Layout.keyOf(entry);
-    if (keys.get(key) != null) {
+    if (keysOf(shard).get(key) != null) {
       changeOf(key).removed().add(Layout.decodeRow(entry, counter, Bytes.EMPTY, Bytes.EMPTY));
     }
   }

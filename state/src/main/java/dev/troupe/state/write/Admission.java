@@ -1,6 +1,7 @@
 package dev.troupe.state.write;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.process.WorkClass;
 import dev.troupe.state.State;
 import dev.troupe.state.WriteOutcome.Why;
 import dev.troupe.state.author.Author;
@@ -49,8 +50,10 @@ public final class Admission {
   /** Those whose deadline has yet to come, the oldest first. */
   private final SequencedSet<Attempt> open = new LinkedHashSet<>();
 
-  private final Line presence = new Line();
-  private final Line others = new Line();
+  private final PresenceLine presence;
+  private final Deque<Attempt> others = new ArrayDeque<>();
+  private int runningPresence;
+  private int runningOthers;
   private boolean starting;
 
   /** Callers bound the number of mutations. */
@@ -58,20 +61,15 @@ public final class Admission {
     this.host = host;
     this.mutator = mutator;
     check = new Alarm(host, BETWEEN_CHECKS, this::endOverdue);
+    presence = new PresenceLine(host, this::startDue);
   }
 
-  /** Mutations that wait for room in a window, and how full that is. */
-  private static final class Line {
-    final Deque<Attempt> due = new ArrayDeque<>();
-    int runningWeight;
-
-    boolean mayStartOne(int window) {
-      return runningWeight < window && !due.isEmpty();
+  private void countRunning(Attempt attempt, int sign) {
+    if (attempt.mutation.isPresence()) {
+      runningPresence += sign * attempt.mutation.weight();
+    } else {
+      runningOthers += sign * attempt.mutation.weight();
     }
-  }
-
-  private Line lineOf(Attempt attempt) {
-    return attempt.mutation.isPresence() ? presence : others;
   }
 
   private final class Progress implements Attempt.Listener {
@@ -84,7 +82,7 @@ public final class Admission {
     @Override
     public void onFinished(Attempt attempt) {
       open.remove(attempt);
-      lineOf(attempt).runningWeight -= attempt.mutation.weight();
+      countRunning(attempt, -1);
       if (attempt.turn != null) {
         order.leave(attempt.turn);
       }
@@ -99,8 +97,13 @@ public final class Admission {
    * @param madeAt by the host's clock
    */
   public void submit(
-      Mutation mutation, @Nullable Author author, long madeAt, Consumer<Ending> done) {
+      Mutation mutation,
+      @Nullable Author author,
+      long madeAt,
+      WorkClass madeIn,
+      Consumer<Ending> done) {
     var attempt = new Attempt(mutation, author, madeAt, progress, done);
+    attempt.mayGather = madeIn == WorkClass.RECOVERY && mutator.knowsShards();
     open.add(attempt);
     check.set();
     attempt.turn = enter(mutation);
@@ -134,7 +137,11 @@ public final class Admission {
     if (author == null || author.token() != 0 || attempt.isTold() || !author.holdsName()) {
       attempt.stage = Stage.DUE;
       attempt.dueAt = host.nanoTime();
-      lineOf(attempt).due.add(attempt);
+      if (attempt.mutation.isPresence()) {
+        presence.add(mutator.shardOf(attempt.mutation), attempt);
+      } else {
+        others.add(attempt);
+      }
       return;
     }
     attempt.stage = Stage.AWAITING_TOKEN;
@@ -152,9 +159,16 @@ public final class Admission {
       return;
     }
     starting = true;
-    while (others.mayStartOne(WINDOW)
-        || presence.mayStartOne(others.runningWeight > 0 ? SHARED_PRESENCE_WINDOW : WINDOW)) {
-      start((others.mayStartOne(WINDOW) ? others : presence).due.remove());
+    while (true) {
+      if (runningOthers < WINDOW && !others.isEmpty()) {
+        start(others.remove());
+      } else if (runningPresence < (runningOthers > 0 ? SHARED_PRESENCE_WINDOW : WINDOW)
+          && presence.hasDue()) {
+        presence.takeDue().forEach(this::start);
+        mutator.sendPresence();
+      } else {
+        break;
+      }
     }
     starting = false;
   }
@@ -164,7 +178,7 @@ public final class Admission {
       giveUp(attempt);
     }
     attempt.stage = Stage.RUNNING;
-    lineOf(attempt).runningWeight += attempt.mutation.weight();
+    countRunning(attempt, 1);
     if (attempt.mayWrite()) {
       mutator.begin(attempt);
     }

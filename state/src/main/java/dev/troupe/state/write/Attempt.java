@@ -48,6 +48,10 @@ final class Attempt {
 
   final Mutation mutation;
   final @Nullable Author author;
+
+  /** Whether, if it is presence, it may wait for others of its shard. */
+  boolean mayGather;
+
   ProgramOrder.@Nullable Turn turn;
   Stage stage = Stage.BEHIND_EARLIER_WRITES;
 

@@ -64,6 +64,7 @@ public final class Mutator {
   private final Peers peers;
   private final Reader reader;
   private final Writer writer;
+  private final Bundler bundler;
   private final Attendance attendance;
   private final Notes notes;
   private final ClassChecks classChecks;
@@ -93,6 +94,7 @@ public final class Mutator {
     this.peers = peers;
     this.reader = reader;
     this.writer = writer;
+    bundler = new Bundler(writer);
     this.attendance = attendance;
     this.copies = copies;
     mint = new Mint(host.random().nextLong(), false);
@@ -130,6 +132,19 @@ public final class Mutator {
     }
   }
 
+  /** Sends the presence entries that have begun since the last call. */
+  void sendPresence() {
+    bundler.flush();
+  }
+
+  boolean knowsShards() {
+    return peers.hasJoined();
+  }
+
+  int shardOf(Mutation mutation) {
+    return peers.view().shardOf(mutation.key());
+  }
+
   private boolean hasEnoughNodes(Attempt attempt) {
     if (peers.membersInReach().size() < copies) {
       attempt.decline(WriteOutcome.Why.UNAVAILABLE, shortage());
@@ -139,7 +154,7 @@ public final class Mutator {
   }
 
   private void apply(Mutation mutation, Attempt attempt) {
-    int shard = peers.view().shardOf(mutation.key());
+    int shard = shardOf(mutation);
     switch (mutation) {
       case Add add -> classChecks.check(add.within(), attempt, () -> add(shard, add, attempt));
       case Replace replace -> replace(shard, replace, attempt);
@@ -539,7 +554,7 @@ public final class Mutator {
           }
         };
     if (delta.addsPresence()) {
-      writer.writeUnhurried(delta, checked, ended);
+      bundler.add(delta, checked, ended);
     } else if (sent.note() instanceof Note note) {
       notes.save(attempt, note, () -> writer.write(delta, checked, attempt.deadline(), ended));
     } else {

@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Bounds the watches of all sessions on one node. Each takes one of the node's million
+ * Bounds the watches of all sessions on one node. Each takes one of the node's million or more
  * subscriptions, and so does each user, which cannot run without. Sessions that ask at the same
  * moment may pass the bound by one each.
  */
