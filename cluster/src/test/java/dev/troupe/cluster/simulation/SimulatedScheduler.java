@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedScheduler implements TaskScheduler {
   private static final int LATE_ONE_IN = 50;
+  private static final int QUEUED_ALONE_ONE_IN = 8;
   private static final Duration SOON = Duration.ofNanos(10_000);
   private static final Duration LATE = Duration.ofMillis(20);
   private static final Duration BEHIND_A_CROWD = Duration.ofMillis(300);
@@ -101,7 +102,7 @@ final class SimulatedScheduler implements TaskScheduler {
 
   /** One run of one task. */
   private final class Execution extends TaskThread {
-    private final Task task;
+    private Task task;
     private final int number = ++started;
     private final Coroutines.Coroutine coroutine = simulation.coroutines.current();
     private long parks;
@@ -142,8 +143,26 @@ final class SimulatedScheduler implements TaskScheduler {
       return simulation.random();
     }
 
+    /** Either answer must be safe. After a no, anything may happen before that part runs. */
     @Override
-    public void detach() {}
+    public boolean switchTo(Task part, @Nullable Task rest) {
+      boolean switches = simulation.random().nextInt(QUEUED_ALONE_ONE_IN) != 0;
+      if (switches) {
+        task = part;
+        setAside(rest);
+        if (simulation.random().nextInt(QUEUED_ALONE_ONE_IN) == 0) {
+          detach();
+        }
+      }
+      return switches;
+    }
+
+    @Override
+    public void detach() {
+      if (takeWhatIsAside() instanceof Task rest) {
+        submit(rest);
+      }
+    }
 
     /**
      * There is nothing to interrupt: a task blocks only in waits, which the engine opens itself.
@@ -155,6 +174,7 @@ final class SimulatedScheduler implements TaskScheduler {
 
     @Override
     protected void park(long nanos) {
+      detach();
       long park = ++parks;
       if (nanos != Long.MAX_VALUE) {
         node.clock.at(nanoTime() + nanos, () -> endPark(park));

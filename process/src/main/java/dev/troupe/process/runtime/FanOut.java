@@ -3,6 +3,7 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.schedule.Priority;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every receiver has the message when {@link #to} returns, so order is kept. But only the first
  * are woken at once. The rest wake in batches as workers come free, or when they get other mail, so
- * that a huge fan-out holds up nobody else.
+ * that a huge fan-out holds up nobody else. Those that were idle take their turns in a {@link
+ * Pass}.
  */
 public final class FanOut<M> {
   /** About a millisecond of work. */
@@ -23,7 +25,9 @@ public final class FanOut<M> {
   private final M message;
   private final int bytes;
   private final Letter shared;
+  private Rows.@Nullable Shortcut shortcut;
   private int count;
+  private @Nullable Pass pass;
   private @Nullable List<Mailbox<?>> dozing;
 
   /** For a message that has been checked, and whose estimated size is {@code bytes}. */
@@ -39,28 +43,86 @@ public final class FanOut<M> {
    * The receivers must be {@linkplain Engine#hasMailbox processes with mailboxes}.
    *
    * @param source weighs about {@code bytes}, and counts once against the node's budget
+   * @param make may be a {@link Rows.Shortcut} too, which is then tried for those who are lent
    */
   public static FanOut<Object> lazy(Engine engine, Object source, Supplier<?> make, int bytes) {
-    return new FanOut<>(engine, new LazyMessage(source, make), bytes);
+    var fanOut = new FanOut<Object>(engine, new LazyMessage(source, make), bytes);
+    if (make instanceof Rows.Shortcut shortcut && engine.observer() == null) {
+      fanOut.shortcut = shortcut; // An observer must see each message handled.
+    }
+    return fanOut;
   }
 
   /** Delivers to one more receiver. */
   public void to(AnyPid<M> receiver) {
     if (!(receiver instanceof Mailbox<M> mailbox) || mailbox.engine != engine) {
+      queuePass(); // An endpoint's handler may throw.
       receiver.deliver(message, bytes);
     } else if (++count > WOKEN_AT_ONCE && shared.isLive()) {
       letDoze(mailbox);
+    } else if (count > 1) {
+      deliver(mailbox, mailbox, 0);
     } else if (!mailbox.handOver(shared)) {
       mailbox.deliver(message, bytes);
     }
   }
 
-  /** Queues the waking of those who still doze. */
+  /**
+   * Begins to send in the place of a forwarder, if it is idle and could send just now. Until {@link
+   * #endStandIn} it takes no turn, so the caller may read what its handlers have written.
+   */
+  public static boolean beginStandIn(AnyPid<?> forwarder) {
+    return forwarder instanceof Process<?> process && process.beginStandIn();
+  }
+
+  /** Ends what {@link #beginStandIn} has begun. */
+  public static void endStandIn(AnyPid<?> forwarder) {
+    ((Process<?>) forwarder).endStandIn();
+  }
+
+  /**
+   * For a stand-in. Delivers to all whom the forwarder has lent, or else to none: if one of them
+   * has much mail, the forwarder may want to hold the message back.
+   */
+  @SuppressWarnings("unchecked") // Whoever has lent them vouches for the type.
+  public boolean past(@Nullable Object[] rows) {
+    for (int row = 0; row < rows.length; row += Rows.WIDTH) {
+      if (!(rows[row] instanceof Process<?> receiver && receiver.hasAmpleRoomFor(shared))) {
+        return false;
+      }
+    }
+    for (int row = 0; row < rows.length; row += Rows.WIDTH) {
+      deliver((Process<M>) Objects.requireNonNull(rows[row]), rows, row);
+    }
+    return true;
+  }
+
+  /** Queues the turns, and the waking of those who still doze. */
   public void finish() {
+    queuePass();
     List<Mailbox<?>> batch = dozing;
     if (batch != null) {
       dozing = null;
       engine.scheduler.submit(_ -> batch.forEach(Mailbox::wakeFromFanOut), Priority.FAN_OUT);
+    }
+  }
+
+  private void deliver(Mailbox<M> mailbox, Object rowsOrProcess, int row) {
+    if (!mailbox.claimFor(shared)) {
+      mailbox.deliver(message, bytes);
+      return;
+    }
+    pass = pass != null ? pass : new Pass(engine, shared, shortcut);
+    pass.add(rowsOrProcess, row);
+    if (pass.isFull()) {
+      queuePass();
+    }
+  }
+
+  private void queuePass() {
+    if (pass instanceof Pass gathered) {
+      pass = null;
+      engine.scheduler.submit(gathered);
     }
   }
 

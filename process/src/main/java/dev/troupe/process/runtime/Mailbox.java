@@ -194,23 +194,40 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
         || backlogBytes() > Math.min(MOST_DEFERRED_BYTES, limit.bytes() / 4);
   }
 
-  /**
-   * Wakes the process with this letter, if it is idle and the letter live and too light, or too
-   * soon taken, to matter to any bound. The letter is neither charged nor changed, so many
-   * receivers can share it.
-   */
+  /** Wakes the process with this letter, if it can be {@linkplain #claimFor claimed} for it. */
   final boolean handOver(Letter letter) {
-    boolean taken =
-        inbox == null
-            && letter.isLive()
-            && (MailboxBudget.ignores(letter.bytes)
-                || (letter.bytes <= HEAVIEST_HANDOVER && engine.scheduler.runsNextTaskSoon()))
-            && letter.bytes <= limit.bytes() / 2
-            && INBOX.compareAndSet(this, null, this);
+    boolean taken = claimFor(letter);
     if (taken) {
       engine.scheduler.submit(new Handover(this, letter));
     }
     return taken;
+  }
+
+  /**
+   * Claims the process for this letter, if it is idle and the letter live and too light, or too
+   * soon taken, to matter to any bound. The letter is neither charged nor changed, so many
+   * receivers can share it.
+   */
+  final boolean claimFor(Letter letter) {
+    return inbox == null
+        && letter.isLive()
+        && (MailboxBudget.ignores(letter.bytes)
+            || (letter.bytes <= HEAVIEST_HANDOVER && engine.scheduler.runsNextTaskSoon()))
+        && letter.bytes <= limit.bytes() / 2
+        && claim();
+  }
+
+  /** Takes the right to the next turn, if the process is idle. It ends with {@link #rest}. */
+  final boolean claim() {
+    return inbox == null && INBOX.compareAndSet(this, null, this);
+  }
+
+  /** Whether this letter would leave it so far from any bound that no sender need pace itself. */
+  final boolean hasAmpleRoomFor(Letter letter) {
+    long bytes = backlogBytes() + letter.bytes;
+    return backlog() <= Math.min(MOST_DEFERRED_LETTERS, limit.messages() / 16)
+        && bytes <= limit.bytes() / 16
+        && !engine.budget.isTightFor(bytes);
   }
 
   @Override

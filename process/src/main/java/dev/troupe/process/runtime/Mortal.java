@@ -32,6 +32,9 @@ abstract class Mortal<M> extends Mailbox<M> {
   private static final VarHandle RUNNER =
       Fields.handle(MethodHandles.lookup(), "runner", int.class);
 
+  /** In place of a worker's number: somebody is sending on this process's behalf. */
+  private static final int STAND_IN = -1;
+
   /** The process that spawned this one with a link. The dead forget it, to keep no ancestors. */
   @Nullable AnyPid<?> parent;
 
@@ -80,14 +83,37 @@ abstract class Mortal<M> extends Mailbox<M> {
     RUNNER.setRelease(this, 0);
   }
 
+  /**
+   * Lets the calling thread send in this process's place, briefly. That needs what a send of its
+   * own would need: a turn, a life, no objection, and nothing ahead in an outbox. A burial waits
+   * for {@link #endStandIn}, so what is sent comes before the news of the death.
+   */
+  final boolean beginStandIn() {
+    if (!claim()) {
+      return false;
+    }
+    runner = STAND_IN;
+    Attachment held = attached;
+    boolean may = fate == null && (held == null || (held.veto() == null && held.outbox() == null));
+    if (!may) {
+      endStandIn();
+    }
+    return may;
+  }
+
+  final void endStandIn() {
+    endTurn();
+    rest();
+  }
+
   final boolean isRunning() {
-    return runner != 0;
+    return runner > 0;
   }
 
   /** The turn that is running this process, or was a moment ago. */
   final @Nullable Turn turn() {
     int number = runner;
-    TaskThread worker = number == 0 ? null : engine.scheduler.worker(number);
+    TaskThread worker = number <= 0 ? null : engine.scheduler.worker(number);
     return worker != null && worker.local() instanceof Turn turn ? turn : null;
   }
 
@@ -382,7 +408,7 @@ abstract class Mortal<M> extends Mailbox<M> {
 
   private void buryWhenStill(Reason reason) {
     Turn last = turn();
-    while (last != null && last.isActing() && turn() == last) {
+    while (runner == STAND_IN || (last != null && last.isActing() && turn() == last)) {
       Thread.yield();
     }
     bury(reason);

@@ -73,10 +73,20 @@ final class Process<M> extends Mortal<M> {
 
   @Override
   void run(TaskThread worker, @Nullable Letter first) {
+    run(worker, first, null, null, 0);
+  }
+
+  /** The same in a {@link Pass}, where a shortcut may spare the first letter its usual handler. */
+  void run(
+      TaskThread worker,
+      @Nullable Letter first,
+      Rows.@Nullable Shortcut shortcut,
+      @Nullable Object @Nullable [] rows,
+      int row) {
     Turn mine = Turn.of(worker);
     mine.process = this;
     beginTurnOn(worker);
-    Reason end = takeTurn(worker, mine, new ProcessContext<>(this), first);
+    Reason end = takeTurn(worker, mine, first, shortcut, rows, row);
     endTurn();
     mine.process = null;
     mine.handling = null;
@@ -112,6 +122,16 @@ final class Process<M> extends Mortal<M> {
   boolean abandonStart() {
     Startup waiting = startup;
     return waiting != null && waiting.abandon();
+  }
+
+  /** Reads a field of each of its cache lines; see {@link Rows#readAhead}. */
+  int readAhead() {
+    return handled + (isBehind() ? 1 : 0);
+  }
+
+  /** From any thread, which may get an old value. */
+  Behavior<M> behavior() {
+    return behavior;
   }
 
   Agenda agenda() {
@@ -263,7 +283,12 @@ final class Process<M> extends Mortal<M> {
 
   /** Returns the reason if the process is to end. */
   private @Nullable Reason takeTurn(
-      TaskThread worker, Turn mine, ProcessContext<M> self, @Nullable Letter first) {
+      TaskThread worker,
+      Turn mine,
+      @Nullable Letter first,
+      Rows.@Nullable Shortcut shortcut,
+      @Nullable Object @Nullable [] rows,
+      int row) {
     Reason end;
     try {
       if (pause() != null) {
@@ -275,7 +300,7 @@ final class Process<M> extends Mortal<M> {
           return partFrom(mine, reason);
         }
       } else if (!started && mayAct()) {
-        start(self);
+        start(new ProcessContext<>(this));
       }
       if (pauses(mine)) {
         return null;
@@ -292,7 +317,14 @@ final class Process<M> extends Mortal<M> {
         }
         mine.handling = letter;
         worker.setRank(letter.rank);
-        handle(letter, self);
+        if (handedOver != null && shortcut != null && rows != null) {
+          onActivity();
+          if (!shortcut.take(rows, row, behavior)) {
+            onMessage(letter, new ProcessContext<>(this));
+          }
+        } else {
+          handle(letter, new ProcessContext<>(this));
+        }
         if (agenda instanceof Agenda held) {
           held.afterHandler(letter);
           if (pauses(mine)) {
@@ -311,7 +343,7 @@ final class Process<M> extends Mortal<M> {
     if (end == null || !isAlive()) {
       return null;
     }
-    end = stop(mine, self, end);
+    end = stop(mine, new ProcessContext<>(this), end);
     if (end != null && FullHeap.isCauseOf(end)) {
       makeRoomForBurial(end);
     }

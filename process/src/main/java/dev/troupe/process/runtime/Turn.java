@@ -49,6 +49,9 @@ final class Turn {
   /** What the running handler has staged. */
   @Nullable Staging staging;
 
+  /** What {@link Rows#readAhead} has last returned. */
+  int readAhead;
+
   /** Letters handled and fanned out since the turn began. */
   private int effort;
 

@@ -75,6 +75,11 @@ final class Suspects {
     return true;
   }
 
+  /** The same without counting it. */
+  boolean wouldTake(Task task) {
+    return any && kinds.get(task.kind()) instanceof Suspicion known && known.left.get() > 0;
+  }
+
   /** A task has had a thread of its own for so long. */
   void onEnded(Class<?> kind, long nanos) {
     if (nanos < QUICK_NANOS && kinds.get(kind) instanceof Suspicion known) {

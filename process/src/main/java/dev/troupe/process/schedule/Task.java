@@ -21,6 +21,11 @@ public interface Task {
     return Void.class;
   }
 
+  /** Whether it does as much as dozens of usual tasks, so that a few make a long queue. */
+  default boolean isWorthAWakeUp() {
+    return false;
+  }
+
   /** Whether the last run was slow, so that the next should get a thread of its own. */
   default boolean isSlow() {
     return false;

@@ -1,5 +1,7 @@
 package dev.troupe.process.schedule;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class TaskThread {
   private static final ThreadLocal<@Nullable TaskThread> CURRENT = new ThreadLocal<>();
+  private static final VarHandle ASIDE = Fields.handle(MethodHandles.lookup(), "aside", Task.class);
 
+  private volatile @Nullable Task aside;
   private @Nullable Object local;
   private int rank;
 
@@ -47,6 +51,28 @@ public abstract class TaskThread {
   /** For the thread itself. */
   public final void setRank(int rank) {
     this.rank = rank;
+  }
+
+  /**
+   * For a task that is made of parts. From now on this thread counts as running {@code part}, as if
+   * it had taken that from a queue, and the caller does the part's work.
+   *
+   * @param rest is set aside meanwhile. If the part blocks or takes long it is queued, and
+   *     otherwise the caller {@linkplain #takeWhatIsAside takes it back}.
+   * @return false if nothing has been done, and the part must be queued by itself
+   */
+  public boolean switchTo(Task part, @Nullable Task rest) {
+    return false;
+  }
+
+  /** For {@link #switchTo}, before anything could find the part stuck. */
+  protected final void setAside(@Nullable Task rest) {
+    ASIDE.setRelease(this, rest);
+  }
+
+  /** From any thread. Only one caller gets the task, and must run or queue it. */
+  public final @Nullable Task takeWhatIsAside() {
+    return aside == null ? null : (Task) ASIDE.getAndSet(this, (Task) null);
   }
 
   /** Whether this is the calling thread. */

@@ -134,6 +134,9 @@ final class Watchdog {
       }
       return true;
     }
+    if (crawls) {
+      worker.queueWhatIsAside();
+    }
     if (worker.queue.size() > 0) {
       scheduler.wakeOne();
     }

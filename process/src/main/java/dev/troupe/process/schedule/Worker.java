@@ -149,6 +149,30 @@ public final class Worker extends TaskThread {
     return true;
   }
 
+  @Override
+  public boolean switchTo(Task part, @Nullable Task rest) {
+    long inside = step;
+    if (inside == DETACHED
+        || part.isSlow()
+        || scheduler.suspects.wouldTake(part)
+        || !STEP.compareAndSet(this, inside, inside + 1)) {
+      return false;
+    }
+    Thread.interrupted();
+    task = part;
+    setAside(rest);
+    STEP.setRelease(this, inside + 2);
+    BusyCarriers.onTaskChange(part);
+    return true;
+  }
+
+  /** From any thread. Lets other workers have what this one has set aside. */
+  void queueWhatIsAside() {
+    if (takeWhatIsAside() instanceof Task rest) {
+      scheduler.submitFromOutside(rest);
+    }
+  }
+
   void start() {
     thread.start();
   }
@@ -252,7 +276,8 @@ public final class Worker extends TaskThread {
       for (Task left = queue.poll(); left != null; left = queue.poll()) {
         scheduler.submitFromOutside(left);
       }
-    } else if (queue.size() % WORTH_SHARING == WORTH_SHARING - 1) {
+    } else if (queue.size() % WORTH_SHARING == WORTH_SHARING - 1
+        || (next.isWorthAWakeUp() && queue.size() > 1)) {
       scheduler.wakeOne();
     }
   }
@@ -292,6 +317,7 @@ public final class Worker extends TaskThread {
       scheduler.onNotBusy();
       return false;
     }
+    queueWhatIsAside();
     scheduler.replace(this);
     return true;
   }
@@ -300,7 +326,7 @@ public final class Worker extends TaskThread {
     while (inherited != null && queue.stealFrom(inherited)) {
       shareIfWorthIt();
     }
-    for (long between = 0; !scheduler.isClosed(); ) {
+    while (!scheduler.isClosed()) {
       Task next = next();
       if (next == null) {
         sleep();
@@ -310,17 +336,17 @@ public final class Worker extends TaskThread {
         scheduler.slowTasks.add(next);
       } else {
         task = next;
-        STEP.setRelease(this, between + 1);
+        STEP.setRelease(this, step + 1);
         run(next);
-        if (!STEP.compareAndSet(this, between + 1, between + 2)) {
+        long inside = step;
+        if (inside == DETACHED || !STEP.compareAndSet(this, inside, inside + 1)) {
           if (detachedAtGate) {
-            next.setSlow(wasLongAlone());
+            task.setSlow(wasLongAlone());
           }
-          BusyCarriers.onTaskChange(next);
+          BusyCarriers.onTaskChange(task);
           scheduler.onDetachedRests();
           return;
         }
-        between += 2;
         // An interrupt that a task left behind must not reach the next.
         Thread.interrupted();
       }
@@ -372,6 +398,7 @@ public final class Worker extends TaskThread {
     } catch (Throwable bug) {
       LOG.error("The runtime failed in {}; please report this", next, bug);
     }
+    queueWhatIsAside(); // There is something only if the task has thrown.
   }
 
   private @Nullable Task next() {

@@ -1,0 +1,89 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.schedule.Task;
+import dev.troupe.process.schedule.TaskThread;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Handover} of one letter to several processes: one task, which reads their objects ahead
+ * and then gives each an ordinary turn.
+ *
+ * <p>Invariant: each process here has been claimed, so nobody else schedules it, and gets its turn
+ * exactly once. The pass belongs to one thread at a time. During a turn it is {@linkplain
+ * TaskThread#switchTo set aside}, so that another worker goes on with it if the handler takes long.
+ */
+final class Pass implements Task {
+  /** Their objects fit into the nearest cache, and through sockets they take under 0.5 ms. */
+  private static final int MOST = 32;
+
+  private static final int USUAL = 8;
+
+  private final Engine engine;
+  private final Letter letter;
+  private final Rows.@Nullable Shortcut shortcut;
+
+  /** For each receiver the {@link Rows} that it is in, or else the process itself. */
+  private @Nullable Object[] receivers = new Object[USUAL];
+
+  private byte[] rowOf = new byte[USUAL];
+  private int size;
+  private int next;
+
+  Pass(Engine engine, Letter letter, Rows.@Nullable Shortcut shortcut) {
+    this.engine = engine;
+    this.letter = letter;
+    this.shortcut = shortcut;
+  }
+
+  void add(Object rowsOrProcess, int row) {
+    if (size == receivers.length) {
+      receivers = Arrays.copyOf(receivers, MOST);
+      rowOf = Arrays.copyOf(rowOf, MOST);
+    }
+    receivers[size] = rowsOrProcess;
+    rowOf[size++] = (byte) row;
+  }
+
+  @Override
+  public boolean isWorthAWakeUp() {
+    return isFull();
+  }
+
+  boolean isFull() {
+    return size == MOST;
+  }
+
+  @Override
+  public void run(TaskThread worker) {
+    Turn turn = Turn.of(worker);
+    turn.readAhead = readAhead();
+    for (boolean isMine = true; isMine; ) {
+      Object receiver = Objects.requireNonNull(receivers[next]);
+      receivers[next] = null; // A busy run queue does not clear its slots.
+      int row = rowOf[next++];
+      @Nullable Object[] rows = receiver instanceof Object[] lent ? lent : null;
+      var process = (Process<?>) Objects.requireNonNull(rows != null ? rows[row] : receiver);
+      isMine = next < size;
+      if (worker.switchTo(process, isMine ? this : null)) {
+        process.run(worker, letter, shortcut, rows, row);
+        isMine = isMine && worker.takeWhatIsAside() != null;
+      } else {
+        engine.scheduler.submit(new Handover(process, letter));
+      }
+    }
+  }
+
+  private int readAhead() {
+    int sum = 0;
+    for (int index = next; index < size; index++) {
+      if (receivers[index] instanceof Object[] rows) {
+        sum += Rows.readAhead(rows[rowOf[index]]) + Rows.readBehindProcess(rows, rowOf[index]);
+      } else if (receivers[index] instanceof Process<?> process) {
+        sum += process.readAhead() + Rows.touch(process.behavior());
+      }
+    }
+    return sum;
+  }
+}
