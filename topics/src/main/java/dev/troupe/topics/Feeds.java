@@ -2,6 +2,7 @@ package dev.troupe.topics;
 
 import dev.troupe.process.Pid;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -19,10 +20,14 @@ public final class Feeds<E, M> {
   /** In the order of the limits. */
   private Feed[] feeds = NONE;
 
+  private List<? extends Pid<?>> lent = List.of();
+  private Function<Update<E>, ?> toReaders;
+
   /** No feed so far. {@code toMessage} is passed to each. */
   public Feeds(TopicKind<E> kind, Function<Update<E>, ? extends M> toMessage) {
     this.kind = kind;
     this.toMessage = toMessage;
+    toReaders = toMessage;
   }
 
   /**
@@ -43,6 +48,9 @@ public final class Feeds<E, M> {
       Feed feed = earlier.remove(topic.getKey());
       if (feed == null) {
         feed = kind.get(topic.getKey()).feed(forwarder, toMessage);
+        if (!lent.isEmpty()) {
+          lendTo(feed);
+        }
       } else if (!topic.getValue().equals(limits.get(topic.getKey()))) {
         feed.repeatHead(); // The readers begin afresh with the new limit.
       }
@@ -62,5 +70,21 @@ public final class Feeds<E, M> {
     for (Feed feed : feeds) {
       feed.repeatHead();
     }
+  }
+
+  /** {@linkplain Feed#lend Lends} the readers to all its feeds, and to those that it gets later. */
+  public <R> void lend(List<? extends Pid<R>> readers, Function<Update<E>, ? extends R> toMessage) {
+    if (!readers.equals(lent) || toMessage != toReaders) {
+      lent = List.copyOf(readers);
+      toReaders = toMessage;
+      for (Feed feed : feeds) {
+        lendTo(feed);
+      }
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The two came together to lend().
+  private void lendTo(Feed feed) {
+    feed.lend((List<Pid<Object>>) lent, toReaders);
   }
 }

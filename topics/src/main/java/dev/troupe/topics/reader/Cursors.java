@@ -26,7 +26,7 @@ public abstract class Cursors {
   }
 
   /** The topic's cursor if it is in this position's epoch. That spares comparing names. */
-  protected final @Nullable Cursor cursorAt(String topic, Position position) {
+  public final @Nullable Cursor cursorAt(String topic, Position position) {
     Cursor found = chainOf(topic);
     while (found != null && !found.isInEpochOf(position)) {
       found = found.next;

@@ -1,13 +1,13 @@
 package dev.troupe.topics.relay;
 
 import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Rows;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.reader.Cursor;
 import dev.troupe.topics.wire.Entry;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** A plain subscriber. Its cursor is kept here, so its mailbox gets only finished events. */
 final class CheckedSubscriber extends Subscriber implements PageWaiter {
@@ -18,6 +18,11 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
     super(process);
     this.cursor = cursor;
     this.toMessage = toMessage;
+  }
+
+  @Override
+  int readAhead() {
+    return Rows.readAhead(process) + cursor.generation();
   }
 
   @Override
@@ -108,10 +113,8 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
   }
 
   private void send(Entry entry, Delivery delivery) {
-    Relay relay = relay();
     cursor.advanceTo(entry.position());
-    Supplier<Event<Object>> open = () -> ProcessReader.eventOf(relay.kind.open(relay.id, entry));
-    delivery.send(process, entry, entry.weight(), open, toMessage);
+    delivery.of(relay(), entry, toMessage, true).to(process);
   }
 
   private void keepDeadline(long silentMillis) {

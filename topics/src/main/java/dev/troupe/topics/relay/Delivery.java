@@ -3,6 +3,9 @@ package dev.troupe.topics.relay;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.FanOut;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Update;
+import dev.troupe.topics.wire.Entry;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +40,7 @@ final class Delivery {
       int bytes,
       Supplier<T> open,
       Function<T, ?> toMessage) {
-    if (fanOut == null
-        || source != this.source
-        || toMessage != this.toMessage
-        || open.getClass() != opener) {
-      finish();
-      this.source = source;
-      this.toMessage = toMessage;
-      opener = open.getClass();
+    if (turnTo(source, toMessage, open.getClass()) || fanOut == null) {
       fanOut = FanOut.lazy(engine, source, () -> toMessage.apply(open.get()), bytes);
     }
     fanOut.to(receiver);
@@ -55,7 +51,28 @@ final class Delivery {
     send(receiver, notice, NOTICE_BYTES, () -> notice, toMessage);
   }
 
-  /** Ends a slice. */
+  /** The fan-out of an entry to those who have this function; see {@link Opening}. */
+  FanOut<Object> of(Relay relay, Entry entry, Function<?, ?> toMessage, boolean asEvent) {
+    if (turnTo(entry, toMessage, asEvent ? Event.class : Update.class) || fanOut == null) {
+      var opening = new Opening(relay.kind, relay.id, entry, toMessage, asEvent);
+      fanOut = FanOut.lazy(engine, entry, opening, entry.weight());
+    }
+    return fanOut;
+  }
+
+  /** Returns whether this is another message than the last. */
+  private boolean turnTo(Object source, Object toMessage, Class<?> opener) {
+    boolean isNew = source != this.source || toMessage != this.toMessage || opener != this.opener;
+    if (isNew) {
+      finish();
+      this.source = source;
+      this.toMessage = toMessage;
+      this.opener = opener;
+    }
+    return isNew;
+  }
+
+  /** Ends a slice. A delivery that only {@linkplain #send sends} to one receiver needs no end. */
   void finish() {
     if (fanOut != null) {
       fanOut.finish();

@@ -1,15 +1,33 @@
 package dev.troupe.topics.relay;
 
+import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.FanOut;
+import dev.troupe.process.runtime.Rows;
 import dev.troupe.topics.Event;
+import dev.troupe.topics.Feed;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.wire.Entry;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** A forwarder. It is sent the updates as they come, and nothing is checked for it. */
-final class FeedSubscriber extends Subscriber {
+/**
+ * A forwarder. It is sent the updates as they come, and nothing is checked for it.
+ *
+ * <p>Invariant: a message goes straight to the readers that it has lent only at a moment when the
+ * forwarder could have taken it and sent it on. So no reader can tell the two ways apart.
+ */
+final class FeedSubscriber extends Subscriber implements Feed {
   private final Function<Update<Object>, ?> toMessage;
+
+  /** The forwarder's turns write these two, and whoever stands in for it may rely on them. */
+  private @Nullable Object @Nullable [] rows;
+
+  private Function<?, ?> toReaders;
 
   /** Whether it has been sent a suspension, and no head since. */
   private boolean suspended;
@@ -23,15 +41,38 @@ final class FeedSubscriber extends Subscriber {
   FeedSubscriber(AnyPid<Object> process, Function<Update<Object>, ?> toMessage) {
     super(process);
     this.toMessage = toMessage;
+    toReaders = toMessage;
+  }
+
+  @Override
+  public <E, R> void lend(
+      List<? extends Pid<R>> readers, Function<Update<E>, ? extends R> toMessage) {
+    if (Engine.currentProcess() != process) {
+      throw new IllegalStateException(
+          "Only a handler of %s can lend to its feed".formatted(process));
+    }
+    toReaders = Objects.requireNonNull(toMessage, "toMessage");
+    rows = Rows.of(process, readers);
+  }
+
+  @Override
+  int readAhead() {
+    return Rows.readAhead(process) + (rows instanceof Object[] lent ? lent.length : 0);
+  }
+
+  @Override
+  int readRowsAhead(boolean whole) {
+    return rows instanceof Object[] lent ? Rows.readAhead(lent, whole) : 0;
   }
 
   @Override
   void onEntry(Entry entry, Delivery delivery) {
+    if (passesBy(entry, delivery)) {
+      return;
+    }
     switch (claimRoomFor(entry)) {
       case NOW -> {
-        Relay relay = relay();
-        delivery.send(
-            process, entry, entry.weight(), () -> relay.kind.open(relay.id, entry), toMessage);
+        delivery.of(relay(), entry, toMessage, false).to(process);
         onSent(entry);
       }
       case LATER -> {}
@@ -80,6 +121,19 @@ final class FeedSubscriber extends Subscriber {
   @Override
   void onRepeat() {
     suspended = false;
+  }
+
+  private boolean passesBy(Entry entry, Delivery delivery) {
+    if (rows == null || isLagging() || !FanOut.beginStandIn(process)) {
+      return false;
+    }
+    try {
+      return !isCancelled()
+          && rows instanceof Object[] lent
+          && delivery.of(relay(), entry, toReaders, false).past(lent);
+    } finally {
+      FanOut.endStandIn(process);
+    }
   }
 
   /** In the forwarder's turn, just before its handler gets the head. */

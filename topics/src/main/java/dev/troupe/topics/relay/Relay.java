@@ -33,6 +33,9 @@ final class Relay extends Upstream {
   /** So many subscribers get a frame before the node's other work gets a turn. */
   private static final int SLICE = 256;
 
+  /** The turns of so few subscribers' readers are likely to run where their relay does. */
+  private static final int SERVED_BY_ONE_CORE = 16;
+
   /** Queued frames are measured in deliveries. This is about a quarter of a second of them. */
   private static final long MOST_QUEUED = 1_000_000;
 
@@ -439,6 +442,9 @@ final class Relay extends Upstream {
     private final Delivery delivery = new Delivery(kind.engine);
     private int done;
 
+    @SuppressWarnings("UnusedVariable") // It keeps the reads from being compiled away.
+    private int read;
+
     FrameStep(long number, Entry entry, long cost) {
       this.number = number;
       this.entry = entry;
@@ -451,9 +457,12 @@ final class Relay extends Upstream {
         assert entry.position().epoch() == epoch : "an attachment has one epoch";
         offset = entry.position().offset();
         int end = Math.min(size, done + SLICE);
-        // Each send waits for its cache misses. Here those of all the mailboxes overlap.
+        // Each send waits for its cache misses. Here those of all the subscribers overlap.
         for (int ahead = done; ahead < end; ahead++) {
-          var _ = subscribers[ahead].process.isCongested();
+          read += subscribers[ahead].readAhead();
+        }
+        for (int ahead = done; ahead < end; ahead++) {
+          read += subscribers[ahead].readRowsAhead(size <= SERVED_BY_ONE_CORE);
         }
         for (; done < end; done++) {
           subscribers[done].onEntry(entry, delivery);

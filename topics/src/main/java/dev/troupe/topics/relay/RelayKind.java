@@ -134,7 +134,7 @@ public final class RelayKind {
     return (AnyPid<Object>) process;
   }
 
-  private Subscriber add(String id, Subscriber subscriber) {
+  private <S extends Subscriber> S add(String id, S subscriber) {
     withRelay(id, relay -> relay.add(subscriber));
     return subscriber;
   }

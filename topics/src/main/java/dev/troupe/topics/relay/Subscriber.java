@@ -5,9 +5,11 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.Fit;
+import dev.troupe.process.runtime.Rows;
 import dev.troupe.process.runtime.Watch;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Feed;
+import dev.troupe.topics.Subscription;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.wire.Entry;
 import java.time.Duration;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <i>lagging</i>. It is then sent nothing but a suspension, as soon as that fits. When the mailbox
  * is nearly empty again it is told the head, and so fetches what it has missed.
  */
-abstract sealed class Subscriber extends Watch implements Feed
+abstract sealed class Subscriber extends Watch implements Subscription
     permits FeedSubscriber, CheckedSubscriber {
   private static final int GONE = -1;
 
@@ -106,6 +108,23 @@ abstract sealed class Subscriber extends Watch implements Feed
     return index == GONE;
   }
 
+  /** It leaves the relay only after the steps that were waiting. */
+  final boolean isCancelled() {
+    return cancelled;
+  }
+
+  final boolean isLagging() {
+    return lagging;
+  }
+
+  /** Brings what it refers to into the cache; see {@link Rows#readAhead}. */
+  abstract int readAhead();
+
+  /** The same for those whom it has lent, once that has been done. */
+  int readRowsAhead(boolean whole) {
+    return 0;
+  }
+
   /** Whether it may be sent one more message. If not, it is lagging from now on. */
   final boolean hasRoom() {
     if (!lagging
@@ -165,7 +184,7 @@ abstract sealed class Subscriber extends Watch implements Feed
     }
   }
 
-  @Override
+  /** See {@link Feed#repeatHead}. */
   public final void repeatHead() {
     if (relay instanceof Relay joined && !hasUnreadHead()) {
       joined.execute(

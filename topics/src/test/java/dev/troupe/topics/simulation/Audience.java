@@ -82,7 +82,7 @@ final class Audience {
   /** Each topic that has readers needs a forwarder, also after the load has ended. */
   void addMissingForwarders(SimulatedNode node, int least) {
     for (TopicName topic : topics) {
-      if (cluster.forwarders(topic).size() < least) {
+      if (cluster.forwarders(topic).stream().filter(it -> !it.lends).count() < least) {
         cluster.addForwarder(node, topic);
         return;
       }
@@ -127,12 +127,13 @@ final class Audience {
 
   private void subscribe(SimulatedNode node, TopicName topic, From from) {
     present.add(
-        switch (simulation.random().nextInt(7)) {
+        switch (simulation.random().nextInt(9)) {
           case 0 ->
               cluster.addSubscriber(
                   node, topic, from, Duration.ofMillis(simulation.pick(List.of(1, 20))));
           case 1, 2, 3 -> cluster.addSubscriber(node, topic, from, Duration.ZERO);
           case 4, 5 -> cluster.addReader(node, topic, from).hearingLateHeads();
+          case 6, 7 -> cluster.addReader(node, topic, from).lent();
           default -> cluster.addReader(node, topic, from);
         });
   }

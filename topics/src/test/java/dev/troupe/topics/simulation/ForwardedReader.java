@@ -10,9 +10,11 @@ import dev.troupe.process.Down;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
+import dev.troupe.topics.Sink;
 import dev.troupe.topics.Update;
 import java.time.Duration;
 import java.util.HashSet;
@@ -43,6 +45,7 @@ public final class ForwardedReader extends Subscriber {
   record Overdue(NodeId node) implements Message {}
 
   private boolean hearsLateHeads;
+  private boolean isLent;
 
   ForwardedReader(TopicCluster cluster, TopicName topic, SimulatedNode node, From from) {
     super(cluster, topic, node, from, true);
@@ -58,7 +61,13 @@ public final class ForwardedReader extends Subscriber {
     return this;
   }
 
-  private final class Following implements Behavior<Message> {
+  /** It follows a forwarder that {@linkplain Forwarder#lends lends}, and starts one if need be. */
+  ForwardedReader lent() {
+    isLent = true;
+    return this;
+  }
+
+  private final class Following implements Behavior<Message>, Sink<Post> {
     private @Nullable Reader<Post> reader;
     private int emptyPagesInARow;
     private final Set<Pid<?>> monitored = new HashSet<>();
@@ -83,6 +92,8 @@ public final class ForwardedReader extends Subscriber {
       switch (message) {
         case Updated(var update, var forwarder) -> {
           if (forwarder != null) {
+            boolean isInOrder = !isLent || forwarder.equals(followed);
+            cluster.simulation().guard(() -> check(isInOrder, "%s hears from the dead", reading));
             monitor(self, forwarder);
             reading.onHeardFromForwarderOn(cluster.nodeOf(forwarder));
           }
@@ -99,6 +110,19 @@ public final class ForwardedReader extends Subscriber {
           }
         }
       }
+    }
+
+    @Override
+    public Reader<Post> reader() {
+      return Objects.requireNonNull(reader);
+    }
+
+    @Override
+    public void onPublished(Event.Published<Post> published) {
+      cluster.simulation().count("messages that passed a forwarder by");
+      reading.onHeardFromForwarderOn(reading.node);
+      emptyPagesInARow = 0;
+      onEvent(published);
     }
 
     @Override
@@ -152,7 +176,13 @@ public final class ForwardedReader extends Subscriber {
     }
 
     private void findForwarder(Context<Message> self) {
-      List<Forwarder> forwarders = cluster.forwarders(reading.topic.name);
+      List<Forwarder> forwarders =
+          cluster.forwarders(reading.topic.name).stream()
+              .filter(it -> isLent ? it.lends && it.node == reading.node : !it.lends)
+              .toList();
+      if (forwarders.isEmpty() && isLent && !isGone()) {
+        forwarders = List.of(cluster.addForwarder(reading.node, reading.topic.name, true));
+      }
       if (forwarders.isEmpty()) {
         reading.onNewForwarder(null);
         self.sendAfter(BETWEEN_TRIES, new FindForwarder());

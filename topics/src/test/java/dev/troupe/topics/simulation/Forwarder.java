@@ -25,10 +25,15 @@ public final class Forwarder {
   final TopicName topic;
   final SimulatedNode node;
   final Pid<Request> pid;
+
+  /** Whether it has readers only on its own node, and lends them to its feed. */
+  final boolean lends;
+
   private boolean gone;
   private boolean fed;
 
-  Forwarder(TopicName topic, SimulatedNode node) {
+  Forwarder(TopicName topic, SimulatedNode node, boolean lends) {
+    this.lends = lends;
     this.topic = topic;
     this.node = node;
     pid = TopicsNode.of(node).processes().spawn(new Forwarding());
@@ -66,6 +71,9 @@ public final class Forwarder {
             readers.add(reader);
           }
           Objects.requireNonNull(feed).repeatHead();
+          if (lends) {
+            feed.lend(readers, (Update<Post> update) -> new ForwardedReader.Updated(update, pid));
+          }
         }
         case Fed(var update) -> {
           fed = true;

@@ -272,8 +272,12 @@ public final class TopicCluster {
   }
 
   Forwarder addForwarder(SimulatedNode node, TopicName topic) {
+    return addForwarder(node, topic, false);
+  }
+
+  Forwarder addForwarder(SimulatedNode node, TopicName topic, boolean lends) {
     forwardersNodes.put(node.id(), node);
-    forwarders.add(new Forwarder(topic, node));
+    forwarders.add(new Forwarder(topic, node, lends));
     return forwarders.getLast();
   }
 

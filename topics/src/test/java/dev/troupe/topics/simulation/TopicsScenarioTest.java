@@ -29,6 +29,7 @@ class TopicsScenarioTest {
             "gaps: NEW_EPOCH",
             "gaps: INVALID_POSITION",
             "suspensions",
+            "messages that passed a forwarder by",
             "retries recognised by their keys",
             "moves",
             "nodes drained");
