@@ -343,7 +343,7 @@ final class Process<M> extends Mortal<M> {
     if (end == null || !isAlive()) {
       return null;
     }
-    end = stop(mine, new ProcessContext<>(this), end);
+    end = stop(mine, end);
     if (end != null && FullHeap.isCauseOf(end)) {
       makeRoomForBurial(end);
     }
@@ -461,7 +461,7 @@ final class Process<M> extends Mortal<M> {
   }
 
   /** Runs the stop hook, and returns the final reason, or null if a pause comes first. */
-  private @Nullable Reason stop(Turn mine, ProcessContext<M> self, Reason reason) {
+  private @Nullable Reason stop(Turn mine, Reason reason) {
     mine.handling = null;
     stoppingInOrder = reason.isOrderly();
     inStopHook = true;
@@ -469,7 +469,7 @@ final class Process<M> extends Mortal<M> {
     Reason end = reason;
     try {
       if (started) {
-        behavior.onStop(self, reason);
+        behavior.onStop(new ProcessContext<>(this), reason);
       }
     } catch (Throwable thrown) {
       end = crashed(mine, thrown);
