@@ -8,9 +8,11 @@ import dev.troupe.cluster.view.Shards;
 import dev.troupe.log.seat.Seats;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.LogMessage;
-import dev.troupe.log.wire.LogMessage.Answer;
+import dev.troupe.log.wire.LogMessage.Answers;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.UUID;
 import java.util.function.LongSupplier;
@@ -30,6 +32,11 @@ public final class Holder {
   private final Seats seats;
   private final LongSupplier wallMillis;
   private final long proposer;
+  private final Gathering gathering;
+
+  /** The rounds that have begun since the last look. Most are over by the next. */
+  private final List<Round> recent = new ArrayList<>();
+
   private final PriorityQueue<Round> rounds =
       new PriorityQueue<>((one, other) -> Long.signum(one.lookAt - other.lookAt));
   private long lastRound;
@@ -44,12 +51,14 @@ public final class Holder {
     this.seats = seats;
     this.copies = copies;
     this.wallMillis = wallMillis;
-    links = new Links(host);
+    gathering = new Gathering(host);
+    links = new Links(host, gathering);
     proposer = host.random().nextLong() | 1;
   }
 
   public void onView() {
     rounds.forEach(Round::drive);
+    recent.forEach(Round::drive);
   }
 
   public void onPeerUp(NodeId peer) {
@@ -60,8 +69,13 @@ public final class Holder {
     links.onPeerDown(peer);
   }
 
-  public void onAnswer(NodeId from, Answer answer) {
-    links.onAnswer(from, answer);
+  public void onAnswers(NodeId from, Answers answers) {
+    links.onAnswers(from, answers);
+  }
+
+  /** Runs a step that begins a commit, together with others. Thread-safe. */
+  public void gather(Runnable step) {
+    gathering.add(step);
   }
 
   /** Records are acknowledged on a majority, and on at least so many disks. Thread-safe. */
@@ -85,13 +99,13 @@ public final class Holder {
     return host.nanoTime();
   }
 
+  /** Negative until the cluster uses logs. */
   int shardOf(String name) {
-    return Shards.of(name, seats.shards());
+    return seats.shards() == 0 ? -1 : Shards.of(name, seats.shards());
   }
 
-  /** Null until the cluster uses logs. */
-  @Nullable Roster rosterOf(String name) {
-    return seats.shards() == 0 ? null : seats.roster(shardOf(name));
+  @Nullable Roster rosterOf(int shard) {
+    return shard < 0 ? null : seats.roster(shard);
   }
 
   Ballot nextBallot() {
@@ -107,7 +121,7 @@ public final class Holder {
   void start(Round round) {
     round.lookAt =
         round.began + Math.min(LEAST_PATIENCE_NANOS + 2 * usualNanos, MOST_PATIENCE_NANOS);
-    rounds.add(round);
+    recent.add(round);
     round.drive();
     lookLater();
   }
@@ -117,7 +131,7 @@ public final class Holder {
   }
 
   private void lookLater() {
-    if (!isLookDue && !rounds.isEmpty()) {
+    if (!isLookDue && !(rounds.isEmpty() && recent.isEmpty())) {
       isLookDue = true;
       host.schedule(BETWEEN_LOOKS, this::look);
     }
@@ -125,6 +139,9 @@ public final class Holder {
 
   private void look() {
     long now = now();
+    recent.removeIf(Round::isOver);
+    rounds.addAll(recent);
+    recent.clear();
     while (rounds.peek() instanceof Round round && (round.isOver() || now - round.lookAt >= 0)) {
       rounds.remove();
       if (!round.isOver()) {

@@ -55,13 +55,14 @@ public final class OpenLog {
   }
 
   private final String name;
-  private final boolean isBeside;
+  private final Bytes key;
   private final Holder holder;
   private final Owner owner;
   private Version version = Version.NONE;
   private Head head = Head.NONE;
   private @Nullable Round round;
   private long deadline;
+  private int shard = -1;
 
   /** The commit that waits for the promises. */
   private @Nullable Head deferred;
@@ -86,7 +87,8 @@ public final class OpenLog {
   }
 
   private OpenLog(Holder holder, String name, boolean isBeside, Owner owner) {
-    this.isBeside = isBeside;
+    // No kind is empty, so no name begins with a slash.
+    key = Bytes.copyOf((isBeside ? "/" + name : name).getBytes(UTF_8));
     this.holder = holder;
     this.name = name;
     this.owner = owner;
@@ -103,7 +105,7 @@ public final class OpenLog {
 
   /** See {@link Epoch#era}. Only once a majority has answered. */
   public long era() {
-    return holder.clusterHash + Objects.requireNonNull(holder.rosterOf(name)).lostIn();
+    return holder.clusterHash + Objects.requireNonNull(holder.rosterOf(shard())).lostIn();
   }
 
   public boolean isClosed() {
@@ -119,7 +121,7 @@ public final class OpenLog {
   public void read() {
     holdsNotes = true;
     deadline = holder.now() + PATIENCE.toNanos();
-    start(new Operation.Read(key()), 1);
+    start(new Operation.Read(key), 1);
   }
 
   /**
@@ -141,7 +143,7 @@ public final class OpenLog {
     disks = holdsNotes ? 1 : saves ? holder.copies : holder.copiesOfRecords();
     if (isOpen) {
       version = version.next();
-      start(new Operation.Commit(key(), next.with(version)), disks);
+      start(new Operation.Commit(key, next.with(version)), disks);
     } else {
       deferred = next;
       bid();
@@ -156,6 +158,14 @@ public final class OpenLog {
     }
   }
 
+  /** Negative until the cluster uses logs. */
+  int shard() {
+    if (shard < 0) {
+      shard = holder.shardOf(name);
+    }
+    return shard;
+  }
+
   void onAgreed(Operation operation, Head highest, boolean headsDiffer) {
     round = null;
     switch (operation) {
@@ -168,10 +178,10 @@ public final class OpenLog {
 
   private void onPromised(Head found) {
     if (deferred == null) {
-      start(new Operation.Commit(key(), owner.adopt(found).with(version)), 1);
+      start(new Operation.Commit(key, owner.adopt(found).with(version)), 1);
     } else if (isAsLeft(found) && owner.holdsName()) {
       isOpen = true;
-      start(new Operation.Commit(key(), deferred.with(version)), disks);
+      start(new Operation.Commit(key, deferred.with(version)), disks);
       deferred = null;
     } else {
       fail("another node has opened it");
@@ -224,7 +234,7 @@ public final class OpenLog {
       return;
     }
     version = new Version(holder.nextBallot(), 0);
-    start(new Operation.Promise(key(), version.ballot()), 1);
+    start(new Operation.Promise(key, version.ballot()), 1);
   }
 
   private void start(Operation operation, int disks) {
@@ -237,10 +247,5 @@ public final class OpenLog {
   private void fail(String why) {
     close();
     owner.onFailed(why);
-  }
-
-  private Bytes key() {
-    // No kind is empty, so no name begins with a slash.
-    return Bytes.copyOf((isBeside ? "/" + name : name).getBytes(UTF_8));
   }
 }

@@ -21,6 +21,7 @@ final class Round {
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
 
   final Operation operation;
+  final int weight;
   final long began;
 
   /** When it is to be looked at next. */
@@ -50,11 +51,12 @@ final class Round {
     this.log = log;
     this.operation = operation;
     this.disks = disks;
+    weight = operation.weight();
     began = holder.now();
   }
 
   int shard() {
-    return holder.shardOf(log.name());
+    return log.shard();
   }
 
   boolean isOver() {
@@ -71,7 +73,7 @@ final class Round {
 
   /** Asks whoever should be asked by now, under the newest roster. */
   void drive() {
-    Roster newest = holder.rosterOf(log.name());
+    Roster newest = holder.rosterOf(shard());
     if (isOver || newest == null) {
       return;
     }

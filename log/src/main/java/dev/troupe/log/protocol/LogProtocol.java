@@ -174,8 +174,8 @@ public final class LogProtocol implements Protocol<LogMessage> {
   @Override
   public void onMessage(NodeId from, LogMessage message) {
     switch (message) {
-      case Requests requests -> requests.all().forEach(it -> acceptor.onRequest(from, it));
-      case Answers answers -> answers.all().forEach(it -> holder.onAnswer(from, it));
+      case Requests requests -> acceptor.onRequests(from, requests);
+      case Answers answers -> holder.onAnswers(from, answers);
       case Compare request -> merges.onCompare(from, request);
       case Compared answer -> merges.onCompared(answer);
       case Declined answer -> merges.onDeclined(answer);

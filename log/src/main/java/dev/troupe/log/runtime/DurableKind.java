@@ -23,7 +23,10 @@ public final class DurableKind<S> {
   /** More than that is for ever, and sums of it do not overflow. */
   private static final long UNLIMITED = 1L << 56;
 
-  private static final int KEYS_AT_ONCE = 8192;
+  /** Most logs have few recent records, so their keys are read in pages that grow. */
+  private static final int FIRST_KEYS = 16;
+
+  private static final int MOST_KEYS_AT_ONCE = 8192;
 
   private final Site site;
   private final String kind;
@@ -61,7 +64,7 @@ public final class DurableKind<S> {
 
   /** The records with a key, within a span of the newest, oldest first and without payloads. */
   public CompletableFuture<List<LogRecord>> recentKeys(String id, Tip tip, Duration span) {
-    return keysBelow(id, tip, span, tip.last(), new ArrayList<>());
+    return keysBelow(id, tip, span, tip.last(), FIRST_KEYS, new ArrayList<>());
   }
 
   /** None until the cluster has agreed to use logs. */
@@ -88,16 +91,17 @@ public final class DurableKind<S> {
   }
 
   private CompletableFuture<List<LogRecord>> keysBelow(
-      String id, Tip tip, Duration span, long through, List<LogRecord> newestFirst) {
-    long after = Math.max(0, through - KEYS_AT_ONCE);
+      String id, Tip tip, Duration span, long through, int count, List<LogRecord> newestFirst) {
+    long after = Math.max(0, through - count);
     return keysBetween(id, tip, after, through, new ArrayList<>())
         .thenCompose(
             page -> {
               newestFirst.addAll(page.reversed());
               long since =
                   newestFirst.isEmpty() ? 0 : newestFirst.getFirst().timeMillis() - span.toMillis();
-              if (page.size() == KEYS_AT_ONCE && page.getFirst().timeMillis() >= since) {
-                return keysBelow(id, tip, span, after, newestFirst);
+              if (page.size() == count && page.getFirst().timeMillis() >= since) {
+                int more = Math.min(4 * count, MOST_KEYS_AT_ONCE);
+                return keysBelow(id, tip, span, after, more, newestFirst);
               }
               newestFirst.removeIf(it -> it.key() == 0 || it.timeMillis() < since);
               return CompletableFuture.completedFuture(newestFirst.reversed());

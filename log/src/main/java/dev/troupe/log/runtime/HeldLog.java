@@ -202,7 +202,7 @@ public final class HeldLog implements Resource {
   private void commitSoon() {
     if (!isBusy) {
       isBusy = true;
-      site.post(steps);
+      site.protocol.holder.gather(steps);
     }
   }
 
@@ -287,7 +287,7 @@ public final class HeldLog implements Resource {
         }
       }
       if (hasMore()) {
-        run();
+        site.protocol.holder.gather(this);
       }
       if (hasSaved) {
         CompletableFuture<Boolean> acknowledged = requireNonNull(unconfirmedSave);

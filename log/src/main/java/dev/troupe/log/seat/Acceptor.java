@@ -1,5 +1,7 @@
 package dev.troupe.log.seat;
 
+import static java.util.Collections.nCopies;
+
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.log.store.Entries;
@@ -9,17 +11,16 @@ import dev.troupe.log.wire.Entry;
 import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogMessage;
-import dev.troupe.log.wire.LogMessage.Answer;
 import dev.troupe.log.wire.LogMessage.Answers;
 import dev.troupe.log.wire.LogMessage.Request;
+import dev.troupe.log.wire.LogMessage.Requests;
 import dev.troupe.log.wire.Operation;
 import dev.troupe.log.wire.Verdict;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Answers the holders.
@@ -35,18 +36,21 @@ public final class Acceptor {
 
   private static final int LARGE_ANSWER_BYTES = 1 << 10;
 
+  /** What one job reads and writes, at about the most. */
+  private static final int EFFORT_BYTES = 1 << 20;
+
   /** Hears of each head with a chain that this seat has stored, or may have. */
   public interface Chains {
     void onCommit(int shard, Bytes name, boolean mayLackBlocks);
   }
 
-  private record Applied(Verdict verdict, boolean mayLack) {}
+  /** What became of the first few requests of a message. */
+  private record Applied(List<Verdict> verdicts, BitSet mayLack) {}
 
   private final Host<LogMessage> host;
   private final Chains chains;
   private final Seats seats;
   private final Store store;
-  private final Map<NodeId, Unsent> unsent = new LinkedHashMap<>();
 
   public Acceptor(Host<LogMessage> host, Seats seats, Store store, Chains chains) {
     this.chains = chains;
@@ -55,20 +59,43 @@ public final class Acceptor {
     this.store = store;
   }
 
-  public void onRequest(NodeId from, Request request) {
-    int shard = request.shard();
-    if (seats.serves(shard, request.roster()) && seats.votes(shard)) {
-      store.submit(
-          entries -> {
-            Verdict verdict = apply(entries, shard, request.operation());
-            return new Applied(
-                verdict, entries.blocks().mayLack(shard, request.operation().name()));
-          },
-          applied -> onApplied(from, request, applied),
-          () -> onApplied(from, request, new Applied(NOT_NOW, true)));
-    } else {
-      answer(from, request, NOT_NOW);
+  /** The requests of one message are one job for the store. */
+  public void onRequests(NodeId from, Requests requests) {
+    List<Request> all = requests.all();
+    var served = new BitSet(all.size());
+    for (int i = 0; i < all.size(); i++) {
+      Request request = all.get(i);
+      int shard = request.shard();
+      if (seats.serves(shard, request.roster()) && seats.votes(shard)) {
+        served.set(i);
+      }
     }
+    Runnable decline =
+        () -> onApplied(from, requests, served, new Applied(nCopies(all.size(), NOT_NOW), served));
+    if (served.isEmpty()) {
+      decline.run();
+    } else {
+      store.submit(
+          entries -> applySome(entries, all, served),
+          applied -> onApplied(from, requests, served, applied),
+          decline);
+    }
+  }
+
+  private static Applied applySome(Entries entries, List<Request> all, BitSet served) {
+    var applied = new Applied(new ArrayList<>(all.size()), new BitSet());
+    long effort = 0;
+    for (int i = 0; i < all.size() && effort < EFFORT_BYTES; i++) {
+      Verdict verdict = NOT_NOW;
+      if (served.get(i) && all.get(i) instanceof Request(int shard, _, Operation operation)) {
+        long before = entries.bytesTouched();
+        verdict = apply(entries, shard, operation);
+        applied.mayLack().set(i, entries.blocks().mayLack(shard, operation.name()));
+        effort += entries.bytesTouched() - before + verdict.weight();
+      }
+      applied.verdicts().add(verdict);
+    }
+    return applied;
   }
 
   static Verdict apply(Entries entries, int shard, Operation operation) {
@@ -97,34 +124,31 @@ public final class Acceptor {
     return new Verdict.Promised(floor.complete(entry.head()));
   }
 
-  private void onApplied(NodeId from, Request request, Applied applied) {
-    answer(from, request, applied.verdict());
-    if (request.operation() instanceof Operation.Commit(Bytes name, Head head)
-        && head.chain() != null) {
-      chains.onCommit(request.shard(), name, applied.mayLack());
+  private void onApplied(NodeId from, Requests requests, BitSet served, Applied applied) {
+    List<Request> all = requests.all();
+    int count = applied.verdicts().size();
+    answer(from, requests.first(), applied.verdicts());
+    for (int i = 0; i < count; i++) {
+      if (served.get(i)
+          && all.get(i) instanceof Request(int shard, _, Operation.Commit(Bytes name, Head head))
+          && head.chain() != null) {
+        chains.onCommit(shard, name, applied.mayLack().get(i));
+      }
+    }
+    if (count < all.size()) {
+      // As if they had come only now, since a merge may have been answered meanwhile.
+      onRequests(from, new Requests(requests.first() + count, all.subList(count, all.size())));
     }
   }
 
-  private void answer(NodeId to, Request request, Verdict verdict) {
-    if (unsent.isEmpty()) {
-      host.execute(this::flush);
+  private void answer(NodeId to, long first, List<Verdict> verdicts) {
+    List<Verdict> sent = new ArrayList<>(verdicts.size());
+    long unsent = host.backlog(to, Lane.LIVE);
+    for (Verdict verdict : verdicts) {
+      boolean fits = unsent < MOST_UNSENT_BYTES || verdict.weight() < LARGE_ANSWER_BYTES;
+      sent.add(fits ? verdict : NOT_NOW);
+      unsent += verdict.weight();
     }
-    Unsent batch = unsent.computeIfAbsent(to, _ -> new Unsent());
-    boolean fits =
-        verdict.weight() < LARGE_ANSWER_BYTES
-            || batch.bytes + host.backlog(to, Lane.LIVE) < MOST_UNSENT_BYTES;
-    Verdict sent = fits ? verdict : NOT_NOW;
-    batch.answers.add(new Answer(request.id(), sent));
-    batch.bytes += sent.weight();
-  }
-
-  private void flush() {
-    unsent.forEach((to, batch) -> host.send(to, Lane.LIVE, new Answers(batch.answers)));
-    unsent.clear();
-  }
-
-  private static final class Unsent {
-    final List<Answer> answers = new ArrayList<>();
-    long bytes;
+    host.send(to, Lane.LIVE, new Answers(first, sent));
   }
 }

@@ -7,14 +7,15 @@ import java.util.Optional;
 /** All that the log's protocol sends. Every request is answered, unless its stream ends. */
 public sealed interface LogMessage {
   /** {@code roster} is the number of the roster under which the answer will be counted. */
-  record Request(long id, int shard, long roster, Operation operation) {}
+  record Request(int shard, long roster, Operation operation) {}
 
-  record Answer(long id, Verdict verdict) {}
+  /**
+   * What has gathered for one seat, of any names and shards. They are numbered from {@code first}.
+   */
+  record Requests(long first, List<Request> all) implements LogMessage {}
 
-  /** What has gathered for one seat, of any names and shards. */
-  record Requests(List<Request> all) implements LogMessage {}
-
-  record Answers(List<Answer> all) implements LogMessage {}
+  /** To the first few of some {@link Requests}, or to all. The rest follow in the same way. */
+  record Answers(long first, List<Verdict> all) implements LogMessage {}
 
   /**
    * A merging seat asks for what it lacks of a range of names.

@@ -16,12 +16,8 @@ import dev.troupe.topics.log.LogHeader;
 import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.wire.Frame;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("NullAway.Init") // The held log needs its listener first.
 final class DurableLog implements HeldLog.Listener {
-  private record Pending(long offset, @Nullable Key key, Frame frame) {}
-
-  private record Waiter(Position position, CompletableFuture<Position> future) {}
 
   /** A new owner reads no more of its predecessors' keys, counted back from the newest. */
   private static final Duration KEYS_READ_BACK = Duration.ofSeconds(60);
@@ -50,24 +43,37 @@ final class DurableLog implements HeldLog.Listener {
   private final Ownership ownership;
   private final Exports exports;
 
-  /** Takes the work off the logs' one thread, and keeps it in order. */
+  /** Takes the work off the logs' one thread, and keeps it in order. Many topics share it. */
   private final Intake steps;
 
-  private final Queue<Pending> pending = new ArrayDeque<>(1);
-  private final Map<Key, Position> pendingKeys = new HashMap<>(0);
-  private final Queue<Waiter> waiters = new ArrayDeque<>(1);
+  /** Completes the futures of the application, whose stages may block. Null until needed. */
+  private @Nullable Intake completions;
+
+  private @Nullable InFlight inFlight;
   private OwnedTopic topic;
   private HeldLog held;
-  private Position last;
+  private long epoch;
+  private long keySeed;
+  private long last;
   private long exported;
   private volatile long pendingBytes;
 
-  DurableLog(DurableKind<?> kind, OwnedKind.Parts parts, Ownership ownership, Exports exports) {
+  DurableLog(
+      DurableKind<?> kind,
+      OwnedKind.Parts parts,
+      Ownership ownership,
+      Exports exports,
+      Intake steps) {
     this.kind = kind;
     this.parts = parts;
     this.ownership = ownership;
     this.exports = exports;
-    steps = new Intake(step -> parts.engine().execute(WorkClass.LIVE, step));
+    this.steps = steps;
+  }
+
+  /** Runs tasks on workers, in order and many at a time. */
+  static Intake onWorkers(OwnedKind.Parts parts) {
+    return new Intake(step -> parts.engine().execute(WorkClass.LIVE, step));
   }
 
   /** If the topic is new, its first message follows the offset {@code start}. */
@@ -82,7 +88,7 @@ final class DurableLog implements HeldLog.Listener {
 
   /** That of the newest message, be it acknowledged or not. */
   Position last() {
-    return last;
+    return new Position(epoch, last);
   }
 
   /** The offset before the first of the present epoch. */
@@ -96,7 +102,7 @@ final class DurableLog implements HeldLog.Listener {
   }
 
   boolean hasWorkLeft() {
-    return !pending.isEmpty() || (exports.isOn() && exported < last.offset());
+    return inFlight != null || (exports.isOn() && exported < last);
   }
 
   /** The offset through which an exporter has returned. */
@@ -112,32 +118,38 @@ final class DurableLog implements HeldLog.Listener {
   }
 
   @Nullable Position findPending(Key key) {
-    return pendingKeys.get(key);
+    return inFlight == null ? null : inFlight.find(KeyHash.of(key, keySeed));
   }
 
   /** It is written after the next {@link HeldLog#release}. */
   Position append(@Nullable Key key, Frame frame) {
-    long hash = KeyHash.of(key, held.tip().keySeed());
+    long hash = KeyHash.of(key, keySeed);
     long offset = held.append(hash, frame.bytes(), Frame.HEADER_BYTES, frame.entryLength());
-    if (pending.isEmpty()) {
+    if (!inFlight().hasMessages()) {
       ownership.beginWrite();
     }
-    pending.add(new Pending(offset, key, frame));
+    last = offset;
+    Position position = last();
+    inFlight().add(new InFlight.Message(position, key, hash, frame));
     pendingBytes = pendingBytes + frame.entryLength();
-    last = new Position(last.epoch(), offset);
-    if (key != null) {
-      pendingKeys.put(key, last);
-    }
-    return last;
+    return position;
   }
 
-  /** Futures complete in the order of these calls, and never under the topic's lock. */
-  void whenDurable(CompletableFuture<Position> future) {
-    waiters.add(new Waiter(last, future));
-    if (pending.isEmpty()) {
-      long offset = last.offset();
+  /** Waiters are told in the order of these calls, and never under the topic's lock. */
+  void whenDurable(Outlet.Waiter waiter) {
+    long offset = last;
+    inFlight().add(offset, waiter);
+    if (!inFlight().hasMessages()) {
       steps.add(() -> deliverThrough(offset));
     }
+  }
+
+  /** The same for a future of the application. */
+  void whenDurable(CompletableFuture<Position> future) {
+    Intake own = completions = completions == null ? onWorkers(parts) : completions;
+    Position position = last();
+    whenDurable(
+        isOnDisk -> own.add(isOnDisk ? () -> future.complete(position) : () -> fail(future)));
   }
 
   /** Consecutive messages, as many as are enough. It needs no lock, and completes on a worker. */
@@ -161,13 +173,12 @@ final class DurableLog implements HeldLog.Listener {
 
   void close(Release release) {
     held.onReleased(release);
-    if (!pending.isEmpty()) {
-      ownership.endWrite();
-    }
-    pending.clear();
-    pendingKeys.clear();
-    if (!waiters.isEmpty()) {
-      steps.add(this::answerTheRest);
+    if (inFlight instanceof InFlight rest) {
+      inFlight = null;
+      if (rest.hasMessages()) {
+        ownership.endWrite();
+      }
+      steps.add(() -> answer(rest));
     }
   }
 
@@ -196,7 +207,9 @@ final class DurableLog implements HeldLog.Listener {
   /** Subscribers are served at once. The entity must first be able to tell a retry. */
   private void serve(Tip tip) {
     var head = new Position(tip.epoch(), tip.last());
-    last = head;
+    epoch = head.epoch();
+    keySeed = tip.keySeed();
+    last = head.offset();
     exported = tip.mark();
     if (!topic.serve(new TopicLog(parts.store(), head, tip.keySeed()))) {
       return;
@@ -221,39 +234,56 @@ final class DurableLog implements HeldLog.Listener {
     return LogHeader.ofKeys(head, seed, keyed, parts.store().age());
   }
 
+  private InFlight inFlight() {
+    if (inFlight == null) {
+      inFlight = new InFlight();
+    }
+    return inFlight;
+  }
+
   private void deliverThrough(long offset) {
-    var done = new ArrayList<Waiter>();
+    var done = new ArrayList<Outlet.Waiter>(2);
     topic.underLock(
         () -> {
-          long now = parts.engine().clock().now();
-          boolean hadAny = !pending.isEmpty();
-          while (pending.peek() instanceof Pending next && next.offset() <= offset) {
-            pending.remove();
-            pendingKeys.remove(next.key());
-            pendingBytes = pendingBytes - next.frame().entryLength();
-            Position position = topic.deliver(next.key(), next.frame(), now);
-            assert position.offset() == next.offset() : "memory and disk count alike";
-          }
-          while (waiters.peek() instanceof Waiter next && next.position().offset() <= offset) {
-            done.add(waiters.remove());
-          }
-          if (hadAny && pending.isEmpty()) {
-            ownership.endWrite();
+          if (inFlight instanceof InFlight open) {
+            deliver(open, offset);
+            open.drainWaiters(offset, done);
+            if (open.isEmpty()) {
+              inFlight = null;
+            }
           }
         });
-    done.forEach(waiter -> waiter.future().complete(waiter.position()));
+    done.forEach(waiter -> waiter.onOutcome(true));
     exports.onNews(topic);
   }
 
-  /** Once it is closed, so that no waiter is added. What is on disk has not failed. */
-  private void answerTheRest() {
-    deliverThrough(held.tip().last());
-    var failure =
+  private void deliver(InFlight open, long through) {
+    long now = parts.engine().clock().now();
+    while (open.pollThrough(through) instanceof InFlight.Message next) {
+      pendingBytes = pendingBytes - next.frame().entryLength();
+      Position position = topic.deliver(next.key(), next.frame(), now);
+      assert position.equals(next.position()) : "memory and disk count alike";
+      if (!open.hasMessages()) {
+        ownership.endWrite();
+      }
+    }
+  }
+
+  /** Once it is closed. What is on disk has not failed. */
+  private void answer(InFlight rest) {
+    var waiters = new ArrayList<Outlet.Waiter>();
+    rest.drainWaiters(held.tip().last(), waiters);
+    int onDisk = waiters.size();
+    rest.drainWaiters(Long.MAX_VALUE, waiters);
+    for (int i = 0; i < waiters.size(); i++) {
+      waiters.get(i).onOutcome(i < onDisk);
+    }
+  }
+
+  private void fail(CompletableFuture<Position> future) {
+    future.completeExceptionally(
         new TopicUnavailableException(
             "Topic %s has left this node, so its last messages may or may not be kept"
-                .formatted(topic.name()));
-    while (waiters.poll() instanceof Waiter waiter) {
-      waiter.future().completeExceptionally(failure);
-    }
+                .formatted(topic.name())));
   }
 }

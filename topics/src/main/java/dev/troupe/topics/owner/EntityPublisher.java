@@ -101,9 +101,18 @@ final class EntityPublisher<E> implements Publisher<E> {
     if (topic.durable() == null || receipt instanceof Receipt.Overloaded) {
       submissions.answer(ticket, receipt);
     } else {
-      var onDisk = new CompletableFuture<Position>();
-      var _ = onDisk.thenRun(() -> submissions.answer(ticket, receipt));
-      var _ = whenDurable(outlet, onDisk);
+      Outlet.Waiter waiter =
+          isOnDisk -> {
+            if (isOnDisk) {
+              submissions.answer(ticket, receipt);
+            }
+          };
+      var _ =
+          act(
+              () -> {
+                outlet.whenDurable(waiter);
+                return waiter;
+              });
     }
   }
 

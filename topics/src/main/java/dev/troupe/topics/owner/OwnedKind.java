@@ -1,6 +1,7 @@
 package dev.troupe.topics.owner;
 
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.protocol.Intake;
 import dev.troupe.log.Saved;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.names.resource.Ownership;
@@ -24,12 +25,14 @@ import dev.troupe.topics.wire.Question;
 import dev.troupe.topics.wire.TopicMessage;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +53,10 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
       LongSupplier random) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(OwnedKind.class);
+
+  /** So many workers deliver what the disks have acknowledged, each a batch at a time. */
+  private static final int DELIVERERS = 4;
+
   private static final int TOPICS_A_STEP = 256;
   private static final long BETWEEN_REFUSALS = Duration.ofSeconds(1).toNanos();
 
@@ -62,12 +69,14 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
   private final Histories histories = new Histories();
   private final Exports exports;
   private final @Nullable DurableKind<?> logs;
+  private final List<Intake> deliverers;
   private boolean hasRefused;
 
   /** The topics are durable if it has {@code logs}. */
   public OwnedKind(String kind, Numbering numbering, @Nullable DurableKind<?> logs, Parts parts) {
     this.logs = logs;
     exports = new Exports(kind, parts);
+    deliverers = Stream.generate(() -> DurableLog.onWorkers(parts)).limit(DELIVERERS).toList();
     this.kind = kind;
     this.numbering = numbering;
     this.parts = parts;
@@ -98,7 +107,9 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
 
   @Override
   public OwnedTopic onHeld(Ownership ownership, @Nullable NodeId previous) {
-    DurableLog durable = logs == null ? null : new DurableLog(logs, parts, ownership, exports);
+    Intake steps = deliverers.get(Math.floorMod(ownership.id().hashCode(), DELIVERERS));
+    DurableLog durable =
+        logs == null ? null : new DurableLog(logs, parts, ownership, exports, steps);
     var topic = new OwnedTopic(this, ownership, durable);
     if (durable != null) {
       durable.open(topic, startOfAnEpoch());

@@ -228,6 +228,15 @@ public final class OwnedTopic implements Resource, Outlet {
         });
   }
 
+  @Override
+  public void whenDurable(Waiter waiter) {
+    lock.run(
+        () -> {
+          var _ = openLog();
+          Objects.requireNonNull(durable).whenDurable(waiter);
+        });
+  }
+
   /** What may be retained of the present epoch. Null unless the head can be trusted. */
   @Nullable Span span() {
     return lock.get(

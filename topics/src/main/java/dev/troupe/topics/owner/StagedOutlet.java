@@ -27,6 +27,7 @@ final class StagedOutlet extends Staging implements Outlet {
   private final List<Message> messages = new ArrayList<>();
   private final Map<Key, Position> byKey = new HashMap<>();
   private final List<CompletableFuture<Position>> waiting = new ArrayList<>();
+  private final List<Waiter> waiters = new ArrayList<>();
 
   /** Inside the new process. */
   StagedOutlet(OwnedTopic topic, Engine engine) {
@@ -61,10 +62,18 @@ final class StagedOutlet extends Staging implements Outlet {
   }
 
   @Override
+  public void whenDurable(Waiter waiter) {
+    requireEntity();
+    request();
+    waiters.add(waiter);
+  }
+
+  @Override
   protected void release() {
     long now = engine.clock().now();
     messages.forEach(message -> topic.publish(message.key(), message.frame(), now));
     topic.commit();
+    waiters.forEach(topic::whenDurable);
     waiting.forEach(topic::whenDurable);
     clear();
   }
@@ -74,6 +83,7 @@ final class StagedOutlet extends Staging implements Outlet {
     var failure =
         new TopicUnavailableException(
             "A handler of %s has failed, and so has published nothing".formatted(topic.name()));
+    waiters.forEach(waiter -> waiter.onOutcome(false));
     waiting.forEach(future -> engine.execute(() -> future.completeExceptionally(failure)));
     clear();
   }
@@ -82,6 +92,7 @@ final class StagedOutlet extends Staging implements Outlet {
     messages.clear();
     byKey.clear();
     waiting.clear();
+    waiters.clear();
   }
 
   private void requireEntity() {
