@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.Packer;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Entry;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.LogMessage.Request;
+import dev.troupe.log.wire.Operation;
 import dev.troupe.log.wire.Question.Fetch;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
@@ -21,7 +24,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -46,6 +51,9 @@ final class SeatCommits {
   private final SplittableRandom random = new SplittableRandom();
   private final Histogram latencies = new Histogram(3);
   private final long[] checksums = new long[NAMES];
+  private final long[] offsets = new long[NAMES];
+  private final Packer packer = new Packer();
+  private long ownNanos;
 
   private SeatCommits() {}
 
@@ -67,10 +75,10 @@ final class SeatCommits {
     commit(entries, 10 * RATE);
     latencies.reset();
     long allBefore = processCpuNanos();
-    long ownBefore = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    ownNanos = 0;
     int commits = 20 * RATE;
     commit(entries, commits);
-    long own = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - ownBefore;
+
     long all = processCpuNanos() - allBefore;
     long closed = System.nanoTime();
     entries = new Entries(storage.open(), storage.memoryBytes() / 2);
@@ -80,7 +88,7 @@ final class SeatCommits {
         key,
         all / 1e3 / commits,
         "seat_thread_us",
-        own / 1e3 / commits,
+        ownNanos / 1e3 / commits,
         "seat_p50_ms",
         latencies.getValueAtPercentile(50) / 1e6,
         "seat_p99_ms",
@@ -97,11 +105,14 @@ final class SeatCommits {
     for (int done = 0; done < commits; ) {
       long now = System.nanoTime();
       long due = Math.min(Math.min(commits, done + 4096), (now - began) / gap);
+      var batch = new ArrayList<Request>();
       for (long i = done; i < due; i++) {
         // A name's share is proportional to its rank to the power of -0.8.
-        commitTo(entries, (int) Math.pow(random.nextDouble(1, Math.pow(NAMES, 0.2)), 5) - 1);
+        batch.add(commitTo((int) Math.pow(random.nextDouble(1, Math.pow(NAMES, 0.2)), 5) - 1));
       }
-      entries.sync();
+      long before = threadCpuNanos();
+      store(entries, batch);
+      ownNanos += threadCpuNanos() - before;
       for (long synced = System.nanoTime(); done < due; done++) {
         latencies.recordValue(synced - began - done * gap);
       }
@@ -109,18 +120,28 @@ final class SeatCommits {
     }
   }
 
-  private void commitTo(Entries entries, int id) {
-    Bytes name = nameOf(id);
+  private static void store(Entries entries, List<Request> batch) {
+    var _ = entries.prefetch(batch);
+    for (Request request : batch) {
+      var commit = (Operation.Commit) request.operation();
+      if (!entries.tryAppend(request.shard(), commit)) {
+        entries.put(request.shard(), new Entry(commit.name(), BALLOT, Packer.unpack(commit)));
+      }
+    }
+    entries.sync();
+  }
+
+  private Request commitTo(int id) {
     var payload = new byte[random.nextInt(100, 260)];
     random.nextBytes(payload);
     var record = ByteBuffer.allocate(Block.RECORD_HEADER_BYTES + payload.length);
     Block.putRecord(record, 0, payload, 0, payload.length);
-    Head last = entries.get(id % SHARDS, name).head();
-    Chain chain = last.chain() instanceof Chain stored ? stored : EMPTY;
-    Block block = chain.newest().next(1, 1, 0, Bytes.copyOf(record.array()));
+    long after = offsets[id]++;
+    var block = new Block(after, Math.min(after, 1), 1, 1, 0, 0, Bytes.copyOf(record.array()));
     checksums[id] = 31 * checksums[id] + block.records().hashCode();
     var version = new Version(BALLOT, block.last());
-    entries.put(id % SHARDS, new Entry(name, BALLOT, last.with(version).with(chain.with(block))));
+    Head head = Head.NONE.with(version).with(EMPTY.with(block));
+    return new Request(id % SHARDS, 1, packer.pack(nameOf(id), head));
   }
 
   private void readBack(Entries entries) {
@@ -142,6 +163,10 @@ final class SeatCommits {
         throw new IllegalStateException("The records of " + id + " were not read back");
       }
     }
+  }
+
+  private static long threadCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   private static long processCpuNanos() {

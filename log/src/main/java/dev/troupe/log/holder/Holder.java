@@ -6,6 +6,7 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.cluster.view.Shards;
 import dev.troupe.log.seat.Seats;
+import dev.troupe.log.store.Packer;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Answers;
@@ -26,6 +27,7 @@ public final class Holder {
   private static final long MOST_PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
 
   final Links links;
+  final Packer packer = new Packer();
   final int copies;
   final long clusterHash;
   private final Host<LogMessage> host;

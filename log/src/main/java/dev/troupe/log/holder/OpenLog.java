@@ -64,6 +64,9 @@ public final class OpenLog {
   private long deadline;
   private int shard = -1;
 
+  /** That of the commit in flight. */
+  private Head proposed = Head.NONE;
+
   /** The commit that waits for the promises. */
   private @Nullable Head deferred;
 
@@ -143,7 +146,7 @@ public final class OpenLog {
     disks = holdsNotes ? 1 : saves ? holder.copies : holder.copiesOfRecords();
     if (isOpen) {
       version = version.next();
-      start(new Operation.Commit(key, next.with(version)), disks);
+      propose(next, disks);
     } else {
       deferred = next;
       bid();
@@ -172,16 +175,16 @@ public final class OpenLog {
       case Operation.Read _ when headsDiffer || !highest.isEmpty() -> bid();
       case Operation.Read _ -> onStored(highest);
       case Operation.Promise _ -> onPromised(highest);
-      case Operation.Commit commit -> onStored(commit.head());
+      case Operation.Commit _ -> onStored(proposed);
     }
   }
 
   private void onPromised(Head found) {
     if (deferred == null) {
-      start(new Operation.Commit(key, owner.adopt(found).with(version)), 1);
+      propose(owner.adopt(found), 1);
     } else if (isAsLeft(found) && owner.holdsName()) {
       isOpen = true;
-      start(new Operation.Commit(key, deferred.with(version)), disks);
+      propose(deferred, disks);
       deferred = null;
     } else {
       fail("another node has opened it");
@@ -200,6 +203,7 @@ public final class OpenLog {
   private void onStored(Head stored) {
     // The seats file the newest block once the next commit comes, so it need not travel again.
     head = stored.chain() instanceof Chain chain ? stored.with(chain.acknowledged()) : stored;
+    proposed = Head.NONE;
     Bytes state = stored.state();
     isOpen = !holdsNotes || !stored.isEmpty();
     if (isLoaded) {
@@ -211,9 +215,9 @@ public final class OpenLog {
   }
 
   void onOutbid(Operation operation, boolean hasRival) {
-    if (isOpen && !hasRival && operation instanceof Operation.Commit commit) {
+    if (isOpen && !hasRival && operation instanceof Operation.Commit) {
       isOpen = false; // Only a sweep has overtaken its ballot, so it takes a new one.
-      deferred = commit.head();
+      deferred = proposed;
     }
     if (!isOpen && owner.holdsName() && holder.now() - deadline < 0) {
       bid();
@@ -235,6 +239,11 @@ public final class OpenLog {
     }
     version = new Version(holder.nextBallot(), 0);
     start(new Operation.Promise(key, version.ballot()), 1);
+  }
+
+  private void propose(Head next, int needed) {
+    proposed = next.with(version);
+    start(holder.packer.pack(key, proposed), needed);
   }
 
   private void start(Operation operation, int disks) {

@@ -30,8 +30,8 @@ public final class HeldLog implements Resource {
     /** It is the listener's turn to call {@link Ownership#onReady}. */
     void onOpened(Tip tip);
 
-    /** More records are on disk for good. */
-    void onAcknowledged(Tip tip);
+    /** More records are on disk for good, up to this offset. */
+    void onAcknowledged(long last);
   }
 
   private final Site site;
@@ -42,7 +42,7 @@ public final class HeldLog implements Resource {
   /** Null if its kind has no records. */
   private final @Nullable Tail tail;
 
-  private volatile @Nullable Tip tip;
+  private volatile @Nullable Chain acknowledged;
 
   /** That of the last save, be it acknowledged or not. */
   private volatile Bytes state = Bytes.EMPTY;
@@ -83,7 +83,8 @@ public final class HeldLog implements Resource {
 
   /** What is acknowledged. Only once it is open. */
   public Tip tip() {
-    return requireNonNull(tip);
+    Chain chain = requireNonNull(acknowledged);
+    return new Tip(chain, chain.newest().end());
   }
 
   /** Stages a copy of a record, and returns its offset. A key of 0 is none. */
@@ -92,13 +93,18 @@ public final class HeldLog implements Resource {
   }
 
   /** Has the staged records committed together. If a save is staged, they go with that. */
-  public synchronized void release() {
-    if (tail != null && !isSaveStaged) {
-      tail.release();
-      if (tail.hasReleased()) {
-        commitSoon();
+  public void release() {
+    synchronized (this) {
+      if (tail == null || isSaveStaged) {
+        return;
       }
+      tail.release();
+      if (isBusy || !tail.hasReleased()) {
+        return;
+      }
+      isBusy = true;
     }
+    site.protocol.holder.gather(steps); // The thread that this may wake needs the lock at once.
   }
 
   /** Raises {@link Tip#mark}, with the next commit or within about a second. */
@@ -156,15 +162,15 @@ public final class HeldLog implements Resource {
    */
   synchronized CompletableFuture<Boolean> commit(
       @Nullable Bytes next, List<Reminder> nextReminders) {
-    var acknowledged = new CompletableFuture<Boolean>();
+    var save = new CompletableFuture<Boolean>();
     state = next == null ? state : next;
     reminders = nextReminders;
-    unconfirmedSave = acknowledged;
+    unconfirmedSave = save;
     isSaveStaged = false;
     isSaveWaiting = true;
     release();
     commitSoon();
-    return acknowledged;
+    return save;
   }
 
   /**
@@ -270,7 +276,8 @@ public final class HeldLog implements Resource {
         synchronized (HeldLog.this) {
           tail.onOpened(chain);
         }
-        tail.listener.onOpened(advance(chain));
+        acknowledged = chain;
+        tail.listener.onOpened(tip());
       } else {
         ownership.onReady();
       }
@@ -280,20 +287,20 @@ public final class HeldLog implements Resource {
     public void onCommitted() {
       boolean hasSaved = isSaving;
       if (tail != null && log.head().chain() instanceof Chain chain) {
-        long before = tip().last();
-        Tip acknowledged = advance(chain);
-        if (acknowledged.last() > before) {
-          tail.listener.onAcknowledged(acknowledged);
+        long before = requireNonNull(acknowledged).newest().last();
+        acknowledged = chain;
+        if (chain.newest().last() > before) {
+          tail.listener.onAcknowledged(chain.newest().last());
         }
       }
       if (hasMore()) {
         site.protocol.holder.gather(this);
       }
       if (hasSaved) {
-        CompletableFuture<Boolean> acknowledged = requireNonNull(unconfirmedSave);
+        CompletableFuture<Boolean> save = requireNonNull(unconfirmedSave);
         unconfirmedSave = null;
         site.saves.increment();
-        acknowledged.complete(true);
+        save.complete(true);
       }
     }
 
@@ -301,12 +308,6 @@ public final class HeldLog implements Resource {
     public void onFailed(String why) {
       site.onFailure(log.name(), why);
       ownership.giveUp();
-    }
-
-    private Tip advance(Chain chain) {
-      var next = new Tip(chain, chain.newest().end());
-      tip = next;
-      return next;
     }
 
     private boolean hasMore() {

@@ -5,6 +5,7 @@ import static java.util.Collections.nCopies;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.Packer;
 import dev.troupe.log.store.Store;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Entry;
@@ -39,13 +40,15 @@ public final class Acceptor {
   /** What one job reads and writes, at about the most. */
   private static final int EFFORT_BYTES = 1 << 20;
 
+  private static final int PREFETCHED = 64;
+
   /** Hears of each head with a chain that this seat has stored, or may have. */
   public interface Chains {
     void onCommit(int shard, Bytes name, boolean mayLackBlocks);
   }
 
   /** What became of the first few requests of a message. */
-  private record Applied(List<Verdict> verdicts, BitSet mayLack) {}
+  private record Applied(List<Verdict> verdicts, BitSet hasChain, BitSet mayLack) {}
 
   private final Host<LogMessage> host;
   private final Chains chains;
@@ -71,41 +74,52 @@ public final class Acceptor {
       }
     }
     Runnable decline =
-        () -> onApplied(from, requests, served, new Applied(nCopies(all.size(), NOT_NOW), served));
+        () -> onApplied(from, requests, new Applied(nCopies(all.size(), NOT_NOW), served, served));
     if (served.isEmpty()) {
       decline.run();
     } else {
       store.submit(
           entries -> applySome(entries, all, served),
-          applied -> onApplied(from, requests, served, applied),
+          applied -> onApplied(from, requests, applied),
           decline);
     }
   }
 
   private static Applied applySome(Entries entries, List<Request> all, BitSet served) {
-    var applied = new Applied(new ArrayList<>(all.size()), new BitSet());
-    long effort = 0;
-    for (int i = 0; i < all.size() && effort < EFFORT_BYTES; i++) {
-      Verdict verdict = NOT_NOW;
-      if (served.get(i) && all.get(i) instanceof Request(int shard, _, Operation operation)) {
-        long before = entries.bytesTouched();
-        verdict = apply(entries, shard, operation);
-        applied.mayLack().set(i, entries.blocks().mayLack(shard, operation.name()));
-        effort += entries.bytesTouched() - before + verdict.weight();
+    var applied = new Applied(new ArrayList<>(all.size()), new BitSet(), new BitSet());
+    long enough = entries.bytesTouched() + EFFORT_BYTES;
+    for (int i = 0; i < all.size() && entries.bytesTouched() < enough; i++) {
+      if (i % PREFETCHED == 0) {
+        var _ = entries.prefetch(all.subList(i, Math.min(all.size(), i + PREFETCHED)));
       }
+      Verdict verdict = served.get(i) ? applyNext(entries, all.get(i), applied) : NOT_NOW;
       applied.verdicts().add(verdict);
+      enough -= verdict.weight();
     }
     return applied;
   }
 
+  private static Verdict applyNext(Entries entries, Request request, Applied soFar) {
+    int shard = request.shard();
+    int index = soFar.verdicts().size();
+    if (!(request.operation() instanceof Operation.Commit commit)) {
+      return apply(entries, shard, request.operation());
+    }
+    if (entries.tryAppend(shard, commit)) {
+      soFar.hasChain().set(index);
+      return STORED;
+    }
+    Verdict verdict = apply(entries, shard, commit);
+    soFar.hasChain().set(index, entries.get(shard, commit.name()).head().chain() != null);
+    soFar.mayLack().set(index, entries.blocks().mayLack(shard, commit.name()));
+    return verdict;
+  }
+
   static Verdict apply(Entries entries, int shard, Operation operation) {
     Entry entry = entries.get(shard, operation.name());
+    Head head = operation instanceof Operation.Commit commit ? Packer.unpack(commit) : entry.head();
     Ballot ballot =
-        switch (operation) {
-          case Operation.Promise promise -> promise.ballot();
-          case Operation.Commit commit -> commit.head().version().ballot();
-          case Operation.Read _ -> entry.head().version().ballot();
-        };
+        operation instanceof Operation.Promise promise ? promise.ballot() : head.version().ballot();
     if (entry.promise().isAbove(ballot)) {
       return new Verdict.Outbid(entry.promise());
     }
@@ -116,23 +130,22 @@ public final class Acceptor {
     if (floor.promise().isAbove(ballot)) {
       return new Verdict.Outbid(floor.promise());
     }
-    if (operation instanceof Operation.Commit(Bytes name, Head head)) {
-      entries.put(shard, new Entry(name, ballot, entry.head().max(head)));
+    if (operation instanceof Operation.Commit) {
+      entries.put(shard, new Entry(entry.name(), ballot, entry.head().max(head)));
       return STORED;
     }
     entries.put(shard, new Entry(entry.name(), ballot, entry.head()));
     return new Verdict.Promised(floor.complete(entry.head()));
   }
 
-  private void onApplied(NodeId from, Requests requests, BitSet served, Applied applied) {
+  private void onApplied(NodeId from, Requests requests, Applied applied) {
     List<Request> all = requests.all();
     int count = applied.verdicts().size();
     answer(from, requests.first(), applied.verdicts());
     for (int i = 0; i < count; i++) {
-      if (served.get(i)
-          && all.get(i) instanceof Request(int shard, _, Operation.Commit(Bytes name, Head head))
-          && head.chain() != null) {
-        chains.onCommit(shard, name, applied.mayLack().get(i));
+      if (applied.hasChain().get(i)) {
+        chains.onCommit(
+            all.get(i).shard(), all.get(i).operation().name(), applied.mayLack().get(i));
       }
     }
     if (count < all.size()) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Blocks {
   /** A run is written once it is this large. */
-  private static final int RUN_BYTES = 32 << 10;
+  static final int RUN_BYTES = 32 << 10;
 
   /** What one call reads, at about the most. Commits wait behind it. */
   private static final int EFFORT_BYTES = 512 << 10;

@@ -4,6 +4,8 @@ import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Entry;
 import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.LogMessage.Request;
+import dev.troupe.log.wire.Operation;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
@@ -11,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,9 +48,11 @@ public final class Entries {
   private final List<Map<Bytes, Held>> byShard = new ArrayList<>();
 
   private final Deque<Held> oldestFirst = new ArrayDeque<>();
-  private final Map<Integer, Floor> floors = new HashMap<>();
+  private final Appender appender = new Appender();
+  private @Nullable Floor[] floors = {};
   private long heldBytes;
   private long bytesToPass;
+  private int touched;
 
   /** So that a put after a get does not read the row again. */
   private @Nullable Slot lastUsed;
@@ -89,6 +92,37 @@ public final class Entries {
     change(slot, entry, journal.add(shard, entry));
   }
 
+  /**
+   * Takes a commit by {@link Appender the fast path}, or returns false. No block is then lacking.
+   */
+  public boolean tryAppend(int shard, Operation.Commit commit) {
+    if (heldIn(shard).get(commit.name()) instanceof Held held
+        && appender.tryAppend(held, commit.entry(), floor(shard).promise())) {
+      journal.add(shard, commit.name(), commit.entry());
+      held.isAhead = true;
+      reweigh(held);
+      lastUsed = null;
+      return true;
+    }
+    return false;
+  }
+
+  /**
+   * Loads the names' memory into the processor's cache. In loops this tight the misses overlap.
+   *
+   * @return a number without meaning, so that the loads are not optimized away
+   */
+  public int prefetch(List<Request> requests) {
+    var found = new Held[requests.size()];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = heldIn(requests.get(i).shard()).get(requests.get(i).operation().name());
+    }
+    for (Held held : found) {
+      touched += held == null ? 0 : held.touch();
+    }
+    return touched;
+  }
+
   /** Takes what is higher in another seat's entry. */
   public void merge(int shard, Entry other) {
     Entry own = get(shard, other.name());
@@ -101,12 +135,19 @@ public final class Entries {
   }
 
   public Floor floor(int shard) {
-    return floors.computeIfAbsent(shard, it -> Rows.floor(draft.get(Rows.floorKey(it))));
+    if (shard >= floors.length) {
+      floors = Arrays.copyOf(floors, shard + 1);
+    }
+    Floor floor = floors[shard];
+    if (floor == null) {
+      floor = floors[shard] = Rows.floor(draft.get(Rows.floorKey(shard)));
+    }
+    return floor;
   }
 
   public void setFloor(int shard, Floor next) {
     if (!next.equals(floor(shard))) {
-      floors.put(shard, next);
+      floors[shard] = next;
       draft.put(Rows.floorKey(shard), Rows.rowOf(next));
     }
   }
@@ -192,7 +233,6 @@ public final class Entries {
     if (held == null) {
       held = slot.held = new Held(slot.shard, slot.name);
       held.since = number;
-      heldBytes += held.weight();
       heldIn(slot.shard).put(slot.name, held);
       oldestFirst.add(held);
     }
@@ -202,9 +242,13 @@ public final class Entries {
   }
 
   private void update(Held held, Slot slot) {
-    heldBytes -= held.weight();
     slot.copyTo(held);
-    heldBytes += held.weight();
+    reweigh(held);
+  }
+
+  private void reweigh(Held held) {
+    heldBytes += held.weight() - held.weighed;
+    held.weighed = held.weight();
   }
 
   /** One that is in use stays for another round, if there is room. */

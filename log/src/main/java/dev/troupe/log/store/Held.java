@@ -10,6 +10,8 @@ final class Held {
   /** About what it takes on the heap beside its array. */
   private static final int OVERHEAD_BYTES = 192;
 
+  private static final int CACHE_LINE_BYTES = 64;
+
   final int shard;
   final Bytes name;
 
@@ -23,9 +25,22 @@ final class Held {
 
   long since;
 
+  /** Its weight, as it was last counted. */
+  int weighed;
+
   Held(int shard, Bytes name) {
     this.shard = shard;
     this.name = name;
+  }
+
+  /** Reads the cache lines that a usual commit needs. */
+  int touch() {
+    int sum = 0;
+    int end = Math.min(bytes.length, runBytes + 10 * CACHE_LINE_BYTES);
+    for (int at = runBytes; at < end; at += CACHE_LINE_BYTES) {
+      sum += bytes[at];
+    }
+    return sum;
   }
 
   int weight() {

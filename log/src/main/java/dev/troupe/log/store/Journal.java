@@ -2,6 +2,7 @@ package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Buffers;
 import dev.troupe.log.wire.Entry;
+import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -66,13 +67,23 @@ final class Journal {
 
   /** Returns the change's number. */
   long add(int shard, Entry entry) {
-    int size = 1 + Short.BYTES + Rows.sizeOf(entry.name()) + Rows.sizeOf(entry);
-    ByteBuffer page = open = Buffers.withRoom(open, size);
+    Rows.put(begin(shard, entry.name(), Rows.sizeOf(entry)), entry);
+    return next++;
+  }
+
+  /** The same for an entry that is encoded. */
+  void add(int shard, Bytes name, Bytes entry) {
+    Rows.putBare(begin(shard, name, entry.length()), entry);
+    next++;
+  }
+
+  private ByteBuffer begin(int shard, Bytes name, int entryBytes) {
+    ByteBuffer page =
+        open = Buffers.withRoom(open, 1 + Short.BYTES + Rows.sizeOf(name) + entryBytes);
     if (page.position() == 0) {
       page.put(Rows.FORMAT);
     }
-    Rows.put(Rows.put(page.putShort((short) shard), entry.name()), entry);
-    return next++;
+    return Rows.put(page.putShort((short) shard), name);
   }
 
   void closePage() {

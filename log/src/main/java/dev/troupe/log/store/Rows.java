@@ -37,8 +37,8 @@ final class Rows {
   static final int HEAD_PREFIX_BYTES = 1 + Short.BYTES;
   static final int EXPIRY_PREFIX_BYTES = 1 + Long.BYTES;
 
-  private static final int ENTRY_BYTES = 5 * Long.BYTES + Integer.BYTES + Short.BYTES + 1;
-  private static final int CHAIN_BYTES = 7 * Long.BYTES + Integer.BYTES;
+  static final int ENTRY_BYTES = 5 * Long.BYTES + Integer.BYTES + Short.BYTES + 1;
+  static final int CHAIN_BYTES = 7 * Long.BYTES + Integer.BYTES;
 
   private Rows() {}
 
@@ -147,7 +147,11 @@ final class Rows {
   }
 
   static ByteBuffer put(ByteBuffer out, Bytes bytes) {
-    out.putInt(bytes.length());
+    return putBare(out.putInt(bytes.length()), bytes);
+  }
+
+  /** Without their length. */
+  static ByteBuffer putBare(ByteBuffer out, Bytes bytes) {
     bytes.copyTo(out.array(), out.arrayOffset() + out.position());
     return out.position(out.position() + bytes.length());
   }

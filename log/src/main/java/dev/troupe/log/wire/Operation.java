@@ -26,11 +26,15 @@ public sealed interface Operation {
     }
   }
 
-  /** Store this head, unless a higher ballot was promised. */
-  record Commit(Bytes name, Head head) implements Operation {
+  /**
+   * Store this head, unless a higher ballot was promised.
+   *
+   * @param entry the head with its ballot as the promise, in the format of the disk
+   */
+  record Commit(Bytes name, Bytes entry) implements Operation {
     @Override
     public int weight() {
-      return Entry.OVERHEAD_BYTES + name.length() + head.weight();
+      return Entry.OVERHEAD_BYTES + name.length() + entry.length();
     }
   }
 }

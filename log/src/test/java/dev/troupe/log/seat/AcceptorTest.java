@@ -3,6 +3,7 @@ package dev.troupe.log.seat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.Packer;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Entry;
 import dev.troupe.log.wire.Head;
@@ -54,7 +55,7 @@ class AcceptorTest {
   }
 
   private Verdict commit(Ballot ballot, long number) {
-    return Acceptor.apply(entries, 0, new Operation.Commit(NAME, head(ballot, number)));
+    return Acceptor.apply(entries, 0, new Packer().pack(NAME, head(ballot, number)));
   }
 
   private static Head head(Ballot ballot, long number) {

@@ -188,8 +188,8 @@ final class DurableLog implements HeldLog.Listener {
   }
 
   @Override
-  public void onAcknowledged(Tip tip) {
-    steps.add(() -> deliverThrough(tip.last()));
+  public void onAcknowledged(long through) {
+    steps.add(() -> deliverThrough(through));
   }
 
   /** Nobody may see the epoch before the view rules out an ordinary owner after this one. */
