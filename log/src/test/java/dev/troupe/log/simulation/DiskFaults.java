@@ -3,6 +3,7 @@ package dev.troupe.log.simulation;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.simulation.Violation;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
 import dev.troupe.log.protocol.LogProtocol;
@@ -32,6 +33,7 @@ public final class DiskFaults {
   private int losses;
   private int mostLost = 2;
   private boolean healed;
+  private boolean hasHadTwoSeats;
   private boolean isBeyondThePromise;
 
   /** For whole nodes that {@link SavingNode} has given logs. */
@@ -131,11 +133,21 @@ public final class DiskFaults {
   }
 
   private void look() {
-    review();
+    check(() -> newestView().ifPresent(this::checkNoLossIsRecorded));
     if (newestView().filter(this::isWhole).isPresent()) {
       lost.clear();
       restarted.clear();
     }
+  }
+
+  /** A group that is down to two seats has lost a disk already, and may have had a post on it. */
+  private void checkNoLossIsRecorded(View view) {
+    hasHadTwoSeats |= view.groups().stream().anyMatch(it -> it.seats().size() < Group.HOMES);
+    Violation.check(
+        hasHadTwoSeats || view.logs().lostIn().isEmpty(),
+        "logs %s are recorded as lost, with only the disks of %s lost",
+        view.logs().lostIn(),
+        lost);
   }
 
   private boolean isWhole(View view) {

@@ -11,6 +11,8 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.simulation.membership.MembershipScenario;
 import dev.troupe.cluster.simulation.membership.Tenants;
 import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Shards;
+import dev.troupe.cluster.view.View;
 import dev.troupe.log.holder.OpenLog;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.protocol.LogSettings;
@@ -55,6 +57,7 @@ public final class LogsScenario implements Scenario {
   private long lastValue = Lineage.NOTHING;
   private long lastAuthor;
   private boolean healed;
+  private boolean hasPostedSinceSettled;
   private long healedAt = Long.MAX_VALUE;
 
   /** For one simulation. */
@@ -312,8 +315,24 @@ public final class LogsScenario implements Scenario {
           protocol.condition());
     }
     if (hasRecords() && disks.isWithinThePromise()) {
+      postOnceMoreUnlessSwept();
       readers.checkProgress();
     }
+  }
+
+  /** The third home of three may have missed a post. It gets it with the next, or with a sweep. */
+  private void postOnceMoreUnlessSwept() {
+    if (!hasPostedSinceSettled && settings.betweenSweeps().compareTo(patience()) > 0) {
+      hasPostedSinceSettled = true;
+      View view = simulation.nodes().getFirst().view().orElseThrow();
+      for (int name = 0; name < NAMES; name++) {
+        if (view.group(Shards.of(PREFIX + name, SHARDS)).seats().size() == Group.HOMES) {
+          unproven.set(name);
+          writers.get(name).clear();
+        }
+      }
+    }
+    check(unproven.isEmpty(), "the logs %s are owed a post", unproven);
   }
 
   @Override

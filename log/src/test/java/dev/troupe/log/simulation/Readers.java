@@ -55,7 +55,7 @@ final class Readers {
     }
   }
 
-  /** Every block must have come home, and be readable. In a group of three, two homes will do. */
+  /** Every block must have come home, and be readable. */
   void checkProgress() {
     View view = simulation.nodes().getFirst().view().orElseThrow();
     for (SimulatedNode node : simulation.nodes()) {
@@ -78,8 +78,7 @@ final class Readers {
           transcript.checkSpare(seat, disk, shard);
         }
       }
-      int owed = group.seats().size() > Group.HOMES ? Group.HOMES : 2;
-      check(whole >= owed, "%s is whole on %d homes", transcript.name, whole);
+      check(whole == Group.HOMES, "%s is whole on %d homes", transcript.name, whole);
     }
   }
 
