@@ -49,7 +49,7 @@ public final class Entries {
 
   private final Deque<Held> oldestFirst = new ArrayDeque<>();
   private final Appender appender = new Appender();
-  private @Nullable Floor[] floors = {};
+  private final List<Floor> floors = new ArrayList<>();
   private long heldBytes;
   private long bytesToPass;
   private int touched;
@@ -113,12 +113,14 @@ public final class Entries {
    * @return a number without meaning, so that the loads are not optimized away
    */
   public int prefetch(List<Request> requests) {
-    var found = new Held[requests.size()];
-    for (int i = 0; i < found.length; i++) {
-      found[i] = heldIn(requests.get(i).shard()).get(requests.get(i).operation().name());
-    }
+    List<Held> found = new ArrayList<>(requests.size());
+for (Request request : requests) {
+if (heldIn(request.shard()).get(request.operation().name()) instanceof Held held) {
+found.add(held);
+}
+}
     for (Held held : found) {
-      touched += held == null ? 0 : held.touch();
+      touched += held.touch();
     }
     return touched;
   }
@@ -135,19 +137,15 @@ public final class Entries {
   }
 
   public Floor floor(int shard) {
-    if (shard >= floors.length) {
-      floors = Arrays.copyOf(floors, shard + 1);
+    while (floors.size() <= shard) {
+      floors.add(Rows.floor(draft.get(Rows.floorKey(floors.size()))));
     }
-    Floor floor = floors[shard];
-    if (floor == null) {
-      floor = floors[shard] = Rows.floor(draft.get(Rows.floorKey(shard)));
-    }
-    return floor;
+    return floors.get(shard);
   }
 
   public void setFloor(int shard, Floor next) {
     if (!next.equals(floor(shard))) {
-      floors[shard] = next;
+      floors.set(shard, next);
       draft.put(Rows.floorKey(shard), Rows.rowOf(next));
     }
   }
