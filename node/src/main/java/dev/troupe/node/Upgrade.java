@@ -105,7 +105,7 @@ final class Upgrade implements AutoCloseable {
 
       @Override
       public void write(String name, byte[] content) throws IOException {
-        if (isPending && !name.equals(Pulse.FILE) && !name.equals(Starts.FILE)) {
+        if (isPending && !name.equals(Pulse.FILE)) {
           try {
             commit();
           } catch (IOException failure) {
@@ -114,6 +114,15 @@ final class Upgrade implements AutoCloseable {
           }
         }
         membership.write(name, content);
+      }
+
+      @Override
+      public void overwrite(String name, byte[] content) throws IOException {
+        if (name.equals(Starts.FILE)) {
+          membership.overwrite(name, content);
+        } else {
+          write(name, content);
+        }
       }
     };
   }

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
@@ -56,17 +57,32 @@ public final class FileDisk implements Disk {
   public synchronized void write(String name, byte[] content) throws IOException {
     Path file = file(name);
     Path draft = folder.resolve(name + "~");
+    createDurably(folder); // Its disk may have been replaced.
+    writeSynced(draft, content, CREATE, WRITE, TRUNCATE_EXISTING);
+    Files.move(draft, file, ATOMIC_MOVE);
+    sync(folder);
+  }
+
+  @Override
+  public synchronized void overwrite(String name, byte[] content) throws IOException {
+    Path file = file(name);
+    if (Files.exists(file) && Files.size(file) == HEADER_BYTES + content.length) {
+      writeSynced(file, content, WRITE);
+    } else {
+      write(name, content);
+    }
+  }
+
+  private static void writeSynced(Path file, byte[] content, OpenOption... options)
+      throws IOException {
     var bytes = ByteBuffer.allocate(HEADER_BYTES + content.length);
     bytes.putInt(FORMAT).putInt(checksum(content)).put(content).flip();
-    createDurably(folder); // Its disk may have been replaced.
-    try (var channel = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
+    try (var channel = FileChannel.open(file, options)) {
       while (bytes.hasRemaining()) {
         channel.write(bytes);
       }
       channel.force(true);
     }
-    Files.move(draft, file, ATOMIC_MOVE);
-    sync(folder);
   }
 
   private Path file(String name) {

@@ -33,7 +33,7 @@ public final class Starts {
     host.offload(
         () -> ByteBuffer.wrap(disk.read(FILE).orElse(new byte[0])).asLongBuffer(),
         found -> {
-          earlier = new long[Math.min(MOST, found.remaining())];
+          earlier = new long[Math.min(MOST - 1, found.remaining())];
           found.get(earlier);
           save(loaded);
         },
@@ -49,11 +49,12 @@ public final class Starts {
     var over = new CompletableFuture<Boolean>();
     var _ = over.thenRun(() -> host.execute(then));
     host.schedule(PATIENCE, () -> over.complete(false));
-    var all = ByteBuffer.allocate((1 + earlier.length) * Long.BYTES);
+    // Always of one length, so that a full disk takes it too.
+    var all = ByteBuffer.allocate(MOST * Long.BYTES);
     all.asLongBuffer().put(host.self().id().incarnation()).put(earlier);
     host.offload(
         () -> {
-          disk.write(FILE, all.array());
+          disk.overwrite(FILE, all.array());
           return true;
         },
         over::complete,

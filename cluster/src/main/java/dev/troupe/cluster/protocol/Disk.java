@@ -10,4 +10,12 @@ public interface Disk {
 
   /** Replaces a file atomically, and returns once that is synced. */
   void write(String name, byte[] content) throws IOException;
+
+  /**
+   * The same, but in place if the file has that length already. So it needs no room on a full disk,
+   * and a power cut may leave it damaged.
+   */
+  default void overwrite(String name, byte[] content) throws IOException {
+    write(name, content);
+  }
 }

@@ -27,6 +27,19 @@ class FileDiskTest {
     assertThat(restarted.read("view").orElseThrow()).isEmpty();
   }
 
+  /** D380. */
+  @Test
+  void overwritingAtTheSameLengthNeedsNoNewFile(@TempDir Path folder) throws IOException {
+    var disk = new FileDisk(folder);
+    disk.overwrite("starts", new byte[] {1, 2, 3});
+    disk.overwrite("starts", new byte[] {4, 5});
+    Files.createDirectory(folder.resolve("starts~"));
+
+    disk.overwrite("starts", new byte[] {6, 7});
+
+    assertThat(disk.read("starts").orElseThrow()).containsExactly(6, 7);
+  }
+
   /** D23. */
   @Test
   void itsFolderIsMadeAgainOnADiskThatWasReplaced(@TempDir Path folder) throws IOException {

@@ -114,11 +114,11 @@ public final class Entries {
    */
   public int prefetch(List<Request> requests) {
     List<Held> found = new ArrayList<>(requests.size());
-for (Request request : requests) {
-if (heldIn(request.shard()).get(request.operation().name()) instanceof Held held) {
-found.add(held);
-}
-}
+    for (Request request : requests) {
+      if (heldIn(request.shard()).get(request.operation().name()) instanceof Held held) {
+        found.add(held);
+      }
+    }
     for (Held held : found) {
       touched += held.touch();
     }

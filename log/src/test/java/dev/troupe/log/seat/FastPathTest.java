@@ -1,4 +1,5 @@
 package dev.troupe.log.seat;
+import static java.util.Objects.requireNonNull;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,7 +79,7 @@ class FastPathTest {
   }
 
   private Head successorOf(Head head, int rarity) {
-    Chain chain = head.chain();
+    Chain chain = requireNonNull(head.chain());
     Block newest = chain.newest();
     Version version =
         happens(rarity)

@@ -1,5 +1,6 @@
 package dev.troupe.log.simulation;
 
+import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
@@ -9,6 +10,7 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.state.disk.MemoryStorage.Condition;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,9 +32,11 @@ public final class DiskFaults {
   private final Set<String> lost = new TreeSet<>();
 
   private final Set<String> restarted = new TreeSet<>();
+  private final List<SimulatedNode> onSoundDisks = new ArrayList<>();
   private int losses;
   private int mostLost = 2;
   private boolean healed;
+  private boolean hasFalseAlarm;
   private boolean hasHadTwoSeats;
   private boolean isBeyondThePromise;
 
@@ -62,6 +66,9 @@ public final class DiskFaults {
 
   /** For each start of a node. */
   public void onBoot(SimulatedNode node) {
+    if (!lost.contains(node.machine().name())) {
+      onSoundDisks.add(node);
+    }
     if (!everStarted.add(node.machine()) || node.machine().isReplacement()) {
       restarted.add(node.machine().name());
     }
@@ -140,11 +147,19 @@ public final class DiskFaults {
     }
   }
 
-  /** A group that is down to two seats has lost a disk already, and may have had a post on it. */
+  /**
+   * A group that is down to two seats has lost a disk already, and may have had a post on it. And a
+   * sound folder may be unable to prove itself, which is counted.
+   */
   private void checkNoLossIsRecorded(View view) {
     hasHadTwoSeats |= view.groups().stream().anyMatch(it -> it.seats().size() < Group.HOMES);
+    if (hasHadTwoSeats || hasFalseAlarm || view.logs().lostIn().isEmpty()) {
+      return;
+    }
+    hasFalseAlarm = true;
+    simulation.count("losses on record, as a sound folder could not prove itself");
     Violation.check(
-        hasHadTwoSeats || view.logs().lostIn().isEmpty(),
+        onSoundDisks.stream().anyMatch(it -> it.part(Membership.class).hasOldFolder()),
         "logs %s are recorded as lost, with only the disks of %s lost",
         view.logs().lostIn(),
         lost);

@@ -295,7 +295,7 @@ class RecordsStoriesTest {
     }
 
     @Override
-    public void onAcknowledged(Tip tip) {}
+    public void onAcknowledged(long last) {}
 
     @Override
     public boolean isValid() {

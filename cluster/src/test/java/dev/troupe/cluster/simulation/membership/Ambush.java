@@ -62,6 +62,18 @@ final class Ambush {
           simulation.after(upTo(simulation.pick(List.of(1, 4, 10))), () -> strike(node.machine()));
         }
       }
+
+      @Override
+      public void overwrite(String name, byte[] content) throws IOException {
+        try {
+          write(name, content);
+        } catch (IOException full) {
+          if (read(name).filter(old -> old.length == content.length).isEmpty()) {
+            throw full;
+          }
+          node.disk().write(name, content);
+        }
+      }
     };
   }
 
