@@ -1,6 +1,6 @@
 package dev.troupe.log.seat;
-import static java.util.Objects.requireNonNull;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.log.store.Entries;
