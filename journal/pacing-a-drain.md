@@ -43,6 +43,13 @@ With 30 cores each node stopped about 33 s after its drain began. The first four
 The failed runs came first, side by side, on a host that kept their cores waiting for 1,857 s. They had fewer than the four cores a node that these workloads need, and the second was 90% busy in calm.
 That explains lateness and not a repeat, which is untraced: its ledger was not kept.
 
+Both then ran three times more at `6de6b2c3`'s product code, in turn, on 30 quiet cores. **All six passed**, with nothing lost, repeated or reordered.
+
+| Workload | Refused | Failed | p99, ms | Suspensions | Gaps |
+| --- | --- | --- | --- | --- | --- |
+| `rolling-restart` | 1,621; 1,661; 551 | 0 | 111; 93; 76 | 319; 0; 3 | 0 |
+| `shapes/faults-during-moves` | 33,850; 34,052; 35,050 | 83; 26; 173 | 7,078; 7,012; 7,176 | 892,000 each | 775,000 each |
+
 ## A starved heir
 A node whose thread runs once a second answers often enough to be chosen, and is too slow to win a name ([O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md)). Only a new node's share used to be taken back, after 2 s.
 
