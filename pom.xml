@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<project xmlns="http://maven.apache.org/POM/4.0.0">
+<project xmlns="http://maven.apache.org/POM/4.0.0" child.project.url.inherit.append.path="false">
   <modelVersion>4.0.0</modelVersion>
 
   <groupId>dev.troupe</groupId>
@@ -14,6 +14,20 @@
       <url>https://www.apache.org/licenses/LICENSE-2.0</url>
     </license>
   </licenses>
+
+  <!-- Maven Central demands these, and only a publisher knows them. See docs/releasing.md. -->
+  <url>${env.TROUPE_PROJECT_URL}</url>
+  <scm child.scm.connection.inherit.append.path="false" child.scm.developerConnection.inherit.append.path="false" child.scm.url.inherit.append.path="false">
+    <connection>scm:git:${env.TROUPE_GIT_URL}</connection>
+    <developerConnection>scm:git:${env.TROUPE_GIT_URL}</developerConnection>
+    <url>${env.TROUPE_PROJECT_URL}</url>
+  </scm>
+  <developers>
+    <developer>
+      <name>${env.TROUPE_PUBLISHER}</name>
+      <email>${env.TROUPE_PUBLISHER_EMAIL}</email>
+    </developer>
+  </developers>
 
   <!-- A module uses only those above it. -->
   <modules>

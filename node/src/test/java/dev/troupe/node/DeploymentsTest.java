@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.process.Pid;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.Version;
@@ -115,8 +116,11 @@ class DeploymentsTest {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     try (Node node =
         Node.fromFile(ClusterFolder.init(folder, Plans.threeOnLoopback()).configuration("n0"))
+            .set("metrics.timers", "true")
             .start()) {
       node.metrics().bindTo(registry);
+      node.<Pid<String>>spawn((_, caller) -> caller.send("timed"))
+          .<String>call(caller -> caller, Duration.ofMinutes(1));
       for (String file : List.of("alerts.yaml", "dashboard.json")) {
         assertThat(metersIn(Files.readString(Path.of("../deploy/monitoring", file))))
             .isNotEmpty()

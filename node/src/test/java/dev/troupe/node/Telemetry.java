@@ -10,6 +10,7 @@ import io.micrometer.tracing.otel.bridge.OtelCurrentTraceContext;
 import io.micrometer.tracing.otel.bridge.OtelPropagator;
 import io.micrometer.tracing.otel.bridge.OtelTracer;
 import io.micrometer.tracing.otel.bridge.Slf4JEventListener;
+import io.opentelemetry.api.trace.Tracer;
 import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
 import io.opentelemetry.context.ContextStorage;
 import io.opentelemetry.context.propagation.ContextPropagators;
@@ -24,7 +25,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** OpenTelemetry, wired as Spring Boot does it, with a tracer for each node and one collector. */
-final class Telemetry implements SpanExporter {
+public final class Telemetry implements SpanExporter {
   private static final OtelTracer.EventPublisher TO_MDC = new Slf4JEventListener()::onEvent;
 
   static {
@@ -34,11 +35,14 @@ final class Telemetry implements SpanExporter {
   private final Map<String, SpanData> spans = new ConcurrentHashMap<>();
 
   ObservationRegistry registryOf(String node) {
-    var otel =
+    return registryOf(
         SdkTracerProvider.builder()
             .addSpanProcessor(SimpleSpanProcessor.create(this))
             .build()
-            .get(node);
+            .get(node));
+  }
+
+  public static ObservationRegistry registryOf(Tracer otel) {
     var tracer = new OtelTracer(otel, new OtelCurrentTraceContext(), TO_MDC);
     var propagator =
         new OtelPropagator(

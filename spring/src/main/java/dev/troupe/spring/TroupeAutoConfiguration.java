@@ -3,6 +3,7 @@ package dev.troupe.spring;
 import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import io.micrometer.observation.ObservationRegistry;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.LazyInitializationExcludeFilter;
@@ -16,12 +17,14 @@ import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.env.Environment;
+import org.springframework.util.ClassUtils;
 
 /** Makes the {@link Node} bean, and ties it to the application's life, health and metrics. */
 @AutoConfiguration
 public final class TroupeAutoConfiguration {
   private static final String BOOT_4_HEALTH =
       "org.springframework.boot.health.contributor.HealthIndicator";
+  private static final String TRACER = "io.micrometer.tracing.Tracer";
 
   TroupeAutoConfiguration() {}
 
@@ -30,11 +33,16 @@ public final class TroupeAutoConfiguration {
   Node troupeNode(
       Environment environment,
       ConfigurableListableBeanFactory beans,
+      ObjectProvider<ObservationRegistry> observations,
       ObjectProvider<NodeCustomizer> customizers) {
     NodeBuilder builder =
         NodeProperties.read(environment)
             .messages(EntityBeans.messageTypesIn(beans))
             .withoutShutdownHook();
+    boolean hasTracer = ClassUtils.isPresent(TRACER, beans.getBeanClassLoader());
+    if (environment.getProperty("troupe.observations", Boolean.class, hasTracer)) {
+      observations.ifAvailable(builder::observations);
+    }
     customizers.orderedStream().forEach(each -> each.customize(builder));
     return builder.start();
   }

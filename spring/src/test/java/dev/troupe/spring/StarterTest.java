@@ -10,8 +10,9 @@ import dev.troupe.node.ClusterFolder;
 import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.Node;
 import dev.troupe.process.Pid;
-import io.micrometer.core.instrument.binder.MeterBinder;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.observation.Observation;
+import io.micrometer.observation.ObservationRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.slf4j.MDC;
 import org.springframework.beans.factory.DisposableBean;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
@@ -129,8 +131,7 @@ class StarterTest {
   @Test
   void healthReadinessAndMetersFollowTheNodeAndTheApplicationEndsWithIt() {
     try (var context = run()) {
-      var registry = new SimpleMeterRegistry();
-      context.getBean(MeterBinder.class).bindTo(registry);
+      var registry = context.getBean(MeterRegistry.class);
       assertThat(registry.get("troupe.ready").gauge().value()).isEqualTo(1);
 
       context.getBean(Node.class).drain().join();
@@ -171,6 +172,22 @@ class StarterTest {
       }
     } finally {
       contexts.forEach(ConfigurableApplicationContext::close);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--nothing, true", "--troupe.observations=false, false"})
+  void bootsTracerFollowsAMessageUnlessThatIsTurnedOff(String property, boolean follows) {
+    try (var context = run(property)) {
+      Pid<Greet> logger =
+          context.getBean(Node.class).spawn((_, it) -> it.reply().send("in " + MDC.get("traceId")));
+      Observation.createNotStarted("request", context.getBean(ObservationRegistry.class))
+          .observe(
+              () -> {
+                String own = Objects.requireNonNull(MDC.get("traceId"));
+                assertThat(logger.<String>call(Greet::new, PATIENCE))
+                    .isEqualTo("in " + (follows ? own : null));
+              });
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.gateway.ApiCaller.Response;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -264,7 +266,24 @@ class ServerApiTest {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE)
+  void oneRoomTooManyIsAConflictUntilTheUserLeavesAnother() {
+    Chat chat = servers.server(0).chat();
+    IntStream.range(0, Chat.MAX_ROOMS_OF_USER)
+        .mapToObj(i -> chat.preload("hal", "room" + i))
+        .toList()
+        .forEach(write -> write.retrying(PATIENCE).join());
+
+    Response refused = api.call("PUT", "/v1/rooms/more/members/hal");
+
+    assertThat(refused.status()).isEqualTo(409);
+    assertThat(refused.text("reason")).isEqualTo("too_many_rooms");
+    assertThat(api.call("PUT", "/v1/rooms/room1/members/hal").status()).isEqualTo(204);
+    assertThat(api.call("DELETE", "/v1/rooms/room0/members/hal").status()).isEqualTo(204);
+    assertThat(api.call("PUT", "/v1/rooms/more/members/hal").status()).isEqualTo(204);
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE - 2)
   void aDisconnectNamesTheNodeThatItCouldNotReach() {
     Talker near = servers.signIn(1, "gil");
     servers.stall(PATIENCE, 2, 0, 1);
@@ -274,6 +293,31 @@ class ServerApiTest {
     assertThat(response.status()).isEqualTo(504);
     assertThat(response.text("message")).contains("n2");
     assertThat(near.closeCode()).isEqualTo(4007);
+    servers.heal();
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void aRoomOutOfReachIsUnavailable() {
+    servers.stall(PATIENCE, 0, 1, 2);
+
+    Response response = api.call("GET", "/v1/rooms/beyond/posts");
+
+    assertThat(response.status()).isEqualTo(503);
+    assertThat(response.text("message")).contains("out of reach");
+    servers.heal();
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void aNodeThatDrainsSendsCallersToAnother() {
+    var _ = servers.server(0).node().drain();
+
+    Response response = api.call("POST", "/v1/rooms/news/posts", "{'author':'bot','text':'late'}");
+
+    assertThat(response.status()).isEqualTo(503);
+    assertThat(response.text("reason")).isEqualTo("unavailable");
+    assertThat(response.text("message")).contains("Try another");
   }
 
   private static String http(String requests) throws IOException {
