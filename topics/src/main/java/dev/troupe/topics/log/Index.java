@@ -1,12 +1,13 @@
 package dev.troupe.topics.log;
 
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * For a run of consecutive offsets: where each message is stored, its length, the hash of its key,
- * and when it expires. It has a fixed capacity; when it is full, the rows that are still needed go
- * to a new one.
+ * and when it expires. It has a fixed capacity. A topic with a steady rate keeps its arrays, since
+ * the collector would have to copy each new one in a pause.
  */
 final class Index {
   /** The hash of a message that has no key. */
@@ -24,7 +25,8 @@ final class Index {
   /** The bits of a cell of {@link #byKey} that name its row. A topic has far fewer rows. */
   private static final int ROW_BITS = (1 << 20) - 1;
 
-  private final long first;
+  private long first;
+  private final int capacity;
   private final long[] rows;
 
   /**
@@ -39,15 +41,16 @@ final class Index {
   Index(long first, int capacity) {
     assert capacity <= ROW_BITS : "a cell can name every row";
     this.first = first;
+    this.capacity = capacity;
     rows = new long[capacity * COLUMNS];
   }
 
   int capacity() {
-    return rows.length / COLUMNS;
+    return capacity;
   }
 
   boolean isFull() {
-    return count == capacity();
+    return count == capacity;
   }
 
   void add(long handle, int length, long key, long expiresAt) {
@@ -56,9 +59,20 @@ final class Index {
     rows[row * COLUMNS + LENGTH] = length;
     rows[row * COLUMNS + KEY] = key;
     rows[row * COLUMNS + EXPIRY] = expiresAt;
-    if (key != NO_KEY && capacity() > FEW) {
-      byKey = byKey != null ? byKey : new int[Integer.highestOneBit(capacity() * 3)];
-      byKey[cellOf(key, byKey)] = ((int) key & ~ROW_BITS) | (row + 1);
+    enter(key, row);
+  }
+
+  /** Takes the rows that {@code source}, which may be this index, has from an offset on. */
+  void refill(Index source, long offset) {
+    int dropped = (int) Math.clamp(offset - source.first, 0L, source.count);
+    count = source.count - dropped;
+    first = offset;
+    System.arraycopy(source.rows, dropped * COLUMNS, rows, 0, count * COLUMNS);
+    if (byKey != null) {
+      Arrays.fill(byKey, 0);
+    }
+    for (int row = 0; row < count; row++) {
+      enter(rows[row * COLUMNS + KEY], row);
     }
   }
 
@@ -67,7 +81,7 @@ final class Index {
     int rowPlusOne = count;
     if (byKey != null) {
       rowPlusOne = byKey[cellOf(key, byKey)] & ROW_BITS;
-    } else if (capacity() > FEW) {
+    } else if (capacity > FEW) {
       return 0;
     }
     while (rowPlusOne > 0 && rows[(rowPlusOne - 1) * COLUMNS + KEY] != key) {
@@ -90,6 +104,15 @@ final class Index {
 
   long expiresAt(long offset) {
     return rows[cell(offset, EXPIRY)];
+  }
+
+  private void enter(long key, int row) {
+    if (key != NO_KEY && capacity > FEW) {
+      if (byKey == null) {
+        byKey = new int[Integer.highestOneBit(capacity * 3)];
+      }
+      byKey[cellOf(key, byKey)] = ((int) key & ~ROW_BITS) | (row + 1);
+    }
   }
 
   private int cell(long offset, int column) {

@@ -132,10 +132,15 @@ public final class TopicLog {
       raiseFloor(head - MOST_KEYS);
       keyFloor = Math.max(keyFloor, head - MOST_KEYS);
       forgetKeys(now);
-      reindex((int) Math.min(MOST_MESSAGES, (head - keyFloor) * 3 / 2 + 2));
+      int needed = (int) (head - keyFloor);
+      boolean fits = needed >= index.capacity() / 2 && needed < index.capacity() * 4L / 5;
+      reindex(fits ? index.capacity() : Math.min(MOST_MESSAGES, needed * 3 / 2 + 2));
     }
-    skipEvicted(floor, now);
     retainedBytes += LogStore.sizeOf(length);
+    // A light topic stays light whatever has gone, so it spares the cache miss of looking.
+    if (tier > 0 || store.tierFor(retainedBytes) > 0) {
+      skipEvicted(floor, now);
+    }
     // A topic that went back and forth between two tiers would be left with many holes.
     tier = Math.clamp(tier, store.tierFor(retainedBytes), store.tierFor(2 * retainedBytes));
     long handle = store.write(bytes, offset, length, tier, now);
@@ -351,9 +356,11 @@ public final class TopicLog {
 
   private void reindex(int capacity) {
     Index old = index;
-    index = capacity == 0 ? EMPTY : new Index(keyFloor + 1, capacity);
-    for (long offset = keyFloor + 1; offset <= head; offset++) {
-      index.add(old.handle(offset), old.length(offset), old.key(offset), old.expiresAt(offset));
+    if (capacity == 0) {
+      index = EMPTY;
+    } else {
+      index = capacity == old.capacity() ? old : new Index(keyFloor + 1, capacity);
+      index.refill(old, keyFloor + 1);
     }
   }
 }

@@ -150,6 +150,19 @@ class TopicLogTest {
   }
 
   @Test
+  void aSteadyTopicHasExactlyItsLastMinuteWhileItsRowsAreUsedAgain() {
+    for (int second = 1; second <= 300; second++) {
+      pass(ofSeconds(1));
+      append(log, 5, 10);
+
+      int gone = 5 * Math.max(0, second - 60);
+      assertRetains(log, gone + 1, 5 * second);
+      assertThat(readAfter(log, at(gone)).getFirst()).startsWith((gone + 1) + ".");
+      assertThat(log.find(key(gone), now)).isNull();
+    }
+  }
+
+  @Test
   void theNextOwnerKnowsTheKeysAtOnceAndHasTheMessagesOnceTheyAreCopied() {
     var said = new ArrayList<>(append(log, 600, 10));
 
