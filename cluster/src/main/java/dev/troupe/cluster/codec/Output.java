@@ -21,11 +21,21 @@ public final class Output {
   private static final int MAX_KEPT_BYTES = 1 << 20;
   private static final int MAX_VARINT_BYTES = 10;
 
-  private byte[] bytes = new byte[INITIAL_BYTES];
+  private byte[] bytes;
   private int size;
 
   /** While this is set, fields that hold their default are left out. */
   boolean isBrief;
+
+  /** With room for a small value. */
+  public Output() {
+    this(INITIAL_BYTES);
+  }
+
+  /** With room for so many bytes before it has to grow. */
+  public Output(int room) {
+    bytes = new byte[room];
+  }
 
   /** Empties this, and lets go of the room that an unusually large message took. */
   public Output clear() {

@@ -6,21 +6,24 @@ import java.nio.charset.StandardCharsets;
 
 /** The encoding of strings. Every string comes back equal, even one that is not valid Unicode. */
 final class Text {
-  /** Up to this length, looking at each character costs less than a copy. */
-  private static final int SHORT = 256;
+  /** Up to this length, looking at each character costs less than asking how it is stored. */
+  private static final int SHORT = 32;
+
+  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
   private Text() {}
 
-  @SuppressWarnings("deprecation") // It copies the low bytes, which is right for ASCII.
   static void write(Output out, String text) {
     int length = text.length();
-    if (length > SHORT && Strings.isNarrow(text)) {
-      // The JDK does this many characters at a time, and a narrow string has no surrogates.
-      Scalars.writeSized(out, Kind.UTF8, text.getBytes(StandardCharsets.UTF_8));
-    } else if (length <= SHORT && isAscii(text)) {
-      out.writeByte(Kind.UTF8).writeVarint(length);
-      text.getBytes(0, length, out.reserve(length), out.size());
-      out.resize(out.size() + length);
+    if (length <= SHORT && isAscii(text)) {
+      writeLowBytes(out, text);
+    } else if (Strings.isNarrow(text)) {
+      int start = out.size();
+      writeLowBytes(out, text);
+      if (!isAscii(out.array(), out.size() - length, out.size())) {
+        out.resize(start);
+        Scalars.writeSized(out, Kind.UTF8, text.getBytes(StandardCharsets.UTF_8));
+      }
     } else if (hasLoneSurrogate(text)) {
       ByteBuffer units = ByteBuffer.allocate(Math.min(length, Codec.MAX_BYTES) * Character.BYTES);
       units.asCharBuffer().put(text, 0, Math.min(length, Codec.MAX_BYTES));
@@ -34,6 +37,26 @@ final class Text {
   static String read(Input in) {
     int length = in.readCount();
     return new String(in.array(), in.advance(length), length, StandardCharsets.UTF_8);
+  }
+
+  @SuppressWarnings("deprecation") // It copies the low bytes, which is right for ASCII.
+  private static void writeLowBytes(Output out, String text) {
+    int length = text.length();
+    out.writeByte(Kind.UTF8).writeVarint(length);
+    text.getBytes(0, length, out.reserve(length), out.size());
+    out.resize(out.size() + length);
+  }
+
+  private static boolean isAscii(byte[] bytes, int from, int to) {
+    long bits = 0;
+    int at = from;
+    for (; at <= to - Long.BYTES; at += Long.BYTES) {
+      bits |= (long) Output.LONG.get(bytes, at);
+    }
+    for (; at < to; at++) {
+      bits |= bytes[at];
+    }
+    return (bits & HIGH_BITS) == 0;
   }
 
   private static boolean isAscii(String text) {
