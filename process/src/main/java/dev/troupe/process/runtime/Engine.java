@@ -125,7 +125,13 @@ public final class Engine implements Processes, Executor, AutoCloseable {
 
   /** Like {@link #actWith}, for an effect that needs no attachment. */
   public static <T> T act(Supplier<T> effect) {
-    return actWith(Void.class, _ -> effect.get());
+    Turn turn = Turn.ofCaller();
+    turn.enter();
+    try {
+      return effect.get();
+    } finally {
+      turn.leave();
+    }
   }
 
   /**

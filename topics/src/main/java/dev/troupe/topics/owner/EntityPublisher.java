@@ -16,7 +16,6 @@ import dev.troupe.topics.Ticket;
 import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.wire.Frame;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -58,22 +57,14 @@ final class EntityPublisher<E> implements Publisher<E> {
     if (topic.durable() instanceof DurableLog log && log.pendingBytes() > MOST_PENDING_BYTES) {
       awaitPending();
     }
-    return append(null, message, clock.now());
+    Frame frame = frameOf(null, message);
+    return act(() -> append(null, frame, clock.now()));
   }
 
   @Override
   public Receipt publish(E message, Ticket ticket) {
-    long now = clock.now();
-    Receipt receipt;
-    if (findEarlier(ticket, now) instanceof Position first) {
-      receipt = new Receipt.Accepted(first, true);
-    } else if (Engine.backlogOfCaller() > MOST_BACKLOG) {
-      receipt = new Receipt.Overloaded();
-    } else if (topic.refusal(now) instanceof Receipt.Overloaded refusal) {
-      receipt = refusal;
-    } else {
-      receipt = new Receipt.Accepted(append(ticket.key(), message, now), false);
-    }
+    Frame frame = frameOf(ticket.key(), message);
+    Receipt receipt = act(() -> decide(ticket.key(), frame));
     answer(ticket, receipt);
     return receipt;
   }
@@ -83,9 +74,11 @@ final class EntityPublisher<E> implements Publisher<E> {
     Objects.requireNonNull(why, "why");
     answer(
         ticket,
-        findEarlier(ticket, clock.now()) instanceof Position first
-            ? new Receipt.Accepted(first, true)
-            : new Receipt.Rejected(why));
+        act(
+            () ->
+                findEarlier(ticket.key(), clock.now()) instanceof Position first
+                    ? new Receipt.Accepted(first, true)
+                    : new Receipt.Rejected(why)));
   }
 
   @Override
@@ -116,27 +109,39 @@ final class EntityPublisher<E> implements Publisher<E> {
     }
   }
 
-  /** The position of the message that has the ticket's key, if the key is known. */
-  private @Nullable Position findEarlier(Ticket ticket, long now) {
-    return ticket.key() instanceof Key key
-        ? act(() -> Optional.ofNullable(outlet.find(key, now))).orElse(null)
-        : null;
+  private Receipt decide(@Nullable Key key, Frame frame) {
+    long now = clock.now();
+    if (findEarlier(key, now) instanceof Position first) {
+      return new Receipt.Accepted(first, true);
+    }
+    if (Engine.backlogOfCaller() > MOST_BACKLOG) {
+      return new Receipt.Overloaded();
+    }
+    return topic.refusal(now) instanceof Receipt.Overloaded refusal
+        ? refusal
+        : new Receipt.Accepted(append(key, frame, now), false);
   }
 
-  private Position append(@Nullable Key key, E message, long now) {
-    var frame = new Frame(key, message, codec);
+  /** The position of the message that has this key, if the key is known. */
+  private @Nullable Position findEarlier(@Nullable Key key, long now) {
+    return key == null ? null : outlet.find(key, now);
+  }
+
+  private Frame frameOf(@Nullable Key key, E message) {
+    var frame = new Frame(key, message, codec, topic.durable() != null);
     if (engine.observer() instanceof Observer observer
         && observer.onSend(Event.Published.class) instanceof Trace trace) {
       frame.carry(trace, codec);
     }
-    return act(
-        () -> {
-          Position position = outlet.publish(key, frame, now);
-          if (outlet == topic) {
-            topic.commit();
-          }
-          return position;
-        });
+    return frame;
+  }
+
+  private Position append(@Nullable Key key, Frame frame, long now) {
+    Position position = outlet.publish(key, frame, now);
+    if (outlet == topic) {
+      topic.commit();
+    }
+    return position;
   }
 
   private void awaitPending() {
@@ -156,7 +161,7 @@ final class EntityPublisher<E> implements Publisher<E> {
 
   /** Like a send, this is refused to an entity that has been killed or has lost its lease. */
   private static <T> T act(Supplier<T> effect) {
-    return Engine.actWith(Void.class, _ -> effect.get());
+    return Engine.act(effect);
   }
 
   /** A handler that waited for what it has staged would wait for ever. */

@@ -102,7 +102,7 @@ record PlainTopics<E>(EntityTopics<PlainEntity.Publish, E> topics, Class<E> type
 
     /** It is encoded here, so a bad message fails in its sender, and the owner cannot change it. */
     private CompletableFuture<Receipt> submit(@Nullable Key key, E message) {
-      Bytes encoded = new Frame(key, type.cast(message), codec).encodedMessage();
+      Bytes encoded = new Frame(key, type.cast(message), codec, false).encodedMessage();
       return topic.submit(key, ticket -> new PlainEntity.Publish(encoded, ticket));
     }
   }

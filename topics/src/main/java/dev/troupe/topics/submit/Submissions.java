@@ -12,11 +12,7 @@ import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.Links;
 import dev.troupe.topics.wire.TopicMessage;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,13 +38,9 @@ public final class Submissions {
   private static final long PATIENCE = Duration.ofSeconds(3).toNanos();
   private static final long BETWEEN_SWEEPS = Duration.ofMillis(100).toNanos();
 
-  private record Open(long since, int places, Consumer<Receipt> then) {}
-
   private final Engine engine;
   private final Links links;
-  private final Map<Long, Open> open = new ConcurrentHashMap<>();
-  private final AtomicLong tickets = new AtomicLong();
-  private final AtomicInteger placesTaken = new AtomicInteger();
+  private final OpenTickets open = new OpenTickets(PLACES);
   private final AtomicBoolean sweepIsDue = new AtomicBoolean();
   private final LongAdder refused = new LongAdder();
 
@@ -67,26 +59,26 @@ public final class Submissions {
       @Nullable Key key,
       Function<Ticket, ? extends M> request,
       Consumer<Receipt> then) {
-    if (placesTaken.get() >= PLACES) {
+    long number = open.open(engine.nanoTime(), then);
+    if (number == OpenTickets.NONE) {
       refused.increment();
       then.accept(new Receipt.Overloaded());
       return;
     }
-    long number = tickets.incrementAndGet();
-    M message = Messages.<M>frozen(request.apply(new Ticket(engine.id(), number, key)));
-    int bytes = Messages.weigh(message);
-    int places = 1 + Math.min(PLACES / 4, bytes / BYTES_A_PLACE);
-    placesTaken.addAndGet(places);
-    open.put(number, new Open(engine.nanoTime(), places, then));
     sweepLater();
     try {
+      M message = Messages.<M>frozen(request.apply(new Ticket(engine.id(), number, key)));
+      int bytes = Messages.weigh(message);
+      if (bytes >= BYTES_A_PLACE) {
+        open.enlarge(number, Math.min(PLACES / 4, bytes / BYTES_A_PLACE));
+      }
       if (!Destination.of(entity).trySend(message, bytes)) {
         onReceipt(number, new Receipt.Overloaded());
       }
     } catch (NameUnavailableException tooManyWait) {
       onReceipt(number, new Receipt.Overloaded());
     } catch (RuntimeException notSent) {
-      close(number);
+      var _ = open.close(number);
       throw notSent;
     }
   }
@@ -100,16 +92,16 @@ public final class Submissions {
 
   /** Ends a request, unless it has ended. */
   public void onReceipt(long ticket, Receipt receipt) {
-    if (close(ticket) instanceof Open request) {
+    if (open.close(ticket) instanceof Consumer<Receipt> then) {
       if (receipt instanceof Receipt.Overloaded) {
         refused.increment();
       }
-      request.then().accept(receipt);
+      then.accept(receipt);
     }
   }
 
   public int openCount() {
-    return open.size();
+    return open.count();
   }
 
   /** How many have ended as {@link Receipt.Overloaded} so far. */
@@ -119,15 +111,7 @@ public final class Submissions {
 
   /** Ends all open requests as unconfirmed. */
   public void abandonAll() {
-    open.keySet().forEach(number -> onReceipt(number, new Receipt.Unconfirmed()));
-  }
-
-  private @Nullable Open close(long number) {
-    Open request = open.remove(number);
-    if (request != null) {
-      placesTaken.addAndGet(-request.places());
-    }
-    return request;
+    open.closeAll().forEach(then -> then.accept(new Receipt.Unconfirmed()));
   }
 
   private void sweepLater() {
@@ -139,20 +123,10 @@ public final class Submissions {
   }
 
   private void sweep() {
-    long now = engine.nanoTime();
-    open.forEach(
-        (number, request) -> {
-          long age = now - request.since();
-          if (age >= PATIENCE) {
-            onReceipt(number, new Receipt.Unconfirmed());
-          } else if (age >= COUNTS_FOR
-              && request.places() > 0
-              && open.replace(number, request, new Open(request.since(), 0, request.then()))) {
-            placesTaken.addAndGet(-request.places());
-          }
-        });
+    open.expire(engine.nanoTime(), COUNTS_FOR, PATIENCE)
+        .forEach(then -> then.accept(new Receipt.Unconfirmed()));
     sweepIsDue.set(false);
-    if (!open.isEmpty()) {
+    if (open.count() > 0) {
       sweepLater();
     }
   }

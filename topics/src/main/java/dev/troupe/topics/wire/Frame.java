@@ -34,7 +34,12 @@ public final class Frame {
   /** It travels in one piece, so a larger one would hold up a stream for too long. */
   private static final int MOST_BYTES = 16 << 20;
 
-  private final Output out = new Output();
+  /** A thread keeps a buffer for messages up to this weight. */
+  private static final int HEAVIEST_IN_A_KEPT_BUFFER = 16 << 10;
+
+  private static final ThreadLocal<Output> BUFFER = ThreadLocal.withInitial(Output::new);
+
+  private final Output out;
   private final @Nullable Key key;
   private final Object message;
   private final int weight;
@@ -46,13 +51,15 @@ public final class Frame {
   /**
    * Checks and encodes a message.
    *
+   * @param isKept false if it is no longer used once this thread makes its next frame
    * @throws InvalidMessageException if it is mutable, cannot be encoded, or is too large
    */
-  public Frame(@Nullable Key key, Object message, Codec codec) {
+  public Frame(@Nullable Key key, Object message, Codec codec, boolean isKept) {
     this.key = key;
     this.message =
         message instanceof Verbatim verbatim ? verbatim.message() : Messages.frozen(message);
     weight = Messages.weigh(this.message);
+    out = isKept || weight > HEAVIEST_IN_A_KEPT_BUFFER ? new Output() : BUFFER.get().clear();
     out.writeByte(TAG).writeLong(0).writeLong(0).writeLong(0);
     Entry.encodeKey(key, codec, out);
     messageStart = out.size();

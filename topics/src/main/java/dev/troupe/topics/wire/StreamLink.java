@@ -12,6 +12,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Receipt;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -26,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 /** A link to another node. It lasts as long as one stream. */
 final class StreamLink implements Link, Receiver {
   private static final int MESSAGE_TAG = 0;
+
+  /** The usual outcome is written by hand: ticket, epoch and offset follow, in 8 bytes each. */
+  private static final int ACCEPTED_TAG = 2;
+
+  private static final int ACCEPTED_BYTES = 1 + 3 * Long.BYTES;
   private static final int MOST_OPEN_QUESTIONS = 65_536;
 
   /** An heir gives up once the previous owner has answered none of its questions for so long. */
@@ -91,6 +97,12 @@ final class StreamLink implements Link, Receiver {
 
   @Override
   public boolean send(Lane lane, TopicMessage message) {
+    if (message instanceof TopicMessage.Outcome(long ticket, Receipt.Accepted accepted)
+        && !accepted.repeat()) {
+      Output out = new Output(ACCEPTED_BYTES).writeByte(ACCEPTED_TAG).writeLong(ticket);
+      Position position = accepted.position();
+      return send(lane, out.writeLong(position.epoch()).writeLong(position.offset()));
+    }
     Output out = new Output().writeByte(MESSAGE_TAG);
     codec.encodeBriefly(message, out);
     return send(lane, out);
@@ -98,8 +110,14 @@ final class StreamLink implements Link, Receiver {
 
   @Override
   public boolean offer(long attachment, Frame frame) {
-    return !isCongested(Lane.LIVE)
-        && ifRoomFor(frame.entryLength(), () -> send(Lane.LIVE, frame.addressedTo(attachment)));
+    if (isCongested(Lane.LIVE)) {
+      return false;
+    }
+    if (frame.entryLength() > SMALL_BYTES) {
+      return ifRoomFor(frame.entryLength(), () -> send(Lane.LIVE, frame.addressedTo(attachment)));
+    }
+    send(Lane.LIVE, frame.addressedTo(attachment));
+    return true;
   }
 
   private boolean send(Lane lane, Output out) {
@@ -170,13 +188,19 @@ final class StreamLink implements Link, Receiver {
   @Override
   public void onFrame(byte[] bytes, int offset, int length) {
     try {
-      if (in.wrap(bytes, offset, length).readByte() == Frame.TAG) {
-        long attachment = in.readLong();
-        var position = new Position(in.readLong(), in.readLong());
-        byte[] entry = Arrays.copyOfRange(bytes, offset + Frame.HEADER_BYTES, offset + length);
-        listener.onFrame(attachment, new Entry(position, entry));
-      } else {
-        onMessage(codec.decode(in, TopicMessage.class));
+      switch (in.wrap(bytes, offset, length).readByte()) {
+        case Frame.TAG -> {
+          long attachment = in.readLong();
+          var position = new Position(in.readLong(), in.readLong());
+          byte[] entry = Arrays.copyOfRange(bytes, offset + Frame.HEADER_BYTES, offset + length);
+          listener.onFrame(attachment, new Entry(position, entry));
+        }
+        case ACCEPTED_TAG -> {
+          long ticket = in.readLong();
+          var accepted = new Receipt.Accepted(new Position(in.readLong(), in.readLong()), false);
+          listener.onOutcome(new TopicMessage.Outcome(ticket, accepted));
+        }
+        default -> onMessage(codec.decode(in, TopicMessage.class));
       }
     } finally {
       in.release();
