@@ -118,7 +118,11 @@ final class Crowd {
 
   /** A random client of a user, if that one is here. */
   @Nullable Recorder clientOf(int user, RandomGenerator random) {
-    return client(user, random.nextInt(world.sessions(user)));
+    return client(user, drawDevice(user, random));
+  }
+
+  int drawDevice(int user, RandomGenerator random) {
+    return random.nextInt(world.sessions(user));
   }
 
   /** A random client of a user, if that one is here and has signed in. */
@@ -254,7 +258,8 @@ final class Crowd {
         .execute(unlessOver);
   }
 
-  private @Nullable Recorder latest(int user, int device) {
+  /** It may be retired. */
+  @Nullable Recorder latest(int user, int device) {
     Recorder[][] row = clients.get(world.home(user));
     Recorder[] devices = row == null ? null : row[user / clients.length()];
     return devices == null ? null : devices[device];

@@ -6,6 +6,7 @@ import dev.troupe.tidewire.workload.Share;
 import dev.troupe.tidewire.workload.Workload;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the posts of a {@link Share}, open loop: a post that is late keeps its due time. */
 final class Posters {
@@ -48,18 +49,69 @@ final class Posters {
     Arrivals arrivals = new Arrivals(random, share.postsPerSecond(), from, until, surges);
     Workload.Range length = stage.workload().payloadBytes();
     boolean dense = share.postsPerSecond() * TICK > 2;
-    for (double due; (due = arrivals.next()) < until; ) {
-      long textSeed = random.nextLong();
-      String text = Payloads.text(length, textSeed);
-      int membership = share.drawPoster(random);
-      for (int draw = 1; draw < DRAWS && isOut(membership); draw++) {
-        membership = share.drawPoster(random);
+    double sleptUntil = Double.NEGATIVE_INFINITY;
+    Draws draws = new Draws();
+    for (int count; (count = draws.next(arrivals, until, random)) > 0; ) {
+      for (int i = 0; i < count; i++) {
+        double due = draws.due[i];
+        long textSeed = random.nextLong();
+        String text = Payloads.text(length, textSeed);
+        double leavesAt = dense ? Math.ceil(due / TICK) * TICK : due;
+        if (leavesAt > sleptUntil) {
+          stage.clock().sleepUntil(leavesAt);
+          sleptUntil = leavesAt;
+        }
+        int membership = draws.memberships[i];
+        int device = draws.devices[i];
+        for (int draw = 1; draw < DRAWS && isOut(membership); draw++) {
+          membership = share.drawPoster(random);
+          device = crowd.drawDevice(share.user(membership), random);
+        }
+        Recorder poster = crowd.client(share.user(membership), device);
+        if (poster != null && !isOut(membership)) {
+          crowd.posts().post(poster, share.room(membership), Math.round(due * 1e6), text, textSeed);
+        }
       }
-      stage.clock().sleepUntil(dense ? Math.ceil(due / TICK) * TICK : due);
-      Recorder poster = crowd.clientOf(share.user(membership), random);
-      if (poster != null && !isOut(membership)) {
-        crowd.posts().post(poster, share.room(membership), Math.round(due * 1e6), text, textSeed);
+    }
+  }
+
+  /**
+   * The next posts. Finding a poster takes a chain of eight cache misses, so each link of that
+   * chain is followed for all these posts in one loop, in which the misses overlap.
+   */
+  private final class Draws {
+    private static final int AT_ONCE = 32;
+
+    final double[] due = new double[AT_ONCE];
+    final int[] memberships = new int[AT_ONCE];
+    final int[] devices = new int[AT_ONCE];
+    private final int[] users = new int[AT_ONCE];
+    private final @Nullable Recorder[] clients = new Recorder[AT_ONCE];
+
+    @SuppressWarnings("unused") // It keeps the compiler from dropping the reads.
+    private long read;
+
+    /** Returns how many of them are due before the end. */
+    int next(Arrivals arrivals, double until, RandomGenerator random) {
+      int count = 0;
+      while (count < AT_ONCE && (due[count] = arrivals.next()) < until) {
+        count++;
       }
+      share.drawPosters(random, memberships, count);
+      for (int i = 0; i < count; i++) {
+        users[i] = share.user(memberships[i]);
+        read += share.room(memberships[i]);
+      }
+      for (int i = 0; i < count; i++) {
+        devices[i] = crowd.drawDevice(users[i], random);
+      }
+      for (int i = 0; i < count; i++) {
+        clients[i] = crowd.latest(users[i], devices[i]);
+      }
+      for (int i = 0; i < count; i++) {
+        read += clients[i] instanceof Recorder client ? client.readAhead() : 0;
+      }
+      return count;
     }
   }
 }

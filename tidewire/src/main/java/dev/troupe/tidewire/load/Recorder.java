@@ -190,6 +190,11 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
     return hasSignedIn && !isSigningInTo(room) ? link() : null;
   }
 
+  /** Brings what a post will need into the cache. The result means nothing. */
+  long readAhead() {
+    return session instanceof Pid<SessionMessage> pid ? pid.number() : 0;
+  }
+
   Pid<SessionMessage> session() {
     return Objects.requireNonNull(session, "The session has not started");
   }

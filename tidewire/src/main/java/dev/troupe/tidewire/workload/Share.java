@@ -72,6 +72,23 @@ public final class Share {
     return search(guide[(int) (share * guide.length)], share * postsPerSecond());
   }
 
+  /** The same for the next {@code count} posts. It goes in stages, so that cache misses overlap. */
+  public void drawPosters(RandomGenerator random, int[] memberships, int count) {
+    double[] shares = new double[count];
+    double[] firstRates = new double[count];
+    for (int i = 0; i < count; i++) {
+      shares[i] = random.nextDouble();
+      memberships[i] = guide[(int) (shares[i] * guide.length)];
+    }
+    for (int i = 0; i < count; i++) {
+      firstRates[i] = cumulativeRate[memberships[i]];
+    }
+    for (int i = 0; i < count; i++) {
+      double rate = shares[i] * postsPerSecond();
+      memberships[i] = firstRates[i] > rate ? memberships[i] : search(memberships[i], rate);
+    }
+  }
+
   private int search(int from, double rate) {
     int membership = from;
     while (membership < size() - 1 && cumulativeRate[membership] <= rate) {
