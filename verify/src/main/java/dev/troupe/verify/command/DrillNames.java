@@ -2,6 +2,7 @@ package dev.troupe.verify.command;
 
 import dev.troupe.verify.names.drills.DeathDrill;
 import dev.troupe.verify.names.drills.RaceDrill;
+import dev.troupe.verify.names.drills.RelayDrill;
 import dev.troupe.verify.names.drills.RestartDrill;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ final class DrillNames implements Callable<Integer> {
   enum Drill {
     death,
     deaths,
+    relays,
     race,
     restart
   }
@@ -57,6 +59,7 @@ final class DrillNames implements Callable<Integer> {
     return switch (drill) {
       case death -> DeathDrill.run(folder, named, false);
       case deaths -> DeathDrill.run(folder, named, true);
+      case relays -> RelayDrill.run(folder, named);
       case race -> RaceDrill.run(folder, 100, Duration.ofSeconds(cutSeconds));
       case restart -> RestartDrill.run(folder, named);
     };
