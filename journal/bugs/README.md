@@ -147,7 +147,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N36](N36-a-dead-process-changes-groups-and-subscriptions.md). A dead process can still change the groups and subscriptions of others
 - [N37](N37-one-offer-each-fills-a-node.md). One offer each to many busy processes fills their node
 - [N38](N38-a-revival-waits-for-a-dead-home.md). A process that was started during a cut waits for the dead node's copy of the ledger
-- [N39](N39-an-orphan-without-a-host-keeps-lists-incomplete.md). A kept process whose kind no node hosts keeps every list of subscribers incomplete (*open*)
+- [N39](N39-an-orphan-without-a-host-keeps-lists-incomplete.md). A kept process whose kind no node hosts keeps every list of subscribers incomplete
 - [N40](N40-refusing-offers-to-idle-processes-is-a-deadlock.md). A pipeline deadlocks when a nearly full node refuses offers to idle processes
 - [N41](N41-a-move-drops-messages-for-a-slow-receiver.md). A move or a passivation drops the messages that wait for a slow receiver
 - [N42](N42-offers-overflow-a-holder-that-is-leaving.md). Offers by name overflow a holder that is moved with their sender

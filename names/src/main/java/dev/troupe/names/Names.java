@@ -1,5 +1,6 @@
 package dev.troupe.names;
 
+import java.util.concurrent.CompletableFuture;
 import dev.troupe.process.Behavior;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -44,4 +45,14 @@ public interface Names {
   default <M> Kept<M> singleton(String name, Supplier<? extends Behavior<M>> factory) {
     return singleton(name, factory, KeepAliveOptions.DEFAULT);
   }
+
+  /**
+   * {@linkplain Kept#stop Stops} every kept process of a kind, or the singleton, that no node
+   * declares any more. Until then the cluster waits to start them again, and calls no list of
+   * subscribers complete. What they have saved stays, and the kind may be declared again later.
+   *
+   * @return fails with {@link NameUnavailableException} if some node still hosts the kind, or a
+   *     member is out of reach. Some may have been stopped by then; it is safe to call it again
+   */
+  CompletableFuture<Void> retireKind(String kind);
 }

@@ -185,6 +185,11 @@ final class RunningNode implements Node {
   }
 
   @Override
+  public CompletableFuture<Void> retireKind(String kind) {
+    return parts.names.retireKind(kind);
+  }
+
+  @Override
   public <M, S> KeepAlive<M> keepSaved(
       String kind,
       Class<S> type,

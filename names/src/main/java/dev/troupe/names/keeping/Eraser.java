@@ -1,5 +1,6 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.names.wire.Keys;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.lock.Memory;
@@ -62,10 +63,17 @@ final class Eraser extends Resident {
     }
   }
 
-  /** It withdraws and leaves no trace, since it may have come between the two holders of a move. */
+  /**
+   * It withdraws and leaves no trace, since it may have come between the two holders of a move. But
+   * no holder is coming for a kind without a host, and its signature would stay for good.
+   */
   private void forget(Consumer<Boolean> then) {
-    keeper.holder.disaffirm(hold(), then);
-    keeper.directory.remove(this, Parting.WITHDRAW);
+    if (keeper.market.mayBeOffered(Keys.kind(name()))) {
+      keeper.holder.disaffirm(hold(), then);
+      keeper.directory.remove(this, Parting.WITHDRAW);
+    } else {
+      keeper.directory.forget(this, then);
+    }
   }
 
   private boolean isResident() {

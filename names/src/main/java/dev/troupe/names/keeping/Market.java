@@ -1,5 +1,8 @@
 package dev.troupe.names.keeping;
 
+import java.util.Set;
+import java.util.HashSet;
+import dev.troupe.cluster.view.Member;
 import dev.troupe.names.Placement;
 import dev.troupe.names.lock.Holder;
 import dev.troupe.names.site.Site;
@@ -44,13 +47,18 @@ final class Market {
   private final Map<String, List<Stall>> byKind = new HashMap<>();
   private final Map<String, Absence> absences = new HashMap<>();
 
+  /** The nodes that have made an offer on their present streams. */
+  private final Set<NodeId> heard = new HashSet<>();
+
   Market(Site site, Holder holder) {
     this.site = site;
     this.holder = holder;
+    heard.add(site.self());
   }
 
   /** Replaces what a node offers. */
   void onOffer(NodeId node, Offer offer) {
+    heard.add(node);
     absences.remove(node.name());
     byKind.values().forEach(stalls -> stalls.removeIf(stall -> stall.node.equals(node)));
     for (Load load : offer.kinds()) {
@@ -75,6 +83,7 @@ final class Market {
       onOffer(node, new Offer(List.of(), true));
       absences.put(node.name(), new Absence(kinds, site.now() + TO_COME_BACK));
     }
+    heard.remove(node);
   }
 
   void tick() {
@@ -142,6 +151,12 @@ final class Market {
     return byKind.getOrDefault(kind, List.of()).stream().anyMatch(it -> isMember(it.node.name()))
         || absences.values().stream()
             .anyMatch(absence -> absence.kinds().contains(kind) && site.now() < absence.until());
+  }
+
+  /** Whether it {@linkplain #isOffered is offered}, or some member has yet to say. */
+  boolean mayBeOffered(String kind) {
+    return isOffered(kind)
+        || !site.view().members().values().stream().map(Member::id).allMatch(heard::contains);
   }
 
   /** The members that offered to host this kind when their streams ended, and are not back. */

@@ -1,5 +1,6 @@
 package dev.troupe.names.lock;
 
+import dev.troupe.names.wire.Keys;
 import dev.troupe.names.lock.Tenant.Standing;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
@@ -42,6 +43,7 @@ public final class Grants {
       Object origin, String sample, boolean doubtful, Supplier<List<String>> names) {}
 
   private static final int MOST_SHARED = 4096;
+  private static final int MOST_LISTED = 64;
 
   private final Site site;
   private final Tenant nobody;
@@ -102,6 +104,15 @@ public final class Grants {
   public void forgetOrphans() {
     long now = site.now();
     table.removeIf(grant -> isOrphan(grant, now));
+  }
+
+  List<String> namesOf(String kind, String after) {
+    String prefix = Keys.kept(kind, "");
+    return table.namesWhere(_ -> true).stream()
+        .filter(name -> name.startsWith(prefix) && name.compareTo(after) > 0)
+        .sorted()
+        .limit(MOST_LISTED)
+        .toList();
   }
 
   int size() {

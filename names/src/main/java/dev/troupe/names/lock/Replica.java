@@ -125,6 +125,8 @@ public final class Replica {
       case Question.Petition petition -> rule(from, petition, now);
       case Question.Find(String name) ->
           grantsOf(name).find(Spelling.of(name), now, site.view().number());
+      case Question.ListKind(int shard, String kind, String after) ->
+          new Answer.Listed(grants(shard).namesOf(kind, after));
       case Question.Fence(int shard, long atLeast) -> fence(shard, atLeast);
     };
   }

@@ -1,5 +1,6 @@
 package dev.troupe.names.runtime;
 
+import dev.troupe.names.keeping.KindRetirement;
 import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.names.Escalation;
 import dev.troupe.names.KeepAlive;
@@ -202,9 +203,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
       KeptRun.Behaviors<M> factory,
       Resource.@Nullable Factory<?> resources,
       KeepAliveOptions options) {
-    if (Handle.checked("A kind", kind).contains("/")) {
-      throw new IllegalArgumentException("The kind '" + kind + "' must not have a slash");
-    }
+    checkKind(kind);
     if (declared.putIfAbsent(kind, options) != null) {
       throw new IllegalStateException("This node has declared the kind '" + kind + "' already");
     }
@@ -233,6 +232,16 @@ public final class NamesService implements Names, Resources, AutoCloseable {
             .get(SINGLETON_ID);
     desk.post(() -> insistOn(Keys.kept(name, SINGLETON_ID), options.placement()));
     return singleton;
+  }
+
+  @Override
+  public CompletableFuture<Void> retireKind(String kind) {
+    checkKind(kind);
+    Consumer<Desk.Request<Boolean>> task =
+        request ->
+            KindRetirement.begin(
+                protocol.keeper, protocol.seeker, kind, problem -> end(request, problem));
+    return Engine.act(() -> desk.request(task)).thenRun(() -> {});
   }
 
   /** The kinds that this node has declared, by name. */
@@ -388,8 +397,14 @@ public final class NamesService implements Names, Resources, AutoCloseable {
     router.close();
   }
 
-  private static void end(Desk.Request<Boolean> drain, Optional<String> problem) {
-    problem.ifPresentOrElse(it -> drain.fail(it, Reason.NO_CONNECTION), () -> drain.succeed(true));
+  private static void checkKind(String kind) {
+    if (Handle.checked("A kind", kind).contains("/")) {
+      throw new IllegalArgumentException("The kind '" + kind + "' must not have a slash");
+    }
+  }
+
+  private static void end(Desk.Request<Boolean> request, Optional<String> problem) {
+    problem.ifPresentOrElse(it -> request.fail(it, Reason.NO_CONNECTION), () -> request.succeed(true));
   }
 
   private int shards() {

@@ -87,6 +87,9 @@ public sealed interface Answer {
    */
   record Free(boolean orphan, long view) implements Answer {}
 
+  /** Names in their order, or none if there are no more. */
+  record Listed(List<String> names) implements Answer {}
+
   /** A replica's fencing token. */
   record Token(long value) implements Answer {}
 

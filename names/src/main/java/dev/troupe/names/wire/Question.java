@@ -25,6 +25,9 @@ public sealed interface Question {
   /** To whom is the name granted? */
   record Find(String name) implements ToReplica {}
 
+  /** The first few names of this kind that you know, granted or not, beyond {@code after}. */
+  record ListKind(int shard, String kind, String after) implements ToReplica {}
+
   /** Raise your fencing token to at least this, and tell what it is then. */
   record Fence(int shard, long atLeast) implements ToReplica {}
 

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
 import dev.troupe.names.resource.Resources;
@@ -188,12 +187,18 @@ class ListingInARecoveryTest {
     assertThat(list().complete()).isTrue();
   }
 
+  /** N39. Every shard is compared with the ledger once in five minutes. */
   @Test
-  @KnownBug("N39")
-  void butItIsOnceNoNodeHostsTheKindOfAnOrphan() {
+  void butItIsOnceTheKindOfAnOrphanIsRetired() {
     restartWithoutTheOrphansKind();
+    assertThat(list().complete()).isFalse();
 
-    assertThat(list().complete()).isTrue();
+    cluster.nodes.await(cluster.node(0).names().retireKind("report"));
+
+    for (int look = 0; look < 30; look++) {
+      cluster.runFor(ofSeconds(11));
+      assertThat(list().complete()).isTrue();
+    }
   }
 
   @Test
