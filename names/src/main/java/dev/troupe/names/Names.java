@@ -1,7 +1,7 @@
 package dev.troupe.names;
 
-import java.util.concurrent.CompletableFuture;
 import dev.troupe.process.Behavior;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 

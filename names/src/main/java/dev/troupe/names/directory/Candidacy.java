@@ -96,7 +96,10 @@ final class Candidacy implements Backlog.Job {
 
   private void lookForWinner() {
     directory.askReplicas(
-        resident.name(), false, backlog.workClass() == WorkClass.LIVE, this::onSighting);
+        resident.name(),
+        Lookup.Proof.CONFIRMED,
+        backlog.workClass() == WorkClass.LIVE,
+        this::onSighting);
   }
 
   private void onSighting(Sighting sighting) {

@@ -1,5 +1,6 @@
 package dev.troupe.names.directory;
 
+import dev.troupe.names.directory.Lookup.Proof;
 import dev.troupe.names.lock.Fencing;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.lock.Holder;
@@ -18,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +51,12 @@ public final class Directory {
   private final ArrayDeque<Lookup> unhedged = new ArrayDeque<>();
   private final ArrayDeque<Lookup> narrowInRecovery = new ArrayDeque<>();
 
-  /** For {@code workers}, see {@link Backlog#recovery}. */
-  public Directory(Site site, Holder holder, Executor workers) {
+  public Directory(Site site, Holder holder) {
     this.site = site;
     this.holder = holder;
     awaitedClaims = Backlog.live(site, CLAIMS_AT_ONCE);
-    otherClaims = Backlog.recovery(site, CLAIMS_AT_ONCE, workers);
+    // Other nodes wait for these names, so the line does not wait for this node's workers.
+    otherClaims = Backlog.recovery(site, CLAIMS_AT_ONCE, Runnable::run);
   }
 
   public @Nullable Resident get(String name) {
@@ -180,12 +180,23 @@ public final class Directory {
     } else if (confirm(site.self(), name, caching) instanceof Answer.Here(long process)) {
       then.accept(new Sighting.Found(site.self(), process));
     } else {
-      askReplicas(name, caching, live, then);
+      askReplicas(name, caching ? Proof.CACHED : Proof.CONFIRMED, live, then);
     }
   }
 
-  void askReplicas(String name, boolean caching, boolean live, Consumer<Sighting> then) {
-    var lookup = new Lookup(site, holder::isResponsive, name, caching, live, then);
+  /**
+   * The same for a caller that will ask the holder itself, so {@link Sighting.Reported} will do.
+   */
+  public void guess(String name, boolean live, Consumer<Sighting> then) {
+    if (site.hasView()) {
+      askReplicas(name, Proof.NONE, live, then);
+    } else {
+      then.accept(new Sighting.Unsure());
+    }
+  }
+
+  void askReplicas(String name, Proof proof, boolean live, Consumer<Sighting> then) {
+    var lookup = new Lookup(site, holder, name, proof, live, then);
     ArrayDeque<Lookup> narrow = live ? narrowLive : narrowInRecovery;
     while (!narrow.isEmpty() && narrow.getFirst().isDone()) {
       narrow.remove();

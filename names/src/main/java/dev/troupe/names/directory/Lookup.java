@@ -2,9 +2,8 @@ package dev.troupe.names.directory;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.troupe.cluster.view.Group;
-import dev.troupe.cluster.view.View;
 import dev.troupe.names.lock.Holder;
+import dev.troupe.names.lock.Replicas;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
@@ -14,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +21,25 @@ import org.jspecify.annotations.Nullable;
  * that fails too, or is slow, does it ask the rest.
  */
 final class Lookup {
+  /** What it takes to report a holder. */
+  enum Proof {
+    /**
+     * The word of one replica, if it names another node that is responsive. No other holder is
+     * asked.
+     */
+    NONE,
+    CONFIRMED,
+    /** Its node confirms it, and will recall it before it lets go. */
+    CACHED
+  }
+
   private final Site site;
-  private final Predicate<NodeId> responsive;
-  private final Question.Confirm confirm;
+  private final Holder holder;
+  private final String name;
+  private final Proof proof;
   private final Consumer<Sighting> then;
   private final boolean live;
-  private final View view;
-  private final Group group;
+  private final Replicas replicas;
   final long startedAt;
 
   /** One entry for each replica that named the node. */
@@ -52,25 +62,20 @@ final class Lookup {
   private boolean done;
 
   Lookup(
-      Site site,
-      Predicate<NodeId> responsive,
-      String name,
-      boolean caching,
-      boolean live,
-      Consumer<Sighting> then) {
+      Site site, Holder holder, String name, Proof proof, boolean live, Consumer<Sighting> then) {
     this.site = site;
-    this.responsive = responsive;
+    this.holder = holder;
+    this.name = name;
+    this.proof = proof;
     this.live = live;
     this.then = then;
-    confirm = new Question.Confirm(name, caching);
     startedAt = site.now();
-    view = site.view();
-    group = view.group(view.shardOf(name));
+    replicas = holder.replicasOf(site.view().shardOf(name));
   }
 
   /** Must be followed by {@link #widen}, in case the first replica or the holder is silent. */
   void start() {
-    if (!askUpTo(1, responsive)) {
+    if (!askUpTo(1, replicas.responsive())) {
       widen();
     }
   }
@@ -78,7 +83,7 @@ final class Lookup {
   /** Asks one more replica if none has named a holder yet, since one may just have died. */
   void hedge() {
     if (!done && named.isEmpty()) {
-      askUpTo(Integer.bitCount(asked) + 1, responsive);
+      askUpTo(Integer.bitCount(asked) + 1, replicas.responsive());
     }
   }
 
@@ -88,7 +93,7 @@ final class Lookup {
       return;
     }
     wide = true;
-    askUpTo(group.seats().size(), _ -> true);
+    askUpTo(replicas.size(), replicas.reachable());
     if (outstanding == 0) {
       site.soon(this::review);
     }
@@ -102,21 +107,23 @@ final class Lookup {
    * Asks more replicas until {@code total} have been asked, and tells whether it asked any. This
    * node's own seat is the first, and the name decides the order of the others.
    */
-  private boolean askUpTo(int total, Predicate<NodeId> fit) {
-    List<String> seats = group.seats();
+  private boolean askUpTo(int total, int fitSeats) {
     int before = asked;
-    int own = seats.indexOf(site.self().name());
-    int first = Math.floorMod(confirm.name().hashCode(), seats.size());
-    for (int i = own < 0 ? 0 : -1; i < seats.size() && Integer.bitCount(asked) < total; i++) {
-      int place = i < 0 ? own : (first + i) % seats.size();
-      NodeId replica = site.reachable(seats.get(place));
-      if ((asked & 1 << place) == 0 && replica != null && fit.test(replica)) {
+    askEach(total, fitSeats & replicas.own());
+    askEach(total, fitSeats);
+    return asked != before;
+  }
+
+  private void askEach(int total, int seats) {
+    int first = Math.floorMod(name.hashCode(), replicas.size());
+    for (int i = 0; i < replicas.size() && Integer.bitCount(asked) < total; i++) {
+      int place = (first + i) % replicas.size();
+      if ((seats & ~asked & 1 << place) != 0) {
         asked |= 1 << place;
         outstanding++;
-        site.askIfRoom(replica, live, new Question.Find(confirm.name()), this::onReplica);
+        site.find(replicas.at(place), live, name, this::onReplica);
       }
     }
-    return asked != before;
   }
 
   private void onReplica(Answer answer) {
@@ -125,17 +132,23 @@ final class Lookup {
       return;
     }
     // In a view that this node has not seen, the replica may have lost its seat.
-    if (answer instanceof Answer.Free free && free.view() <= view.number()) {
+    if (answer instanceof Answer.Free free && free.view() <= replicas.view) {
       vacancies++;
       orphan |= free.orphan();
+    } else if (answer instanceof Answer.GrantedTo grant && isTrusted(grant.node())) {
+      finish(new Sighting.Reported(grant.node()));
     } else if (answer instanceof Answer.GrantedTo(NodeId node, int millisLeft, long itsView)) {
       if (!site.isUp(node)) {
         lostHolder = node;
         lapsesAt = Math.min(lapsesAt, site.now() + MILLISECONDS.toNanos(millisLeft));
       }
-      onNamed(node, itsView <= view.number());
+      onNamed(node, itsView <= replicas.view);
     }
     review();
+  }
+
+  private boolean isTrusted(NodeId node) {
+    return proof == Proof.NONE && !node.equals(site.self()) && holder.isResponsive(node);
   }
 
   private void onNamed(NodeId node, boolean hasItsSeat) {
@@ -146,8 +159,9 @@ final class Lookup {
     if (hasItsSeat) {
       namedBySeats.add(node);
     }
-    if (!named.contains(node)) {
+    if (!named.contains(node) && (proof != Proof.NONE || node.equals(site.self()))) {
       outstanding++;
+      var confirm = new Question.Confirm(name, proof == Proof.CACHED);
       site.askIfRoom(node, live, confirm, answer -> onHolder(node, answer));
     }
     named.add(node);
@@ -170,13 +184,13 @@ final class Lookup {
   }
 
   private void review() {
-    if (vacancies >= group.majority()) {
+    if (vacancies >= replicas.majority) {
       finish(new Sighting.Vacant(orphan, site.now() - startedAt < Holder.GRANTS_OUTLAST_HOLDS));
     } else if (outstanding > 0 || done) {
       return;
-    } else if (wide || Collections.frequency(named, lostHolder) >= group.majority()) {
+    } else if (wide || Collections.frequency(named, lostHolder) >= replicas.majority) {
       finish(new Sighting.Unsure(lostHolder, lapsesAt));
-    } else if (!askUpTo(group.majority(), responsive)) {
+    } else if (!askUpTo(replicas.majority, replicas.responsive())) {
       widen();
     }
   }

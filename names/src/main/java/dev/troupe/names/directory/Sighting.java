@@ -15,6 +15,7 @@ public sealed interface Sighting {
       case Busy busy -> Optional.of(busy.node());
       case Dormant dormant -> Optional.of(dormant.node());
       case GivenUp givenUp -> Optional.of(givenUp.node());
+      case Reported reported -> Optional.of(reported.node());
       case Vacant _, Unsure _ -> Optional.empty();
     };
   }
@@ -33,6 +34,9 @@ public sealed interface Sighting {
 
   /** That node has the name of a kept process which exceeded its restart limit. */
   record GivenUp(NodeId node, Reason reason) implements Sighting {}
+
+  /** A replica has granted the name to that node, which has not been asked whether it holds it. */
+  record Reported(NodeId node) implements Sighting {}
 
   /**
    * A majority knows of no holder.

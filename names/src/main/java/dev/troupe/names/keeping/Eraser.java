@@ -1,12 +1,12 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.wire.Keys;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.lock.Memory;
 import dev.troupe.names.site.Asker;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
+import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.Question.Parting;
 import dev.troupe.process.NodeId;
 import java.util.function.Consumer;

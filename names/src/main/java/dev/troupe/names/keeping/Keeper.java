@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Starts, supervises and stops the kept processes of this node. */
 public final class Keeper {
@@ -56,6 +57,7 @@ public final class Keeper {
   final Backlog givingUp;
   final Mover mover;
   final Successions successions;
+  private final Heir heir;
   private final Map<String, Kind> kinds = new LinkedHashMap<>();
   private Question.Offer offered = new Question.Offer(List.of(), true);
   private long nextOffer;
@@ -87,6 +89,7 @@ public final class Keeper {
     givingUp = Backlog.recovery(site, GIVEN_UP_AT_ONCE, workers);
     mover = new Mover(this);
     successions = new Successions(this);
+    heir = new Heir(this);
   }
 
   public void declare(Kind kind) {
@@ -174,8 +177,13 @@ public final class Keeper {
 
   public void onQuestion(Asker asker, Question.ToKeeper question) {
     switch (question) {
+      case Question.Summon(String name, Purpose purpose, boolean live)
+          when purpose == Purpose.REVIVE ->
+          revive(name, live);
       case Question.Summon(String name, Purpose purpose, boolean live) ->
           summon(name, new Ward.Summons(asker, purpose, live));
+      case Question.Revive revive -> revive(revive);
+      case Question.Bequest bequest -> heir.onBequest(bequest);
       case Question.Hurry(String name) -> {
         if (directory.get(name) instanceof Ward ward) {
           ward.phase.onHurriedBy(asker.node());
@@ -299,21 +307,42 @@ public final class Keeper {
     return wards().filter(ward -> ward.kind == kind);
   }
 
+  void revive(Question.Revive revive) {
+    revive.names().forEach(name -> revive(name, false));
+  }
+
+  private void revive(String name, boolean live) {
+    if (admit(name, kinds.get(Keys.kind(name)), Purpose.REVIVE, live) instanceof Ward ward) {
+      if (live) {
+        ward.onMovingIn();
+        directory.hurry(ward);
+      }
+      ward.doubtIfDormant();
+    }
+  }
+
+  /** The name's resident. If it has none and may be hosted here, a new ward begins to claim it. */
+  private @Nullable Resident admit(
+      String name, @Nullable Kind kind, Purpose purpose, boolean live) {
+    Resident resident = directory.get(name);
+    if (resident != null || kind == null || draining) {
+      return resident;
+    }
+    var ward = new Ward(this, kind, name);
+    if (purpose != Purpose.LOCATE) {
+      latecomers.expect(ward);
+    }
+    directory.admit(ward, live);
+    return ward;
+  }
+
   private void summon(String name, Ward.Summons summons) {
     Kind kind = kinds.get(Keys.kind(name));
     if (summons.purpose() == Purpose.LOCATE && (kind == null || kind.resources == null)) {
       summons.asker().reply(Plain.UNSURE);
       return;
     }
-    Resident resident = directory.get(name);
-    if (resident == null && kind != null && !draining) {
-      var ward = new Ward(this, kind, name);
-      if (summons.purpose() != Purpose.LOCATE) {
-        latecomers.expect(ward);
-      }
-      resident = ward;
-      directory.admit(resident, summons.live());
-    }
+    Resident resident = admit(name, kind, summons.purpose(), summons.live());
     if (!(resident instanceof Ward ward)) {
       if (resident instanceof Eraser eraser && summons.purpose() == Purpose.USE) {
         eraser.onWantedBy(summons.asker()); // First, since the reply ends the asker's wait.
@@ -321,12 +350,6 @@ public final class Keeper {
       summons.asker().reply(Plain.UNSURE);
     } else if (summons.purpose() == Purpose.LOCATE && ward.hasResource()) {
       summons.asker().reply(directory.holds(ward) ? Plain.YES : Plain.UNSURE);
-    } else if (summons.purpose() == Purpose.REVIVE) {
-      if (summons.live()) {
-        ward.onMovingIn();
-        directory.hurry(ward);
-      }
-      ward.doubtIfDormant();
     } else {
       ward.summon(summons);
       if (summons.live()) {

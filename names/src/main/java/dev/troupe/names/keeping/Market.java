@@ -1,7 +1,5 @@
 package dev.troupe.names.keeping;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.names.Placement;
 import dev.troupe.names.lock.Holder;
@@ -13,8 +11,10 @@ import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -121,7 +121,7 @@ final class Market {
     if (first == null) {
       return null;
     }
-    Stall second = favourite(name, first);
+    Stall second = favourite(name, first.node);
     Stall chosen = second != null && second.load < first.load ? second : first;
     chosen.load++;
     return chosen.node;
@@ -129,7 +129,12 @@ final class Market {
 
   /** The node that every node picks for an orphan, so that their requests meet and do not race. */
   @Nullable NodeId heir(String name) {
-    Stall heir = favourite(name, null);
+    return heirBut(null, name);
+  }
+
+  /** The same, for a name whose {@code holder} may not be known here to be silent. */
+  @Nullable NodeId heirBut(@Nullable NodeId holder, String name) {
+    Stall heir = favourite(name, holder);
     return heir == null ? null : heir.node;
   }
 
@@ -173,12 +178,12 @@ final class Market {
         .anyMatch(stall -> stall.open && stall.node.equals(node));
   }
 
-  private @Nullable Stall favourite(String name, @Nullable Stall except) {
+  private @Nullable Stall favourite(String name, @Nullable NodeId except) {
     Stall best = null;
     long bestScore = Long.MIN_VALUE;
     for (Stall stall : stalls(name)) {
       long score = score(name, stall.node);
-      if (stall.open && stall != except && (best == null || score > bestScore)) {
+      if (stall.open && !stall.node.equals(except) && (best == null || score > bestScore)) {
         best = stall;
         bestScore = score;
       }

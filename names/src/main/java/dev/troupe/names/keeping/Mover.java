@@ -299,7 +299,7 @@ final class Mover {
   private static boolean isOnItsWay(Sighting sighting) {
     return switch (sighting) {
       case Sighting.Vacant vacant -> vacant.orphan();
-      case Sighting.Busy _, Sighting.Unsure _ -> true;
+      case Sighting.Busy _, Sighting.Reported _, Sighting.Unsure _ -> true;
       case Sighting.Found _, Sighting.Leaving _, Sighting.Dormant _, Sighting.GivenUp _ -> false;
     };
   }

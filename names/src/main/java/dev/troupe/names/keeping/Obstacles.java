@@ -1,6 +1,5 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.cluster.view.Group;
 import dev.troupe.names.lock.Holder;
 import dev.troupe.names.site.Site;
 import dev.troupe.process.NodeId;
@@ -83,17 +82,8 @@ final class Obstacles {
 
   private boolean isGone(Obstacle obstacle) {
     return switch (obstacle) {
-      case CutOff(int shard) -> hasMajority(site.view().group(shard));
+      case CutOff(int shard) -> holder.replicasOf(shard).haveResponsiveMajority();
       case LostHolder(NodeId node) -> site.isUp(node);
     };
-  }
-
-  private boolean hasMajority(Group group) {
-    int answering = 0;
-    for (String seat : group.seats()) {
-      NodeId node = site.reachable(seat);
-      answering += node != null && holder.isResponsive(node) ? 1 : 0;
-    }
-    return answering >= group.majority();
   }
 }

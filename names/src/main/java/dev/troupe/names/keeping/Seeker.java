@@ -36,6 +36,9 @@ public final class Seeker {
   private static final Sighting UNSURE = new Sighting.Unsure();
   private static final int LOOKUPS_AT_ONCE = 4096;
 
+  /** Most take only a place in a list for one replica, and their results need no worker. */
+  private static final int LOCATED_AT_ONCE = 16_384;
+
   /** The starts of one shard share a write, and there are hundreds of shards. */
   private static final int COMMANDS_AT_ONCE = 16_384;
 
@@ -50,15 +53,22 @@ public final class Seeker {
   private final Obstacles briefObstacles;
   private final Obstacles longObstacles;
 
-  /** For {@code workers}, see {@link Backlog#recovery}. */
-  public Seeker(Keeper keeper, Executor workers) {
+  /**
+   * Makes the lines.
+   *
+   * @param afterRepair runs a task once shared state is not being repaired
+   * @param workers see {@link Backlog#recovery}
+   */
+  public Seeker(Keeper keeper, Executor afterRepair, Executor workers) {
     this.keeper = keeper;
     site = keeper.site;
     directory = keeper.directory;
     market = keeper.market;
     live = Backlog.live(site, LOOKUPS_AT_ONCE);
-    reaching = Backlog.recovery(site, LOOKUPS_AT_ONCE, workers);
-    locating = Backlog.recovery(site, LOOKUPS_AT_ONCE, workers);
+    reaching =
+        Backlog.recovery(
+            site, LOOKUPS_AT_ONCE, task -> afterRepair.execute(() -> workers.execute(task)));
+    locating = Backlog.recovery(site, LOCATED_AT_ONCE, afterRepair);
     commands = Backlog.live(site, COMMANDS_AT_ONCE);
     briefObstacles = new Obstacles(site, keeper.holder, Duration.ofSeconds(1));
     longObstacles = new Obstacles(site, keeper.holder, Duration.ofSeconds(5));
@@ -116,7 +126,11 @@ public final class Seeker {
       BooleanSupplier abandoned,
       Consumer<Sighting> then) {
     Consumer<Quest<Sighting>> attempt =
-        quest -> lookUpPatiently(quest, name, true, found -> use(quest, name, placement, found));
+        quest -> {
+          if (!blockIfCutOff(quest, name)) {
+            lookUp(quest, longObstacles, name, true, found -> use(quest, name, placement, found));
+          }
+        };
     search(urgency, reaching, UNSURE, attempt, then).unless(abandoned).enqueue();
   }
 
@@ -125,11 +139,13 @@ public final class Seeker {
    * as {@link #reach} does.
    *
    * @param likely is asked first
+   * @param mayGuess whether the word of one replica will do
    */
   public void locate(
       String name,
       Placement placement,
       @Nullable NodeId likely,
+      boolean mayGuess,
       Urgency urgency,
       BooleanSupplier cancelled,
       Consumer<Optional<NodeId>> then) {
@@ -143,8 +159,14 @@ public final class Seeker {
               && quest.isFirstAttempt()
               && market.hosts(likely, Keys.kind(name))) {
             askToHold(quest, likely, name);
-          } else {
-            lookUpPatiently(quest, name, false, found -> locate(quest, name, placement, found));
+          } else if (!blockIfCutOff(quest, name)) {
+            Consumer<Sighting> next =
+                ifSure(quest, longObstacles, name, found -> locate(quest, name, placement, found));
+            if (mayGuess) {
+              directory.guess(name, quest.isLive(), next);
+            } else {
+              directory.lookUp(name, false, quest.isLive(), next);
+            }
           }
         };
     search(urgency, locating, Optional.empty(), attempt, then).enqueue();
@@ -211,31 +233,29 @@ public final class Seeker {
   }
 
   /** One replica may still know the holder, but that is not worth asking for a crowd. */
-  private void lookUpPatiently(
-      Quest<?> quest, String name, boolean caching, Consumer<Sighting> then) {
-    if (directory.get(name) != null || !longObstacles.blockIfCutOff(quest, name)) {
-      lookUp(quest, longObstacles, name, caching, then);
-    }
+  private boolean blockIfCutOff(Quest<?> quest, String name) {
+    return directory.get(name) == null && longObstacles.blockIfCutOff(quest, name);
+  }
+
+  private void lookUp(
+      Quest<?> quest, Obstacles obstacles, String name, boolean caching, Consumer<Sighting> then) {
+    directory.lookUp(name, caching, quest.isLive(), ifSure(quest, obstacles, name, then));
   }
 
   /** Passes on any sighting but an unsure one, after which the quest is tried again. */
-  private void lookUp(
-      Quest<?> quest, Obstacles obstacles, String name, boolean caching, Consumer<Sighting> then) {
-    directory.lookUp(
-        name,
-        caching,
-        quest.isLive(),
-        sighting -> {
-          if (!(sighting instanceof Sighting.Unsure(var lostHolder, long lapsesAt))) {
-            then.accept(sighting);
-          } else if (obstacles.blockIfCutOff(quest, name)) {
-            return;
-          } else if (lostHolder != null && !site.isUp(lostHolder)) {
-            obstacles.blockUntilLapse(quest, lostHolder, lapsesAt);
-          } else {
-            quest.retry();
-          }
-        });
+  private Consumer<Sighting> ifSure(
+      Quest<?> quest, Obstacles obstacles, String name, Consumer<Sighting> then) {
+    return sighting -> {
+      if (!(sighting instanceof Sighting.Unsure(var lostHolder, long lapsesAt))) {
+        then.accept(sighting);
+      } else if (obstacles.blockIfCutOff(quest, name)) {
+        return;
+      } else if (lostHolder != null && !site.isUp(lostHolder)) {
+        obstacles.blockUntilLapse(quest, lostHolder, lapsesAt);
+      } else {
+        quest.retry();
+      }
+    };
   }
 
   private static void conclude(Quest<Sighting> quest, Sighting sighting) {
@@ -255,7 +275,7 @@ public final class Seeker {
       case Sighting.Dormant(NodeId node) -> summon(quest, node, name, Purpose.USE);
       case Sighting.Vacant vacant ->
           summon(quest, hostFor(name, placement, vacant), name, Purpose.USE);
-      case Sighting.Unsure _ -> quest.retry();
+      case Sighting.Reported _, Sighting.Unsure _ -> quest.retry();
     }
   }
 
@@ -294,7 +314,11 @@ public final class Seeker {
       case Sighting.GivenUp _, Sighting.Dormant _ -> quest.finish(Optional.of(false));
       case Sighting.Vacant(boolean orphan, boolean certain) when certain && !orphan ->
           quest.finish(Optional.of(false));
-      case Sighting.Vacant _, Sighting.Leaving _, Sighting.Busy _, Sighting.Unsure _ ->
+      case Sighting.Vacant _,
+          Sighting.Leaving _,
+          Sighting.Busy _,
+          Sighting.Reported _,
+          Sighting.Unsure _ ->
           quest.retry();
     }
   }

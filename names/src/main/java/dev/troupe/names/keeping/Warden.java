@@ -4,23 +4,31 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.lock.Grants;
 import dev.troupe.names.lock.Replica;
+import dev.troupe.names.lock.Replicas;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Question;
 import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Has the orphans of this node's shards started again, and goes on until none is left. Every seat
  * does this, each a little later than the one before, so it needs no leader and outlives any two.
+ *
+ * <p>The first seat does not wait for a silent node's lease to run out. It lists that node's names
+ * beforehand, and sends each {@link Heir} its share.
  */
 public final class Warden {
   private static final long NEVER = Long.MAX_VALUE;
@@ -49,6 +57,9 @@ public final class Warden {
   /** For each shard in which this seat is first, the orphans that it has had started at once. */
   private final Map<Integer, Set<Object>> announced = new HashMap<>();
 
+  /** For each holder that has been silent, the shards whose heirs were told in advance. */
+  private final Map<NodeId, BitSet> bequeathed = new HashMap<>();
+
   /** The shards whose first seat this node had when it started, until they have no orphan. */
   private final BitSet unrevived = new BitSet();
 
@@ -65,7 +76,7 @@ public final class Warden {
     this.site = keeper.site;
     this.keeper = keeper;
     this.replica = replica;
-    auditor = new Auditor(keeper, replica, this::planUrgently);
+    auditor = new Auditor(keeper, replica, shard -> planUrgently(shard, 0));
   }
 
   public void onView(View view) {
@@ -88,12 +99,23 @@ public final class Warden {
     return site.now() < revivedAt || keeper.latecomers.areAny();
   }
 
+  /** See {@link Replica.Listener#onSilence}. */
+  public void onSilence(Replica.Silence silence) {
+    var done = new BitSet();
+    bequeathed.put(silence.holder(), done);
+    for (int number = 0; number < due.length; number++) {
+      int shard = number;
+      site.soon(false, () -> done.set(shard, bequeath(shard, silence)));
+    }
+  }
+
   /** See {@link Replica.Listener#onLapse}. */
   public void onLapse(NodeId holder) {
+    BitSet done = bequeathed.remove(holder);
     for (int shard = 0; shard < due.length; shard++) {
       int rank = rank(shard, holder);
       if (rank == 0) {
-        planUrgently(shard);
+        planUrgently(shard, done != null && done.get(shard) ? PER_RANK : 0);
       } else {
         plan(shard, rank * PER_RANK);
       }
@@ -123,6 +145,42 @@ public final class Warden {
     if (revivedAt == NEVER && due.length > 0 && unrevived.isEmpty()) {
       revivedAt = now + (hasRevived ? TO_RESUME : 0);
     }
+  }
+
+  /** A node that was paused or is cut off finds all others silent, and must not act on that. */
+  private boolean bequeath(int shard, Replica.Silence silence) {
+    Replicas replicas = keeper.holder.replicasOf(shard);
+    if (replicas.own() == 0
+        || !replicas.haveResponsiveMajority()
+        || rank(shard, silence.holder()) > 0) {
+      return false;
+    }
+    List<String> names = silence.kept().apply(shard);
+    int millisLeft =
+        (int) Duration.ofNanos(Math.max(0, silence.lapsesAt() - site.now())).toMillis();
+    tellHeirs(
+        silence.holder(),
+        names,
+        revive -> new Question.Bequest(silence.holder(), millisLeft, revive));
+    return true;
+  }
+
+  private void tellHeirs(
+      @Nullable NodeId holder, List<String> names, Function<Question.Revive, Question> question) {
+    Map<NodeId, List<String>> shares = new LinkedHashMap<>();
+    for (String name : names) {
+      if (keeper.market.heirBut(holder, name) instanceof NodeId heir) {
+        shares.computeIfAbsent(heir, _ -> new ArrayList<>()).add(name);
+      }
+    }
+    shares.forEach(
+        (heir, share) ->
+            share.stream()
+                .gather(Gatherers.windowFixed(Question.MOST_NAMES))
+                .forEach(
+                    some ->
+                        site.tellIfRoom(
+                            heir, question.apply(new Question.Revive(List.copyOf(some))))));
   }
 
   private void inspect(int shard) {
@@ -166,7 +224,7 @@ public final class Warden {
   private void onSample(int shard, Grants.Orphans orphans, Sighting sighting) {
     if (sighting instanceof Sighting.Vacant) {
       if (announced.get(shard) instanceof Set<Object> earlier && earlier.add(orphans.origin())) {
-        orphans.names().get().forEach(this::revive);
+        tellHeirs(null, orphans.names().get(), revive -> revive);
       } else {
         remindOf(shard, orphans);
       }
@@ -194,10 +252,10 @@ public final class Warden {
     }
   }
 
-  private void planUrgently(int shard) {
+  private void planUrgently(int shard, long delay) {
     announced.put(shard, new HashSet<>());
     doubted[shard] = false;
-    plan(shard, 0);
+    plan(shard, delay);
   }
 
   private void plan(int shard, long delay) {

@@ -47,8 +47,11 @@ final class Docket {
   }
 
   void sign(int shard, Spelling name, Signature signature) {
-    signatures.add(signature);
-    add(Verb.SIGN, shard, signature.group(), name, null);
+    boolean isAlike = !signatures.isEmpty() && signatures.getLast().equals(signature);
+    if (!isAlike) {
+      signatures.add(signature);
+    }
+    add(isAlike ? Verb.SIGN_ALIKE : Verb.SIGN, shard, signature.group(), name, null);
   }
 
   private void submit() {
@@ -73,11 +76,12 @@ final class Docket {
       return;
     }
     Iterator<Signature> signatures = rulings.signatures().iterator();
+    Signature last = null;
     for (int i = 0; i < waiting.size(); i++) {
-      Signature previous = rulings.isSigned(i) ? signatures.next() : null;
+      last = rulings.hasNewSignature(i) ? signatures.next() : last;
       Listener listener = waiting.get(i);
       if (listener != null) {
-        listener.onRuling(rulings.get(i), previous);
+        listener.onRuling(rulings.get(i), rulings.isSigned(i) ? last : null);
       }
     }
   }

@@ -1,10 +1,9 @@
 package dev.troupe.names.lock;
 
-import dev.troupe.names.wire.Keys;
 import dev.troupe.names.lock.Tenant.Standing;
 import dev.troupe.names.site.Site;
-import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
+import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.Question.Parting;
 import dev.troupe.names.wire.Signature;
 import dev.troupe.names.wire.Spelling;
@@ -104,6 +103,14 @@ public final class Grants {
   public void forgetOrphans() {
     long now = site.now();
     table.removeIf(grant -> isOrphan(grant, now));
+  }
+
+  /** The names of processes that are to run again if this lease runs out. */
+  List<String> keptBy(Tenant tenant) {
+    return table.namesWhere(
+        grant ->
+            grant.tenant() == tenant
+                && (grant.standing() == Standing.SURE || grant.standing() == Standing.FADED));
   }
 
   List<String> namesOf(String kind, String after) {
@@ -218,11 +225,12 @@ public final class Grants {
     return left != Standing.NONE;
   }
 
-  Answer find(Spelling name, long now, long view) {
+  /** The lease that has the name, or has left it as an orphan. */
+  @Nullable Tenant tenantOf(Spelling name, long now) {
     Grant grant = table.get(name);
-    return grant != null && grant.tenant().isLive(now)
-        ? new Answer.GrantedTo(grant.tenant().node, grant.tenant().millisLeft(now), view)
-        : new Answer.Free(grant != null && isOrphan(grant, now), view);
+    return grant != null && (grant.tenant().isLive(now) || isOrphan(grant, now))
+        ? grant.tenant()
+        : null;
   }
 
   /** Gives back the memory of registered names whose lease is over. They are free already. */

@@ -6,11 +6,11 @@ import dev.troupe.names.wire.Question.Parting;
 import dev.troupe.names.wire.Signature;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,13 @@ public final class Holder {
   private final Site site;
   private final Leases leases;
   private final Map<Integer, Shard> shards = new LinkedHashMap<>();
-  private final Set<Hold> undecided = new LinkedHashSet<>();
+
+  /** Those that have been won or released since the last tick are still here. */
+  private final List<Hold> undecided = new ArrayList<>();
+
+  /** By shard, as far as they have been asked for since the last tick or change. */
+  private @Nullable Replicas[] replicas = {};
+
   private boolean reseatDue;
   private int unreportedLosses;
   private long tickedAt;
@@ -77,7 +83,6 @@ public final class Holder {
 
   /** Gives up a hold, under which nothing may act any more. */
   public void release(Hold hold, Parting parting) {
-    undecided.remove(hold);
     hold.shard.release(hold, parting);
   }
 
@@ -123,6 +128,16 @@ public final class Holder {
     return leases.isResponsive(node);
   }
 
+  /** A shard's seats, as they were a tick ago at most. */
+  public Replicas replicasOf(int shard) {
+    Replicas known = replicas[shard];
+    if (known == null) {
+      known = new Replicas(site, shard, leases::isResponsive);
+      replicas[shard] = known;
+    }
+    return known;
+  }
+
   /**
    * False while this node is starved, so that tick after tick is late. It would take many seconds
    * over a claim and a start, and keep the name from the others meanwhile. They cannot tell, since
@@ -141,15 +156,18 @@ public final class Holder {
   }
 
   public void onView() {
+    replicas = new Replicas[site.view().groups().size()];
     leases.onView();
     reseat();
   }
 
   public void onPeerUp() {
+    Arrays.fill(replicas, null);
     reseatSoon();
   }
 
   public void onPeerDown(NodeId peer) {
+    Arrays.fill(replicas, null);
     leases.onPeerDown(peer);
   }
 
@@ -159,6 +177,7 @@ public final class Holder {
     lateTicks = now - tickedAt > LATE_TICK ? lateTicks + 1 : 0;
     tickedAt = now;
     leases.tick(now);
+    Arrays.fill(replicas, null);
     if (!leases.takeNews() && now < allValidUntil) {
       return;
     }
@@ -176,6 +195,7 @@ public final class Holder {
 
   public void tick() {
     long now = site.now();
+    undecided.removeIf(hold -> hold.ballot == null || hold.isReleased());
     List.copyOf(undecided).forEach(hold -> review(hold, now));
   }
 
@@ -205,7 +225,6 @@ public final class Holder {
     } else if (!canClaim() || !hold.shard.hasMajorityWithout(ballot.refusals, now)) {
       hold.owner.onRefused();
     } else if (hold.isValid(now) && hasHeardEnough(hold, ballot, now)) {
-      undecided.remove(hold);
       hold.ballot = null;
       boundValidityBy(hold);
       Bench bench = hold.shard.bench();

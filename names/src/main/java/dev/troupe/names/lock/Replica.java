@@ -10,13 +10,15 @@ import dev.troupe.names.wire.Question;
 import dev.troupe.names.wire.Question.Parting;
 import dev.troupe.names.wire.Signature;
 import dev.troupe.names.wire.Spelling;
+import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +28,23 @@ import org.jspecify.annotations.Nullable;
 public final class Replica {
   /** Hears of orphans. */
   public interface Listener {
+    /** A lease has not been renewed for so long that it will probably run out. */
+    void onSilence(Silence silence);
+
     /** A lease of {@code holder} has run out, which may have left orphans in any shard. */
     void onLapse(NodeId holder);
 
     /** A kept process of this shard was let go without being stopped for good. */
     void onAbandoned(int shard);
   }
+
+  /**
+   * A holder that has gone silent.
+   *
+   * @param lapsesAt when its lease runs out, by the site's clock
+   * @param kept lists, for a shard, the processes that are to run again then
+   */
+  public record Silence(NodeId holder, long lapsesAt, IntFunction<List<String>> kept) {}
 
   private static final long FOUNDING_VIEW = 1;
   private static final long TO_BE_CONFIRMED = 3 * Terms.AT_REPLICA;
@@ -123,10 +136,11 @@ public final class Replica {
     }
     return switch (question) {
       case Question.Petition petition -> rule(from, petition, now);
-      case Question.Find(String name) ->
-          grantsOf(name).find(Spelling.of(name), now, site.view().number());
+      case Question.Find(List<String> names) -> find(names, now);
       case Question.ListKind(int shard, String kind, String after) ->
           new Answer.Listed(grants(shard).namesOf(kind, after));
+      case Question.HasLease(List<NodeId> nodes) ->
+          running.stream().anyMatch(tenant -> nodes.contains(tenant.node)) ? Plain.YES : Plain.NO;
       case Question.Fence(int shard, long atLeast) -> fence(shard, atLeast);
     };
   }
@@ -139,10 +153,19 @@ public final class Replica {
   public void tick() {
     long now = site.now();
     settlement.advance(now);
+    for (Tenant tenant : running) {
+      if (tenant.fallsSilent(now) && newest.getOrDefault(tenant.node, tenant) == tenant) {
+        listener.onSilence(
+            new Silence(tenant.node, tenant.expiresAt(), shard -> grants(shard).keptBy(tenant)));
+      }
+    }
     List<Tenant> lapsed = running.stream().filter(tenant -> !tenant.isLive(now)).toList();
     if (!lapsed.isEmpty()) {
       running.removeAll(lapsed);
-      shards.forEach(grants -> site.soon(() -> grants.sweep(now)));
+      // That only frees memory, so it waits until the orphans have been claimed.
+      site.afterAbout(
+          Terms.AT_REPLICA,
+          () -> shards.forEach(grants -> site.soon(false, () -> grants.sweep(now))));
       lapsed.forEach(tenant -> listener.onLapse(tenant.node));
     }
   }
@@ -157,6 +180,30 @@ public final class Replica {
         && first.groups().stream().anyMatch(group -> group.seats().contains(name));
   }
 
+  private Answer find(List<String> names, long now) {
+    long view = site.view().number();
+    List<@Nullable Tenant> tenants = new ArrayList<>();
+    List<Answer> distinct = new ArrayList<>();
+    byte[] places = new byte[names.size()];
+    for (int index = 0; index < places.length; index++) {
+      String name = names.get(index);
+      Tenant tenant = grantsOf(name).tenantOf(Spelling.of(name), now);
+      int place = tenants.indexOf(tenant);
+      if (place < 0) {
+        place = tenants.size();
+        tenants.add(tenant);
+        distinct.add(
+            tenant != null && tenant.isLive(now)
+                ? new Answer.GrantedTo(tenant.node, tenant.millisLeft(now), view)
+                : new Answer.Free(tenant != null, view));
+      }
+      places[index] = (byte) place;
+    }
+    return distinct.size() == 1
+        ? distinct.getFirst()
+        : new Answer.Each(List.copyOf(distinct), Bytes.copyOf(places, 0, places.length));
+  }
+
   private Answer rule(NodeId from, Question.Petition petition, long now) {
     Tenant tenant = liveTenant(from, petition.lease(), now);
     if (tenant == null) {
@@ -164,7 +211,7 @@ public final class Replica {
     }
     var rulings = new Answer.Rulings.Builder(petition.pleas().length() / Pleas.LEAST_BYTES);
     Consumer<Signature> previous = rulings::signNext;
-    Iterator<Signature> signatures = petition.signatures().iterator();
+    ListIterator<Signature> signatures = petition.signatures().listIterator();
     Pleas.read(
         petition.pleas(),
         (verb, shard, since, name) -> {
@@ -174,6 +221,9 @@ public final class Replica {
                 case AFFIRM -> grants(shard).affirm(tenant, since, name);
                 case NOTE_REVIVAL -> grants(shard).noteRevival(tenant, name);
                 case SIGN -> grants(shard).sign(tenant, name, signatures.next());
+                case SIGN_ALIKE ->
+                    grants(shard)
+                        .sign(tenant, name, petition.signatures().get(signatures.previousIndex()));
                 case DISAFFIRM -> grants(shard).disaffirm(tenant, name);
                 case WITHDRAW -> release(tenant, shard, name, Parting.WITHDRAW, now);
                 case ABANDON -> release(tenant, shard, name, Parting.ABANDON, now);

@@ -24,6 +24,7 @@ final class Tenant {
   final long number;
   private final List<Grant> grants = new ArrayList<>(2);
   private long expiresAt;
+  private boolean isSilent;
 
   Tenant(NodeId node, long number, long expiresAt) {
     this.node = node;
@@ -33,6 +34,17 @@ final class Tenant {
 
   boolean isLive(long now) {
     return now < expiresAt;
+  }
+
+  long expiresAt() {
+    return expiresAt;
+  }
+
+  /** True once in each silence. */
+  boolean fallsSilent(long now) {
+    boolean was = isSilent;
+    isSilent = now - (expiresAt - Terms.AT_REPLICA) >= Terms.PROBABLY_DEAD;
+    return isSilent && !was && isLive(now);
   }
 
   int millisLeft(long now) {
@@ -45,6 +57,7 @@ final class Tenant {
       return false;
     }
     expiresAt = now + Terms.AT_REPLICA;
+    isSilent = false;
     return true;
   }
 

@@ -15,5 +15,11 @@ final class Terms {
   /** After so long without a renewal, nobody waits for that replica's answers. */
   static final long UNRESPONSIVE = Duration.ofMillis(1000).toNanos();
 
+  /**
+   * After so long without a renewal, a replica prepares for the end of the lease. Nodes that have
+   * died at the same moment are unresponsive by then, and so are not made heirs.
+   */
+  static final long PROBABLY_DEAD = Duration.ofMillis(1400).toNanos();
+
   private Terms() {}
 }

@@ -5,6 +5,7 @@ import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.directory.Directory;
+import dev.troupe.names.directory.LapsedMembers;
 import dev.troupe.names.directory.Registrar;
 import dev.troupe.names.keeping.Keeper;
 import dev.troupe.names.keeping.Ledger;
@@ -38,6 +39,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
   public final Holder holder;
   public final Replica replica;
   public final Directory directory;
+  public final LapsedMembers lapsed;
   public final Registrar registrar;
   public final Keeper keeper;
   public final Seeker seeker;
@@ -54,10 +56,11 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
     site = new Site(host, this::onQuestion);
     holder = new Holder(site);
     replica = new Replica(site, new Orphanage());
-    directory = new Directory(site, holder, workers);
+    directory = new Directory(site, holder);
+    lapsed = new LapsedMembers(site, holder);
     registrar = new Registrar(directory);
     keeper = new Keeper(site, holder, directory, ledger, workers);
-    seeker = new Seeker(keeper, task -> afterRepair(ledger, () -> workers.execute(task)));
+    seeker = new Seeker(keeper, task -> afterRepair(ledger, task), workers);
     warden = new Warden(keeper, replica);
   }
 
@@ -134,6 +137,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
     holder.tick();
     replica.tick();
     directory.tick();
+    lapsed.tick();
     keeper.tick();
     seeker.tick();
     warden.tick();
@@ -141,6 +145,11 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
   }
 
   private final class Orphanage implements Replica.Listener {
+    @Override
+    public void onSilence(Replica.Silence silence) {
+      warden.onSilence(silence);
+    }
+
     @Override
     public void onLapse(NodeId holder) {
       warden.onLapse(holder);

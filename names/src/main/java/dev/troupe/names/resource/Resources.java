@@ -28,16 +28,24 @@ public interface Resources {
    * a pace, and waiting through a partition costs nothing.
    *
    * @param likely the heir of a move, which is asked first
-   * @return a node that held the name a moment ago; nothing if none was found in about a minute, or
-   *     this node is closed. It completes on a worker. Complete it to give up the place in line.
+   * @param isFirst whether a crowd waits for it, so that it goes ahead. Callers keep these few
+   * @param mayGuess whether the word of one replica will do, which is seldom wrong and spares a
+   *     question to the holder. It is for a caller that will ask the holder itself
+   * @return a node that held the name a moment ago, or nothing if none was found in about a minute.
+   *     It completes on the thread of the names' protocol, so its stages must be brief; and never
+   *     if this node closes meanwhile. Complete it to give up the place in line.
    */
-  CompletableFuture<Optional<NodeId>> locate(String kind, String id, @Nullable NodeId likely);
+  CompletableFuture<Optional<NodeId>> locate(
+      String kind, String id, @Nullable NodeId likely, boolean isFirst, boolean mayGuess);
 
-  /**
-   * The same for a name that a crowd is waiting for. It goes ahead of the others. Callers keep
-   * these few.
-   */
-  CompletableFuture<Optional<NodeId>> locateFirst(String kind, String id, @Nullable NodeId likely);
+  /** The same, in its turn and with no guess. */
+  default CompletableFuture<Optional<NodeId>> locate(
+      String kind, String id, @Nullable NodeId likely) {
+    return locate(kind, id, likely, false, false);
+  }
+
+  /** Whether a member that is out of reach is known to have held no name a moment ago. */
+  boolean hasLapsed(NodeId member);
 
   /**
    * Has a kept process started unless it runs or rests, also if this node has not declared its

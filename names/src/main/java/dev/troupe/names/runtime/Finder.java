@@ -32,6 +32,7 @@ record Finder(
           Sighting.Busy _,
           Sighting.Dormant _,
           Sighting.Found _,
+          Sighting.Reported _,
           Sighting.Leaving _ ->
           Reason.NO_PROCESS;
     };

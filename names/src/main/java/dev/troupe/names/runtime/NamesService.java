@@ -1,6 +1,5 @@
 package dev.troupe.names.runtime;
 
-import dev.troupe.names.keeping.KindRetirement;
 import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.names.Escalation;
 import dev.troupe.names.KeepAlive;
@@ -12,6 +11,7 @@ import dev.troupe.names.Placement;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.keeping.Keeper;
 import dev.troupe.names.keeping.Kind;
+import dev.troupe.names.keeping.KindRetirement;
 import dev.troupe.names.keeping.Ledger;
 import dev.troupe.names.keeping.Urgency;
 import dev.troupe.names.protocol.NamesProtocol;
@@ -152,35 +152,30 @@ public final class NamesService implements Names, Resources, AutoCloseable {
 
   @Override
   public CompletableFuture<Optional<NodeId>> locate(
-      String kind, String id, @Nullable NodeId likely) {
-    return locate(kind, id, likely, Urgency.ofCaller());
+      String kind, String id, @Nullable NodeId likely, boolean isFirst, boolean mayGuess) {
+    String name = Keys.kept(kind, Handle.checked("An id", id));
+    if (desk.isClosed()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    Placement placement = declared.getOrDefault(kind, KeepAliveOptions.DEFAULT).placement();
+    Urgency urgency = isFirst ? Urgency.LIVE : Urgency.ofCaller();
+    var holder = new CompletableFuture<Optional<NodeId>>();
+    protocol.site.soon(
+        urgency != Urgency.RECOVERY,
+        () -> {
+          if (protocol.keeper.hasResource(name)) {
+            holder.complete(Optional.of(protocol.site.self()));
+          } else {
+            protocol.seeker.locate(
+                name, placement, likely, mayGuess, urgency, holder::isDone, holder::complete);
+          }
+        });
+    return holder;
   }
 
   @Override
-  public CompletableFuture<Optional<NodeId>> locateFirst(
-      String kind, String id, @Nullable NodeId likely) {
-    return locate(kind, id, likely, Urgency.LIVE);
-  }
-
-  private CompletableFuture<Optional<NodeId>> locate(
-      String kind, String id, @Nullable NodeId likely, Urgency urgency) {
-    String name = Keys.kept(kind, Handle.checked("An id", id));
-    Placement placement = declared.getOrDefault(kind, KeepAliveOptions.DEFAULT).placement();
-    var holder = new CompletableFuture<Optional<NodeId>>();
-    Consumer<Desk.Request<Optional<NodeId>>> task =
-        request -> {
-          if (protocol.keeper.hasResource(name)) {
-            request.succeed(Optional.of(protocol.site.self()));
-          } else {
-            protocol.seeker.locate(
-                name, placement, likely, urgency, holder::isDone, request::succeed);
-          }
-        };
-    var _ =
-        desk.request(urgency != Urgency.RECOVERY, task)
-            .whenComplete(
-                (node, failure) -> holder.complete(failure == null ? node : Optional.empty()));
-    return holder;
+  public boolean hasLapsed(NodeId member) {
+    return protocol.lapsed.contains(member);
   }
 
   @Override
@@ -404,7 +399,8 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   }
 
   private static void end(Desk.Request<Boolean> request, Optional<String> problem) {
-    problem.ifPresentOrElse(it -> request.fail(it, Reason.NO_CONNECTION), () -> request.succeed(true));
+    problem.ifPresentOrElse(
+        it -> request.fail(it, Reason.NO_CONNECTION), () -> request.succeed(true));
   }
 
   private int shards() {

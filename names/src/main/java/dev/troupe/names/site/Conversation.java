@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbered questions and their answers on one stream, in order. Each peer has two such
@@ -50,6 +51,7 @@ final class Conversation {
   /** The weights of the batches that the peer has not yet handled, and their sum. */
   private final ArrayDeque<Integer> weights = new ArrayDeque<>();
 
+  private @Nullable Finds finds;
   private int inFlight;
   private int counted;
   private long questions;
@@ -84,6 +86,17 @@ final class Conversation {
           counted--;
           then.accept(answer);
         });
+  }
+
+  /** Asks to whom a name is granted, along with the others of this moment. It is counted. */
+  void find(String name, Consumer<Answer> then) {
+    finds = finds != null ? finds : new Finds();
+    finds.add(name, then);
+    counted++;
+    if (finds.size() == Question.MOST_NAMES) {
+      askFinds();
+    }
+    flushSoon();
   }
 
   /** Whether so much waits that more would only make the peer slower. */
@@ -146,6 +159,7 @@ final class Conversation {
   /** What has arrived is still read: it may be the last words of a node that has drained. */
   void end() {
     ended = true;
+    askFinds();
     unsent.clear();
     while (!unread.isEmpty()) {
       readNext();
@@ -163,6 +177,22 @@ final class Conversation {
       return;
     }
     unsent.add(note);
+    flushSoon();
+  }
+
+  private void askFinds() {
+    if (finds instanceof Finds gathered) {
+      finds = null;
+      ask(
+          gathered.question(),
+          answer -> {
+            counted -= gathered.size();
+            gathered.onAnswer(answer);
+          });
+    }
+  }
+
+  private void flushSoon() {
     if (!flushDue) {
       flushDue = true;
       agenda.add(live, this::flush);
@@ -170,6 +200,7 @@ final class Conversation {
   }
 
   private void flush() {
+    askFinds();
     while (!unsent.isEmpty() && inFlight < NOTES_IN_FLIGHT) {
       List<Note> notes = new ArrayList<>();
       int weight = 0;
@@ -185,9 +216,25 @@ final class Conversation {
   }
 
   private static int weightOf(Note note) {
-    return note instanceof Asked(_, Question.Petition petition)
-        ? 1 + petition.pleas().length() / BYTES_PER_NOTE
-        : 1;
+    return note instanceof Asked asked ? 1 + packedBytes(asked.question()) / BYTES_PER_NOTE : 1;
+  }
+
+  private static int packedBytes(Question question) {
+    return switch (question) {
+      case Question.Petition petition -> petition.pleas().length();
+      case Question.Find(List<String> names) -> lengthOf(names);
+      case Question.Revive(List<String> names) -> lengthOf(names);
+      case Question.Bequest bequest -> packedBytes(bequest.revive());
+      default -> 0;
+    };
+  }
+
+  private static int lengthOf(List<String> names) {
+    int length = 0;
+    for (String name : names) {
+      length += name.length();
+    }
+    return length;
   }
 
   private final class Inquiry implements Asker {

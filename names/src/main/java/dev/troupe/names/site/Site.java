@@ -137,7 +137,7 @@ public final class Site {
 
   /** The same. Unless it is {@code live}, the question keeps no order with those that are. */
   public void ask(NodeId to, boolean live, Question question, Consumer<Answer> then) {
-    Conversation conversation = find(to, live);
+    Conversation conversation = conversation(to, live);
     if (conversation == null) {
       soon(() -> then.accept(Answer.Plain.UNSURE));
     } else {
@@ -147,7 +147,7 @@ public final class Site {
 
   /** As {@link #ask}, for what will be asked again: the answer is UNSURE if the node is behind. */
   public void askIfRoom(NodeId to, boolean live, Question question, Consumer<Answer> then) {
-    Conversation conversation = find(to, live);
+    Conversation conversation = conversation(to, live);
     if (conversation == null || conversation.isBehind()) {
       soon(() -> then.accept(Answer.Plain.UNSURE));
     } else {
@@ -155,11 +155,21 @@ public final class Site {
     }
   }
 
+  /** As {@link #askIfRoom}, for one name of a {@link Question.Find}. */
+  public void find(NodeId replica, boolean live, String name, Consumer<Answer> then) {
+    Conversation conversation = conversation(replica, live);
+    if (conversation == null || conversation.isBehind()) {
+      soon(() -> then.accept(Answer.Plain.UNSURE));
+    } else {
+      conversation.find(name, then);
+    }
+  }
+
   /**
    * As {@link #tell}, for a recovery that will tell it again: it is dropped if the node is behind.
    */
   public void tellIfRoom(NodeId to, Question question) {
-    Conversation conversation = find(to, false);
+    Conversation conversation = conversation(to, false);
     if (conversation != null && !conversation.isBehind()) {
       conversation.tell(question);
     }
@@ -175,7 +185,7 @@ public final class Site {
 
   /** Asks a node, and wants no answer. */
   public void tell(NodeId to, Question question) {
-    Conversation conversation = find(to, true);
+    Conversation conversation = conversation(to, true);
     if (conversation != null) {
       conversation.tell(question);
     }
@@ -203,7 +213,7 @@ public final class Site {
     ended.recovery().end();
   }
 
-  private @Nullable Conversation find(NodeId peer, boolean live) {
+  private @Nullable Conversation conversation(NodeId peer, boolean live) {
     return conversations.get(peer) instanceof Conversations both ? both.of(live) : null;
   }
 

@@ -30,12 +30,14 @@ public sealed interface Answer {
   /**
    * What a replica has made of a petition.
    *
-   * @param each a byte for each plea: the ordinal of a {@link Plain}, and a bit if it is signed
-   * @param signatures those of the last holders, one for each ruling that is signed
+   * @param each a byte for each plea: the ordinal of a {@link Plain}, and a bit if it is signed,
+   *     and one if that signature differs from the last
+   * @param signatures those of the last holders, one for each that differs
    */
   record Rulings(Bytes each, List<Signature> signatures) implements Answer {
     private static final Plain[] PLAIN = Plain.values();
     private static final int SIGNED = 0x40;
+    private static final int NEW_SIGNATURE = 0x20;
 
     /** Collects rulings in the order of the pleas. */
     public static final class Builder {
@@ -49,7 +51,10 @@ public sealed interface Answer {
 
       public void signNext(Signature signature) {
         each[count] = SIGNED;
-        signatures.add(signature);
+        if (signatures.isEmpty() || !signatures.getLast().equals(signature)) {
+          each[count] |= NEW_SIGNATURE;
+          signatures.add(signature);
+        }
       }
 
       public void add(Plain ruling) {
@@ -62,11 +67,15 @@ public sealed interface Answer {
     }
 
     public Plain get(int index) {
-      return PLAIN[each.get(index) & ~SIGNED];
+      return PLAIN[each.get(index) & ~(SIGNED | NEW_SIGNATURE)];
     }
 
     public boolean isSigned(int index) {
       return (each.get(index) & SIGNED) != 0;
+    }
+
+    public boolean hasNewSignature(int index) {
+      return (each.get(index) & NEW_SIGNATURE) != 0;
     }
 
     @Override
@@ -86,6 +95,13 @@ public sealed interface Answer {
    * running.
    */
   record Free(boolean orphan, long view) implements Answer {}
+
+  /** An answer for each name of a list, as its place among the {@code distinct} ones. */
+  record Each(List<Answer> distinct, Bytes places) implements Answer {
+    public Answer get(int index) {
+      return distinct.get(places.get(index) & 0xff);
+    }
+  }
 
   /** Names in their order, or none if there are no more. */
   record Listed(List<String> names) implements Answer {}

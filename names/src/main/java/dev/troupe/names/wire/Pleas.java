@@ -24,7 +24,9 @@ public final class Pleas {
     /** You have granted it to me, and I hold it now. Tell that to whoever claims it next. */
     SIGN,
     /** You have granted it to me, I hold it now, and its process runs on the ledger's word. */
-    NOTE_REVIVAL;
+    NOTE_REVIVAL,
+    /** As {@link #SIGN}, with the signature of the last one. */
+    SIGN_ALIKE;
 
     public static Verb releasing(Question.Parting parting) {
       return switch (parting) {

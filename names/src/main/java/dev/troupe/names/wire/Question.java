@@ -1,11 +1,15 @@
 package dev.troupe.names.wire;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
 import java.util.List;
 import java.util.StringJoiner;
 
 /** What one node wants of another. */
 public sealed interface Question {
+  /** The most names in one list. */
+  int MOST_NAMES = 256;
+
   /** For a replica of the name. */
   sealed interface ToReplica extends Question {}
 
@@ -22,11 +26,14 @@ public sealed interface Question {
     }
   }
 
-  /** To whom is the name granted? */
-  record Find(String name) implements ToReplica {}
+  /** To whom is each of these names granted? */
+  record Find(List<String> names) implements ToReplica {}
 
   /** The first few names of this kind that you know, granted or not, beyond {@code after}. */
   record ListKind(int shard, String kind, String after) implements ToReplica {}
+
+  /** Is the lease of any of these nodes still running? */
+  record HasLease(List<NodeId> nodes) implements ToReplica {}
 
   /** Raise your fencing token to at least this, and tell what it is then. */
   record Fence(int shard, long atLeast) implements ToReplica {}
@@ -50,6 +57,12 @@ public sealed interface Question {
 
   /** Run this process, unless another node does. It is {@code live} if live work waits for it. */
   record Summon(String name, Purpose purpose, boolean live) implements ToKeeper {}
+
+  /** Summonses of a recovery to {@link Purpose#REVIVE} these processes, which are of one shard. */
+  record Revive(List<String> names) implements ToKeeper {}
+
+  /** The holder is silent, and its lease has so long to run. Do this if it does run out. */
+  record Bequest(NodeId holder, int millisLeft, Revive revive) implements ToKeeper {}
 
   /**
    * A message for this process of yours is holding up a process that is finishing its work, or a

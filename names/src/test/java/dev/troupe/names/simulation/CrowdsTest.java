@@ -30,6 +30,7 @@ import dev.troupe.process.NodeId;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,12 +52,15 @@ class CrowdsTest implements Scenario {
   private static final int HEIR = 4;
   private static final int SHARDS = 64;
   private static final int CROWD = 40_000;
+  private static final int LAMPS = 2000;
 
   private final Simulation simulation = new Simulation(1);
   private final Stage stage = new Stage(simulation);
   private final Set<String> summoned = new HashSet<>();
   private final Set<String> claimed = new HashSet<>();
+  private final List<String> bequeathed = new ArrayList<>();
   private int summonses;
+  private int finds;
   private int won;
   private int late;
   private int lateThoughSent;
@@ -145,6 +149,88 @@ class CrowdsTest implements Scenario {
     simulation.runUntil(ofSeconds(120), () -> summoned.size() == orphans);
   }
 
+  @Test
+  void heirsAreToldDuringTheSilenceAndClaimWhenTheLeaseHasRunOut() {
+    startLampsWithHeirs();
+
+    simulation.machine(HOST).crash();
+
+    simulation.runFor(ofMillis(2600));
+    assertThat(bequeathed).hasSize(LAMPS);
+    assertThat(claimed).isEmpty();
+    simulation.runUntil(ofMillis(500), () -> claimed.size() == LAMPS);
+    simulation.runUntil(ofSeconds(1), () -> won == 2 * LAMPS);
+    assertThat(summonses).isZero();
+  }
+
+  @Test
+  void nothingIsClaimedFromAHolderThatSpeaksAgain() {
+    startLampsWithHeirs();
+
+    simulation.machine(HOST).node().pause(ofMillis(2100));
+
+    simulation.runFor(ofSeconds(10));
+    assertThat(bequeathed).hasSize(LAMPS);
+    assertThat(claimed).isEmpty();
+    assertThat(won).isEqualTo(LAMPS);
+  }
+
+  @Test
+  void aReplicaThatWasPausedTakesNobodyForSilent() {
+    startLampsWithHeirs();
+
+    simulation.machine(0).node().pause(ofMillis(2300));
+
+    simulation.runFor(ofSeconds(10));
+    assertThat(bequeathed).isEmpty();
+  }
+
+  @Test
+  void theShareOfAnHeirThatDiesBeforeItClaimsGoesToTheOthers() {
+    startLampsWithHeirs();
+    simulation.machine(HOST).crash();
+    simulation.runFor(ofMillis(2600));
+
+    simulation.machine(HEIR).crash();
+
+    simulation.runUntil(ofSeconds(4), () -> won == 2 * LAMPS);
+  }
+
+  @Test
+  void lookUpsOfOneMomentShareTheirQuestions() {
+    startLampsWithHeirs();
+    var found = new ArrayList<Sighting>();
+
+    on(
+        HEIR,
+        asker ->
+            IntStream.range(0, 2 * LAMPS)
+                .forEach(id -> asker.directory.guess("lamp/" + id, false, found::add)));
+
+    simulation.runUntil(ofSeconds(1), () -> found.size() == 2 * LAMPS);
+    var host = new Sighting.Reported(simulation.machine(HOST).node().id());
+    assertThat(found).filteredOn(host::equals).hasSize(LAMPS);
+    assertThat(found).filteredOn(new Sighting.Vacant(false, true)::equals).hasSize(LAMPS);
+    assertThat(finds).isLessThan(LAMPS / 20);
+  }
+
+  /** All run on the host. The others offer to, and have leases, since each holds one name. */
+  private void startLampsWithHeirs() {
+    for (int node = 0; node <= HEIR; node++) {
+      stage.declare(simulation.machine(node).node(), "lamp", KeepAliveOptions.DEFAULT, _ -> won++);
+      String name = Keys.registered("n" + node);
+      on(node, each -> each.directory.admit(new Claimant(each, name), true));
+    }
+    simulation.runFor(ofSeconds(1));
+    won = 0;
+    on(HOST, host -> startLamps(host, LAMPS));
+    simulation.runUntil(ofSeconds(10), () -> won == LAMPS);
+    simulation.runFor(ofSeconds(2));
+    claimed.clear();
+    summonses = 0;
+    finds = 0;
+  }
+
   private Duration claimOverASlowNetwork(UnaryOperator<String> nameOf) {
     simulation.network().delay(simulation.machine(HOST), ofMillis(400));
     long start = simulation.now();
@@ -185,11 +271,21 @@ class CrowdsTest implements Scenario {
 
   private void onSent(NamesMessage.Note note) {
     if (note instanceof NamesMessage.Asked(_, Question.Summon summons)) {
-      summoned.add(summons.name());
-      summonses++;
+      onSummoned(List.of(summons.name()));
+    } else if (note instanceof NamesMessage.Asked(_, Question.Revive revive)) {
+      onSummoned(revive.names());
+    } else if (note instanceof NamesMessage.Asked(_, Question.Bequest bequest)) {
+      bequeathed.addAll(bequest.revive().names());
+    } else if (note instanceof NamesMessage.Asked(_, Question.Find _)) {
+      finds++;
     } else if (note instanceof NamesMessage.Asked(_, Question.Petition petition)) {
       Pleas.read(petition.pleas(), (_, _, _, name) -> claimed.add(name.toString()));
     }
+  }
+
+  private void onSummoned(List<String> names) {
+    summoned.addAll(names);
+    summonses += names.size();
   }
 
   private final class Claimant extends Resident {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -96,14 +97,14 @@ public final class Links {
    * node knows of no process that is late to start or to subscribe.
    */
   public boolean areSettled() {
-    return view.get().filter(this::reachesAll).isPresent()
+    return reachAllMembers(_ -> false)
         && engine.nanoTime() - recoversAt >= 0
         && !searches.isAnybodyLate();
   }
 
-  /** Whether all members are within reach now. */
-  public boolean reachAllMembers() {
-    return view.get().filter(this::reachesAll).isPresent();
+  /** Whether all members are within reach now, but for those that are {@code excused}. */
+  public boolean reachAllMembers(Predicate<NodeId> excused) {
+    return view.get().filter(it -> reachesAll(it, excused)).isPresent();
   }
 
   /** Whether the cluster has agreed that the topics of this kind are durable. */
@@ -111,8 +112,9 @@ public final class Links {
     return view.get().filter(it -> it.logs().topicKinds().contains(kind)).isPresent();
   }
 
-  private boolean reachesAll(View current) {
+  private boolean reachesAll(View current, Predicate<NodeId> excused) {
     return current.members().values().stream()
+        .filter(member -> !excused.test(member.id()))
         .allMatch(member -> to(member.id()) instanceof Link link && link.isOpen());
   }
 

@@ -4,11 +4,11 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Pid;
 import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -30,9 +30,7 @@ class WaitingInLineTest {
     assertThat(suspensionsOf(100)).isZero();
   }
 
-  /** The dead node owns none of them, but only their look-ups can tell. */
   @Test
-  @KnownBug("L3")
   void norAfterTheDeathOfANode() {
     cluster.machine(0).kill();
     cluster.simulation().runFor(ofSeconds(5));
@@ -46,6 +44,16 @@ class WaitingInLineTest {
     cluster.simulation().runFor(ofSeconds(5));
 
     assertThat(suspensionsOf(100)).isZero();
+  }
+
+  /** That member may own any of them. */
+  @Test
+  void butThoseInLineAreToldIfOnlyTheirNodeMissesAMember() {
+    var sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(2)));
+    cluster.simulation().network().cut(sides);
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(suspensionsOf(30_000)).isPositive();
   }
 
   @Test

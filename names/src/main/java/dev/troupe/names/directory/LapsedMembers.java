@@ -1,0 +1,75 @@
+package dev.troupe.names.directory;
+
+import dev.troupe.cluster.view.Member;
+import dev.troupe.names.lock.Holder;
+import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.Question;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Tells members that are dead, or as good as dead, from those that only this node cannot reach. The
+ * members in reach have no lease of theirs and are a majority of every group, so they hold no name.
+ */
+public final class LapsedMembers {
+  private static final long BETWEEN_POLLS = Duration.ofMillis(500).toNanos();
+
+  /** From a poll's questions until its answers count no more. */
+  private static final long ANSWERS_LAST = Duration.ofSeconds(3).toNanos();
+
+  private record Verdict(List<NodeId> lapsed, long until) {}
+
+  private final Site site;
+  private final Holder holder;
+  private volatile Verdict verdict = new Verdict(List.of(), 0);
+  private long nextPoll;
+
+  public LapsedMembers(Site site, Holder holder) {
+    this.site = site;
+    this.holder = holder;
+  }
+
+  /** Thread-safe. */
+  public boolean contains(NodeId member) {
+    Verdict last = verdict;
+    return site.now() < last.until() && last.lapsed().contains(member);
+  }
+
+  public void tick() {
+    long now = site.now();
+    if (now < nextPoll || !site.hasView()) {
+      return;
+    }
+    nextPoll = now + BETWEEN_POLLS;
+    List<NodeId> members = site.view().members().values().stream().map(Member::id).toList();
+    List<NodeId> missed = members.stream().filter(node -> !site.isUp(node)).toList();
+    if (!missed.isEmpty() && reachesEveryGroup()) {
+      poll(members.stream().filter(site::isUp).toList(), new Verdict(missed, now + ANSWERS_LAST));
+    }
+  }
+
+  private boolean reachesEveryGroup() {
+    return IntStream.range(0, site.view().groups().size())
+        .allMatch(shard -> holder.replicasOf(shard).haveResponsiveMajority());
+  }
+
+  private void poll(List<NodeId> peers, Verdict ifAllAgree) {
+    Set<NodeId> awaited = new HashSet<>(peers);
+    for (NodeId peer : peers) {
+      site.askIfRoom(
+          peer,
+          true,
+          new Question.HasLease(ifAllAgree.lapsed()),
+          answer -> {
+            if (answer == Answer.Plain.NO && awaited.remove(peer) && awaited.isEmpty()) {
+              verdict = ifAllAgree;
+            }
+          });
+    }
+  }
+}
