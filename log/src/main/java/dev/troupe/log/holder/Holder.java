@@ -93,8 +93,8 @@ public final class Holder {
     return host.random();
   }
 
-  public void schedule(Duration delay, Runnable step) {
-    host.schedule(delay, step);
+  public Host.Scheduled schedule(Duration delay, Runnable step) {
+    return host.schedule(delay, step);
   }
 
   long now() {

@@ -111,6 +111,10 @@ public final class OpenLog {
     return holder.clusterHash + Objects.requireNonNull(holder.rosterOf(shard())).lostIn();
   }
 
+  public Ballot ballot() {
+    return version.ballot();
+  }
+
   public boolean isClosed() {
     return isClosed;
   }

@@ -115,8 +115,10 @@ public final class LogProtocol implements Protocol<LogMessage> {
     LongPredicate isFullAt = bytes -> bytes >= settings.budgetBytes() || storage.isNearlyFull();
     upkeep = new Upkeep(host, store, wallMillis, isFullAt, fullDisks::onOwnSpace);
     acceptor = new Acceptor(host, seats, store, repairs::onCommit);
-    merges = new Merges(host, seats, store, lossMark, this::onProgress);
-    sweeps = new Sweeps(host, merges, settings.betweenSweeps(), wallMillis);
+    merges =
+        new Merges(
+            host, seats, store, lossMark, wallMillis, settings.abandonedAfter(), this::onProgress);
+    sweeps = new Sweeps(host, merges, settings.betweenSweeps());
     formerSeats = new FormerSeats(host, seats, store);
     holder = new Holder(host, seats, settings.copies(), settings.cluster(), wallMillis);
   }

@@ -2,6 +2,7 @@ package dev.troupe.log.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.troupe.cluster.protocol.Host;
 import dev.troupe.log.holder.OpenLog;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Head;
@@ -194,7 +195,7 @@ public final class HeldLog implements Resource {
 
   @Override
   public void onReleased(Release release) {
-    site.post(log::close);
+    site.post(steps::close);
     disownLastRun();
   }
 
@@ -215,6 +216,7 @@ public final class HeldLog implements Resource {
   /** What runs on the protocol's thread. */
   private final class Steps implements OpenLog.Owner, Runnable {
     private boolean isSaving;
+    private Host.@Nullable Scheduled renewal;
 
     /** Commits all that waits. */
     @Override
@@ -233,6 +235,27 @@ public final class HeldLog implements Resource {
         }
       }
       log.commit(next, isSaving);
+    }
+
+    void close() {
+      log.close();
+      if (renewal != null) {
+        renewal.cancel();
+      }
+    }
+
+    /** A commit now and then keeps a quiet log from counting as abandoned. */
+    private void renewLater() {
+      long least = Math.max(1, site.abandonedAfter.toMillis() / 16);
+      var delay = Duration.ofMillis(site.protocol.holder.random().nextLong(least, 2 * least));
+      renewal = site.protocol.holder.schedule(delay, this::renew);
+    }
+
+    private void renew() {
+      synchronized (HeldLog.this) {
+        commitSoon();
+      }
+      renewLater();
     }
 
     void awaitMark() {
@@ -265,7 +288,8 @@ public final class HeldLog implements Resource {
     public Head adopt(Head found) {
       return tail == null
           ? found
-          : found.with(tail.adopt(found.chain(), log.era(), site.protocol.holder.random()));
+          : found.with(
+              tail.adopt(found.chain(), log.era(), log.ballot(), site.protocol.holder.random()));
     }
 
     @Override
@@ -277,6 +301,7 @@ public final class HeldLog implements Resource {
           tail.onOpened(chain);
         }
         acknowledged = chain;
+        renewLater();
         tail.listener.onOpened(tip());
       } else {
         ownership.onReady();

@@ -64,7 +64,7 @@ public final class LogService implements Persistence, AutoCloseable {
             LogProtocol.NAME,
             LogMessage.class,
             host -> new LogProtocol(host, storage, disk, settings, wallMillis, registrar));
-    site = new Site(engine, protocol, settings.copies());
+    site = new Site(engine, protocol, settings);
     site.post(() -> protocol.waker.start(names::wake));
   }
 

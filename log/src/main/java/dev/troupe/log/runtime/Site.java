@@ -1,6 +1,7 @@
 package dev.troupe.log.runtime;
 
 import dev.troupe.log.protocol.LogProtocol;
+import dev.troupe.log.protocol.LogSettings;
 import dev.troupe.process.runtime.Engine;
 import java.time.Duration;
 import java.util.Set;
@@ -18,14 +19,16 @@ final class Site {
   final Engine engine;
   final LogProtocol protocol;
   final int copies;
+  final Duration abandonedAfter;
   final LongAdder saves = new LongAdder();
   final LongAdder failures = new LongAdder();
   private final Set<CompletableFuture<?>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
   private long nextWarning;
 
-  Site(Engine engine, LogProtocol protocol, int copies) {
-    this.copies = copies;
+  Site(Engine engine, LogProtocol protocol, LogSettings settings) {
+    copies = settings.copies();
+    abandonedAfter = settings.abandonedAfter();
     this.engine = engine;
     this.protocol = protocol;
     nextWarning = engine.nanoTime();

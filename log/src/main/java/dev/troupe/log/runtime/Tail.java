@@ -1,5 +1,8 @@
 package dev.troupe.log.runtime;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Buffers;
 import dev.troupe.log.wire.Chain;
@@ -29,10 +32,11 @@ final class Tail {
   }
 
   /** What an opening commits, given what it has found. */
-  Chain adopt(@Nullable Chain found, long era, RandomGenerator random) {
+  Chain adopt(@Nullable Chain found, long era, Ballot ballot, RandomGenerator random) {
     author = random.nextLong() | 1;
     if (found == null) {
-      var first = new Epoch(random.nextLong(), era, 0, last);
+      int minute = Math.clamp(MILLISECONDS.toMinutes(ballot.millis()), 0, Integer.MAX_VALUE / 2);
+      var first = new Epoch(random.nextLong(), era, minute, last);
       return new Chain(first, random.nextLong(), keptMillis, keptBytes, last, Block.origin(last));
     }
     Epoch epoch = found.epoch();

@@ -54,6 +54,9 @@ final class Merge {
   /** That of the present source when it was first compared. */
   private @Nullable Floor floor;
 
+  /** The earliest time of day among the sources, so that no wrong clock abandons a head. */
+  private long agreedMillis;
+
   private boolean hasChosen;
   private boolean hasFoundLoss;
 
@@ -62,6 +65,7 @@ final class Merge {
     this.merges = merges;
     this.shard = shard;
     this.roster = roster;
+    agreedMillis = merges.wallMillis.getAsLong();
     strangers.addAll(merges.standing(shard).strangers());
   }
 
@@ -168,6 +172,7 @@ final class Merge {
   }
 
   private void onCompared(Compared answer) {
+    agreedMillis = Math.min(agreedMillis, answer.wallMillis());
     Floor theirs = floor = floor == null ? answer.floor() : floor;
     merges.onDisk(
         this,
@@ -190,13 +195,14 @@ final class Merge {
   }
 
   private void deleteSweptAbove(Bytes after) {
+    long longAgo = agreedMillis - merges.abandonedAfter.toMillis();
     merges.onDisk(
         this,
         entries -> {
           raise(entries, new Floor(sweep, sweep));
           return sweep.equals(Ballot.NONE)
               ? Optional.<Bytes>empty()
-              : Page.deleteSwept(entries, shard, after);
+              : Page.deleteSwept(entries, shard, after, longAgo);
         },
         through -> through.ifPresentOrElse(this::deleteSweptAbove, () -> merges.onDone(this)));
   }

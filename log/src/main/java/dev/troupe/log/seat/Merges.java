@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,6 +54,8 @@ public final class Merges {
 
   final NodeId self;
   final Seats seats;
+  final LongSupplier wallMillis;
+  final Duration abandonedAfter;
   private final Host<LogMessage> host;
   private final Store store;
   private final LossMark lossMark;
@@ -76,7 +79,15 @@ public final class Merges {
 
   /** {@code onProgress} runs now and then while any merge is owed, and after the last. */
   public Merges(
-      Host<LogMessage> host, Seats seats, Store store, LossMark lossMark, Runnable onProgress) {
+      Host<LogMessage> host,
+      Seats seats,
+      Store store,
+      LossMark lossMark,
+      LongSupplier wallMillis,
+      Duration abandonedAfter,
+      Runnable onProgress) {
+    this.wallMillis = wallMillis;
+    this.abandonedAfter = abandonedAfter;
     this.lossMark = lossMark;
     this.host = host;
     this.seats = seats;
@@ -193,12 +204,13 @@ public final class Merges {
       return;
     }
     Standing standing = standing(request.shard());
+    long now = wallMillis.getAsLong();
     store.submit(
         entries -> {
           Floor floor = entries.floor(request.shard()).max(new Floor(request.sweep(), Ballot.NONE));
           entries.setFloor(request.shard(), floor);
           Page<Entry> page = Page.ofNewer(entries, request);
-          return new Compared(request.id(), page.items(), page.through(), standing, floor);
+          return new Compared(request.id(), page.items(), page.through(), standing, floor, now);
         },
         answer -> host.send(from, Lane.BULK, answer),
         decline);

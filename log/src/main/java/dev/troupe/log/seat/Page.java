@@ -58,13 +58,16 @@ record Page<T>(List<T> items, Optional<Bytes> through) {
     return new Page<>(newer, through);
   }
 
-  /** Deletes some of the entries that the floor stands for. Returns how far it has got. */
-  static Optional<Bytes> deleteSwept(Entries entries, int shard, Bytes after) {
+  /**
+   * Deletes some of the entries that the floor stands for, and of those that were spent long ago.
+   * Returns how far it has got.
+   */
+  static Optional<Bytes> deleteSwept(Entries entries, int shard, Bytes after, long longAgoMillis) {
     Ballot swept = entries.floor(shard).swept();
     List<Bytes> names = new ArrayList<>();
     Consumer<Entry> visitor =
         entry -> {
-          if (entry.head().isBlank() && !entry.promise().isAbove(swept)) {
+          if (entry.head().isSpentAt(longAgoMillis) && !entry.promise().isAbove(swept)) {
             names.add(entry.name());
           }
         };

@@ -4,7 +4,6 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Floor;
 import java.time.Duration;
-import java.util.function.LongSupplier;
 
 /**
  * {@linkplain Floor Sweeps} each shard once a period, one after another. A sweep's ballot is a
@@ -14,14 +13,13 @@ public final class Sweeps {
   private final Host<?> host;
   private final Merges merges;
   private final Duration period;
-  private final LongSupplier wallMillis;
+
   private int next = -1;
 
-  public Sweeps(Host<?> host, Merges merges, Duration period, LongSupplier wallMillis) {
+  public Sweeps(Host<?> host, Merges merges, Duration period) {
     this.host = host;
     this.merges = merges;
     this.period = period;
-    this.wallMillis = wallMillis;
   }
 
   /** The cluster uses logs. */
@@ -37,7 +35,7 @@ public final class Sweeps {
   }
 
   private void sweep() {
-    merges.sweep(next, Ballot.ofSweep(wallMillis.getAsLong() - period.toMillis()));
+    merges.sweep(next, Ballot.ofSweep(merges.wallMillis.getAsLong() - period.toMillis()));
     next = (next + 1) % merges.seats.shards();
     sweepLater();
   }

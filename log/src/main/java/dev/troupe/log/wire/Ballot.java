@@ -17,6 +17,11 @@ public record Ballot(long round, long proposer) {
     return new Ballot(Math.max(1, wallMillis * 1000), 0);
   }
 
+  /** About the time of day when it was drawn. */
+  public long millis() {
+    return round / 1000;
+  }
+
   public boolean isOfSweep() {
     return proposer == 0;
   }

@@ -6,7 +6,8 @@ package dev.troupe.log.wire;
  * @param id drawn at random
  * @param era changes when the cluster is restored or has lost logs. The next opening then begins a
  *     new epoch
- * @param number how many epochs the log had before
+ * @param number rises with each epoch of a name. A log's first has its ballot's minute, since a
+ *     seat may still have an abandoned log of that name
  * @param began the offset before its first record
  */
 public record Epoch(long id, long era, int number, long began) {

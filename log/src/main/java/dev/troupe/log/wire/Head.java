@@ -51,6 +51,14 @@ public record Head(Version version, Bytes state, @Nullable Chain chain, List<Rem
     return weight() == 0;
   }
 
+  /** Whether it is empty, and its records' age has passed by then since its last commit. */
+  public boolean isSpentAt(long millis) {
+    return isEmpty()
+        && (chain == null
+            || Math.max(version.ballot().millis(), chain.newest().timeMillis()) + chain.keptMillis()
+                <= millis);
+  }
+
   public Head max(Head other) {
     return other.version.isAbove(version) ? other : this;
   }

@@ -39,9 +39,15 @@ public sealed interface LogMessage {
    * The answer to a {@link Compare}.
    *
    * @param through how far it has got, or none if to the end of the shard
+   * @param wallMillis the answering seat's time of day
    */
   record Compared(
-      long id, List<Entry> newer, Optional<Bytes> through, Standing standing, Floor floor)
+      long id,
+      List<Entry> newer,
+      Optional<Bytes> through,
+      Standing standing,
+      Floor floor,
+      long wallMillis)
       implements LogMessage {}
 
   /**

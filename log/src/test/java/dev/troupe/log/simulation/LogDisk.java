@@ -53,7 +53,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   }
 
   /** The entries that a start would find in what is synced. */
-  List<Entry> entries() {
+  public List<Entry> entries() {
     List<Entry> all = new ArrayList<>();
     for (int shard = 0; shard < MOST_SHARDS; shard++) {
       recovered().scan(shard, Bytes.EMPTY, all::add);

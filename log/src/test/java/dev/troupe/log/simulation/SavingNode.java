@@ -31,6 +31,12 @@ public final class SavingNode {
 
   /** The same, with other settings. */
   public static LogService install(Simulation simulation, WholeNode whole, LogSettings settings) {
+    return install(simulation, whole, settings, Duration.ZERO);
+  }
+
+  /** The same, with a time of day that is so far ahead. */
+  public static LogService install(
+      Simulation simulation, WholeNode whole, LogSettings settings, Duration clockError) {
     SimulatedNode node = whole.simulated();
     var processes = node.part(SimulatedProcesses.class);
     var service =
@@ -43,7 +49,7 @@ public final class SavingNode {
             processes.engine(),
             whole.resources(),
             () -> node.part(Membership.class),
-            () -> simulation.now() / 1_000_000);
+            () -> simulation.now() / 1_000_000 + clockError.toMillis());
     whole.keepNotesIn(service::notesOf);
     whole.settlesWith(service::settledView);
     return node.attach(service);

@@ -10,6 +10,7 @@ import dev.troupe.log.protocol.LogSettings;
 import dev.troupe.log.simulation.SavingNode;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,10 @@ public final class TopicCluster {
   /** That of the cluster, for nodes that start from now on. A restore changes it. */
   String name = "simulated";
 
+  /** For the starts from now on. */
+  Consumer<WholeNode> installLogs =
+      whole -> SavingNode.install(simulation(), whole, new LogSettings(3, Long.MAX_VALUE, name));
+
   private final Simulation simulation;
   private final Map<TopicName, Publications> topics = new LinkedHashMap<>();
   private final Map<TopicName, Integer> entityStarts = new HashMap<>();
@@ -87,7 +93,7 @@ public final class TopicCluster {
               SimulatedNode node = whole.simulated();
               excuses.onRestart();
               if (isDurable) {
-                SavingNode.install(simulation, whole, new LogSettings(3, Long.MAX_VALUE, name));
+                installLogs.accept(whole);
               }
               node.attach(new TopicsNode(this, whole));
               node.attach(new Author(simulation, node));
