@@ -1,4 +1,4 @@
-# L4. On a machine that is a third slower, replicas take 5 s to agree after a heal (not shown to be fixed)
+# L4. On a machine that is a third slower, replicas take 5 s to agree after a heal
 
 **Found by** the search for bugs at `fd9fed19`, under the benchmark's load.
 
@@ -10,9 +10,11 @@
 
 **Test.** `LateRepairTest#aNodeIsRepairingUntilItHasWhatItMissed`.
 
-**Still open.** A machine that is slow enough still misses the 3 s. `LateRepairTest#aSlowHomeHasWhatItMissedWithinThreeSeconds` shows that with a slow disk, and is expected to fail.
+**Second fix.** A slow disk missed the 3 s because each 4,096 rows took a sync, and because the `Settler` put a sync of its own between any two steps of the repair. Now the pulls for shards in service fill a turn of 16,384 rows between them,
+and nothing is settled while a node is repairing. With 500 ms a sync, 40,000 rows took 3.7 s after the first change and 1.8 s after both. `LateRepairTest#aSlowHomeHasWhatItMissedWithinThreeSeconds` passes unchanged.
+The first test needs a repair that is late, so its disk now takes 2.5 s a sync; its assertions are the same. A machine that lacks the CPU still misses the 3 s, which is [O4](O4-deadlines-are-missed-on-saturated-cores.md).
 
-**Cost.** While repair is late, the searches for names that waited through the cut wait for up to 15 s, and not 3 s. Not measured.
+**Cost.** A donor's turn may read 16,384 rows for one puller, as it already could for four.
 
 **Review.** By reading. The test's wait grew from 14 to 15 s after it was written. No promise stands behind the 14 s, and it now also demands that repair ends by itself, so it is as strict.
 

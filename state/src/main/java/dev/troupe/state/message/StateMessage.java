@@ -116,8 +116,8 @@ public sealed interface StateMessage {
    */
   record Holdings(long view, boolean isWhole, List<Holding> holdings) implements StateMessage {}
 
-  /** Asks for the facts that the sender lacks. */
-  record Pull(List<Want> wants) implements StateMessage {
+  /** Asks for the facts that the sender lacks, up to a weight. */
+  record Pull(List<Want> wants, int weight) implements StateMessage {
     /** A shard, with the sender's outline of it, and a digest unless that is empty. */
     public record Want(int shard, Bytes outline, Bytes digest) {
       /** Its size, without framing. */

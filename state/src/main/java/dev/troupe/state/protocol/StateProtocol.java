@@ -152,9 +152,9 @@ public final class StateProtocol implements Protocol<StateMessage> {
     feeds = new Feeds(host, peers, queue, catchUp::isCaughtUp);
     baselines = new Baselines(host, peers, queue);
     sweeper = new Sweeper(host, peers, queue);
-    settler = new Settler(host, queue);
     offerer = new Offerer(host, peers, holders, queue, traffic, copies);
     puller = new Puller(host, peers, reach, queue, traffic, catchUp);
+    settler = new Settler(host, queue, puller::isRepairing);
     donor = new Donor(peers, queue, traffic, catchUp::isCaughtUp);
     reader = new Reader(host, peers, holders);
     orphans = new Orphans(host, peers, queue, reader, copies);

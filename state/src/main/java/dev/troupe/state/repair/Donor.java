@@ -20,9 +20,6 @@ import java.util.function.IntPredicate;
 
 /** Answers the homes that ask what this node holds, and for the facts that they lack. */
 public final class Donor {
-  /** An answer that weighs this much is full, and may have left shards out. */
-  static final int WEIGHT_PER_ANSWER = 4096;
-
   /** After a heal a hundred homes ask for their hints at once, and most get a handful. */
   private static final int LIKELY_WEIGHT_OF_HINTS = 256;
 
@@ -67,8 +64,8 @@ public final class Donor {
     queue
         .repair()
         .run(
-            served.isEmpty() ? LIKELY_WEIGHT_OF_HINTS : WEIGHT_PER_ANSWER,
-            store -> supply(store, pull.wants()),
+            served.isEmpty() ? LIKELY_WEIGHT_OF_HINTS : pull.weight(),
+            store -> supply(store, pull.wants(), pull.weight()),
             supplies -> {
               traffic.noteSupplies(supplies);
               traffic.send(
@@ -77,9 +74,9 @@ public final class Donor {
             () -> traffic.send(from, new Supplies(0, 0, false, List.of(), List.of())));
   }
 
-  private static List<Supply> supply(Store store, List<Pull.Want> wants) {
+  private static List<Supply> supply(Store store, List<Pull.Want> wants, int weight) {
     var supplies = new ArrayList<Supply>();
-    for (int i = 0, room = WEIGHT_PER_ANSWER; i < wants.size() && room > 0; i++) {
+    for (int i = 0, room = weight; i < wants.size() && !Supply.areFull(supplies, weight); i++) {
       Pull.Want want = wants.get(i);
       Outline outline = Outline.decode(want.outline());
       supplies.add(

@@ -44,6 +44,7 @@ final class Outliner {
   Function<Store, Pull> pull(Source source, List<Holding> shards) {
     forgetOlderViews();
     int members = Math.max(1, peers.view().members().size());
+    int weight = source.weight;
     List<BitSet> buckets =
         shards.stream().map(theirs -> toOutline(source, theirs.shard())).toList();
     return store -> {
@@ -53,7 +54,7 @@ final class Outliner {
         wants.add(want(store.ledger(theirs.shard()), theirs, members, buckets.get(i)));
         bytes += wants.getLast().bytes();
       }
-      return new Pull(List.copyOf(wants));
+      return new Pull(List.copyOf(wants), weight);
     };
   }
 

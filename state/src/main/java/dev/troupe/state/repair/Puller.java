@@ -41,6 +41,7 @@ public final class Puller {
   private static final int MAX_PULLS_IN_SERVICE = 64;
 
   private static final int SHARDS_PER_PULL = 32;
+  static final int LEAST_WEIGHT_PER_PULL = 4096;
 
   /** After this long an unanswered pull no longer keeps its shards from being pulled elsewhere. */
   private static final Duration PATIENCE = Duration.ofMillis(500);
@@ -104,7 +105,7 @@ public final class Puller {
     traffic.noteSupplies(answer.supplies());
     answer.supplies().forEach(supply -> outliner.onSupply(source, supply));
     int weight = answer.supplies().stream().mapToInt(supply -> supply.facts().weight()).sum();
-    if (weight >= Donor.WEIGHT_PER_ANSWER) {
+    if (Supply.areFull(answer.supplies(), source.weight)) {
       // Any other shard that it has offered may lack as much, and its turn may be long in coming.
       source.backlog.addAll(source.wanted.keySet());
     }
@@ -289,6 +290,9 @@ public final class Puller {
             .filter(holding -> source.pulling.containsKey(holding.shard()))
             .toList();
     source.storeFailures = queue.failures();
+    // Each round costs a sync, so the pulls that readers wait for fill a turn between them.
+    int share = source.isFilling ? 0 : StoreQueue.REPAIR_PER_TURN / active.size();
+    source.weight = Math.max(LEAST_WEIGHT_PER_PULL, share);
     // To the back, so that every node gets its turn.
     sources.remove(source.peer);
     sources.put(source.peer, source);

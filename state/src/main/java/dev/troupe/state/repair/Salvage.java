@@ -93,7 +93,7 @@ public final class Salvage {
         var cells = new Cells(Math.min(MEMORY_BYTES, storage.memoryBytes()));
         stale = new Store(storage.openStale(), cells, 0);
       }
-      return Optional.of(stale.supply(shard, outline, Donor.WEIGHT_PER_ANSWER));
+      return Optional.of(stale.supply(shard, outline, Puller.LEAST_WEIGHT_PER_PULL));
     } catch (StorageException failure) {
       stale = null;
       LOG.error("Shard {} goes on without its stale copy: {}", shard, failure.getMessage());

@@ -32,6 +32,9 @@ final class Source {
   /** By shard, the many buckets that it has asked to have outlined since it last supplied all. */
   final Map<Integer, BitSet> askedFor = new HashMap<>();
 
+  /** An answer to the pull that weighs this much is full, and may have left shards out. */
+  int weight;
+
   long pulls;
   boolean answered;
   int storeFailures;

@@ -76,7 +76,7 @@ public final class Traffic {
       case Holdings(var _, var _, var holdings) -> bytes(holdings);
       case Covered(var _, var _, var holdings) -> bytes(holdings);
       case Census(var shards) -> shards.size() * Integer.BYTES;
-      case Pull(var wants) -> wants.stream().mapToInt(Pull.Want::bytes).sum();
+      case Pull(var wants, var _) -> wants.stream().mapToInt(Pull.Want::bytes).sum();
       case Supplies(var _, var _, var _, var supplies, var _) ->
           supplies.stream()
               .mapToInt(

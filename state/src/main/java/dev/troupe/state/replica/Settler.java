@@ -3,6 +3,7 @@ package dev.troupe.state.replica;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.state.peer.Alarm;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps room in memory for a burst of writes or a heal, by moving the oldest rows to the table. Its
@@ -16,11 +17,13 @@ public final class Settler {
   private record Left(boolean isCrowded, boolean hasUnfinishedFences) {}
 
   private final Line line;
+  private final BooleanSupplier isRepairing;
   private final Alarm nextLook;
   private final Alarm nextStep;
 
-  /** It waits its turn among the clients. */
-  public Settler(Host<?> host, StoreQueue queue) {
+  /** It waits its turn among the clients, and keeps its syncs out of the way of a heal. */
+  public Settler(Host<?> host, StoreQueue queue, BooleanSupplier isRepairing) {
+    this.isRepairing = isRepairing;
     line = queue.clients();
     nextLook = new Alarm(host, BETWEEN_LOOKS, this::settle);
     nextStep = new Alarm(host, WHILE_FENCES_ARE_UNFINISHED, this::settle);
@@ -32,9 +35,10 @@ public final class Settler {
   }
 
   private void settle() {
+    boolean mayMove = !isRepairing.getAsBoolean();
     line.change(
         WEIGHT,
-        store -> new Left(store.settle(), store.hasUnfinishedFences()),
+        store -> new Left(mayMove && store.settle(), store.hasUnfinishedFences()),
         this::settled,
         nextLook::set);
   }

@@ -34,7 +34,10 @@ import org.slf4j.LoggerFactory;
 public final class StoreQueue {
   private static final Logger LOG = LoggerFactory.getLogger(StoreQueue.class);
   private static final int CLIENTS_PER_TURN = 2048;
-  private static final int REPAIR_PER_TURN = 16_384;
+
+  /** The weight of repair that shares one sync. */
+  public static final int REPAIR_PER_TURN = 16_384;
+
   private static final Duration BEFORE_ASKING_AGAIN = Duration.ofMillis(50);
   private static final Duration BEFORE_REOPENING = Duration.ofSeconds(2);
 

@@ -268,7 +268,7 @@ public final class Store {
     var missing = new ArrayList<Row>();
     int bytes = 0;
     for (var dots = compared.rowsMissingFrom(other).cursor(); dots.advance(); ) {
-      if (!missing.isEmpty() && Delta.weight(missing.size(), bytes) >= weight) {
+      if (!missing.isEmpty() && Supply.isFull(missing.size(), bytes, weight)) {
         return new Supply(new Delta(number, missing, Bytes.EMPTY), false, ledger.hash());
       }
       missing.add(shard.row(dots.writer(), dots.counter()));

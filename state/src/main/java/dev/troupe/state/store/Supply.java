@@ -2,6 +2,7 @@ package dev.troupe.state.store;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Delta;
+import java.util.List;
 
 /**
  * Facts that another replica lacks.
@@ -12,8 +13,23 @@ import dev.troupe.state.fact.Delta;
  *     replica has to outline before it can get the rest
  */
 public record Supply(Delta facts, boolean complete, long hash, Bytes toOutline) {
+  private static final int MOST_BYTES = 2 << 20;
+
   /** For a replica whose outline was enough. */
   public Supply(Delta facts, boolean complete, long hash) {
     this(facts, complete, hash, Bytes.EMPTY);
+  }
+
+  /** Whether so many rows are enough for a {@linkplain Delta#weight weight}, or for a message. */
+  static boolean isFull(int rows, int bytes, int weight) {
+    return Delta.weight(rows, bytes) >= weight || bytes >= MOST_BYTES;
+  }
+
+  /** The same for some supplies together. */
+  public static boolean areFull(List<Supply> supplies, int weight) {
+    return isFull(
+        supplies.stream().mapToInt(supply -> supply.facts.weight()).sum(),
+        supplies.stream().mapToInt(supply -> supply.facts.bytes()).sum(),
+        weight);
   }
 }

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.State;
 import dev.troupe.state.simulation.TimedCluster.Costs;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +23,7 @@ class LateRepairTest {
   /** L4. The work that gives way to repair came back just when repair was late. */
   @Test
   void aNodeIsRepairingUntilItHasWhatItMissed() {
-    State slow = healWithASlowHome();
+    State slow = healWithASlowHome(ofMillis(2_500));
 
     simulation.runFor(ofSeconds(5));
     assertThat(slow.metrics().rows()).isLessThan(ELEMENTS);
@@ -35,18 +35,17 @@ class LateRepairTest {
     assertThat(slow.metrics().rows()).isEqualTo(ELEMENTS);
   }
 
-  /** L4. Repair goes no faster than the machine, so one that is slow enough misses the 3 s. */
+  /** L4. It took a sync for each 4,096 rows. */
   @Test
-  @KnownBug("L4")
   void aSlowHomeHasWhatItMissedWithinThreeSeconds() {
-    State slow = healWithASlowHome();
+    State slow = healWithASlowHome(ofMillis(500));
 
     simulation.runFor(ofSeconds(3));
 
     assertThat(slow.isRepairing()).isFalse();
   }
 
-  private State healWithASlowHome() {
+  private State healWithASlowHome(Duration sync) {
     cluster.start(5);
     var homes = StateCluster.state(simulation.machine(0).node()).homes("set");
     Machine slow = simulation.machine(homes.getFirst());
@@ -59,7 +58,7 @@ class LateRepairTest {
       simulation.runUntil(ofSeconds(5), write::isDone);
       write.join();
     }
-    cluster.costs.put(slow.name(), new Costs(ZERO, ofMillis(500), ZERO));
+    cluster.costs.put(slow.name(), new Costs(ZERO, sync, ZERO));
     cut.heal();
     return StateCluster.state(slow.node());
   }
