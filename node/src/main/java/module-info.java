@@ -7,6 +7,7 @@ open module dev.troupe.node {
   requires transitive dev.troupe.names;
   requires transitive dev.troupe.log;
   requires transitive dev.troupe.topics;
+  requires transitive io.netty.transport;
   requires transitive micrometer.core;
   requires transitive micrometer.observation;
   requires info.picocli;
@@ -14,7 +15,6 @@ open module dev.troupe.node {
   requires io.netty.codec;
   requires io.netty.codec.http;
   requires io.netty.common;
-  requires io.netty.transport;
   requires java.management;
   requires jdk.jfr;
   requires jdk.management;

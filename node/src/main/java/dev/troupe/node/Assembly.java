@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class Assembly {
   private static final Duration FOR_PROTOCOLS_TO_STOP = Duration.ofSeconds(1);
 
+  final Scheduler scheduler;
   final Engine engine;
   final RemoteProcesses remote;
   final StateService state;
@@ -72,7 +73,7 @@ final class Assembly {
     warnOfPublicSecrets(settings);
     EngineSettings sizes = engineSettings(settings);
     ThreadPriorities.lowerCompilers();
-    var scheduler = new Scheduler("troupe-" + settings.name(), sizes.workers());
+    scheduler = new Scheduler("troupe-" + settings.name(), sizes.workers());
     var clock = new SystemClock("troupe-" + settings.name() + "-timers");
     engine = lifetime.own(Engine.start(sizes, clock, scheduler));
     Observers.install(engine, settings.timers(), observations);
@@ -171,6 +172,7 @@ final class Assembly {
                     removal.onOut(why);
                   });
       transport.whenTurnedAway(admission.membership::onTurnedAway);
+      transport.shareWith(scheduler);
       transport.start();
       stalls.watch(transport.loop());
       stalls.watchMemory(transport::hasRunOutOfMemory);

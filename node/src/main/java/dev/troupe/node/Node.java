@@ -12,6 +12,7 @@ import dev.troupe.process.supervision.SupervisorSpec;
 import dev.troupe.state.State;
 import dev.troupe.topics.PubSub;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import io.netty.channel.IoEventLoopGroup;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -147,6 +148,20 @@ public interface Node extends Processes, Names, Persistence, PubSub, AutoCloseab
    * log then asks for it. If the old one is in fact running beyond a cut, promises break.
    */
   void confirmReplacement();
+
+  /**
+   * Netty event loops for your own NIO sockets, which this node's workers serve between turns. One
+   * thread then reads a request and runs the process that it is for, and wakes no other. The caller
+   * shuts them down.
+   *
+   * <p>A loop runs on one thread at a time, but not always the same, so ask {@code inEventLoop()}
+   * and keep nothing in a thread-local. Its handlers must not block. As on Troupe's other threads,
+   * a send from one is never held back.
+   *
+   * @param name what the threads are called that serve the loops while the workers cannot
+   * @throws IllegalArgumentException unless {@code count} is positive
+   */
+  IoEventLoopGroup newEventLoops(String name, int count);
 
   /** The node's meters, for a registry of your own: {@code node.metrics().bindTo(registry)}. */
   MeterBinder metrics();

@@ -1,6 +1,7 @@
 package dev.troupe.node;
 
 import dev.troupe.cluster.Cluster;
+import dev.troupe.cluster.transport.SharedEventLoop;
 import dev.troupe.log.Saved;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
@@ -32,6 +33,7 @@ import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Topics;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.observation.ObservationRegistry;
+import io.netty.channel.IoEventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -85,6 +87,11 @@ final class RunningNode implements Node {
   @Override
   public Cluster cluster() {
     return parts.remote;
+  }
+
+  @Override
+  public IoEventLoopGroup newEventLoops(String name, int count) {
+    return SharedEventLoop.newGroup(name, count, parts.scheduler);
   }
 
   @Override

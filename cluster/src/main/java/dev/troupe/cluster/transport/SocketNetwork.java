@@ -8,7 +8,8 @@ import dev.troupe.cluster.stream.Complaints;
 import dev.troupe.cluster.stream.Connection;
 import dev.troupe.cluster.stream.Network;
 import dev.troupe.cluster.view.Address;
-import dev.troupe.process.schedule.OwnThreads;
+import dev.troupe.process.schedule.LoopThread;
+import dev.troupe.process.schedule.Scheduler;
 import dev.troupe.process.schedule.ThreadPriorities;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -17,8 +18,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -27,14 +26,11 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -47,9 +43,6 @@ import org.slf4j.LoggerFactory;
 final class SocketNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(SocketNetwork.class);
 
-  /** Busy senders never stop asking for flushes; after this long the sockets get their turn. */
-  private static final int TASK_QUANTUM_MILLIS = 1;
-
   private static final Pattern REFUSAL = Pattern.compile("error\\(-111\\)|Connection refused");
 
   private final boolean epoll = Epoll.isAvailable();
@@ -57,28 +50,30 @@ final class SocketNetwork implements Network {
   private final byte[] scratch = new byte[SocketConnection.BUFFER_BYTES];
   private final Complaints complaints = new Complaints(LOG);
   private final InetAddress local;
-  private final EventLoop loop;
+  private final SharedEventLoop loop;
   private final @Nullable HandshakeGuard handshakes;
   private final Resolver resolver;
   private volatile boolean outOfMemory;
 
   SocketNetwork(String node, InetAddress local, @Nullable TlsFiles tls, Resolver.Lookup lookup) {
     this.local = local;
-    ThreadFactory threads = new DefaultThreadFactory("troupe-network-" + node, true);
-    ThreadFactory ownThreads = body -> threads.newThread(OwnThreads.marked(body));
     loop =
-        new SingleThreadIoEventLoop(
-            null,
-            ownThreads,
-            epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS);
+        new SharedEventLoop(
+            "troupe-network-" + node,
+            epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     loop.execute(ThreadPriorities::wakeCallerFirst);
     int maxStrangers = OpenFiles.ofThisJvm().forStrangers();
     handshakes =
         tls == null ? null : new HandshakeGuard(node, tls::current, maxStrangers, this::complain);
     resolver = new Resolver(lookup, this::execute, this::complain);
+  }
+
+  void shareWith(Scheduler workers) {
+    loop.shareWith(workers);
+  }
+
+  @Nullable LoopThread threadInCharge() {
+    return loop.threadInCharge();
   }
 
   /** Takes the port. Connections wait in the kernel until the channel is set to read. */

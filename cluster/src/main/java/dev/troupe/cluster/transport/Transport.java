@@ -10,6 +10,7 @@ import dev.troupe.cluster.stream.Switchboard;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.schedule.Scheduler;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -113,6 +114,14 @@ public final class Transport implements AutoCloseable {
     switchboard.whenTurnedAway(listener);
   }
 
+  /**
+   * Lets {@code workers} take turns at being the network's thread, which saves waking one for each
+   * message. Call it before {@link #start}.
+   */
+  public void shareWith(Scheduler workers) {
+    network.shareWith(workers);
+  }
+
   /** Goes on the network. */
   public void start() {
     if (tls != null) {
@@ -124,7 +133,7 @@ public final class Transport implements AutoCloseable {
 
   /** The network's thread. */
   public Loop loop() {
-    return new Loop(network::execute, () -> 0);
+    return new Loop(network::execute, () -> 0, network::threadInCharge);
   }
 
   /** Whether the network has been refused memory. It may have lost anything, so it must close. */

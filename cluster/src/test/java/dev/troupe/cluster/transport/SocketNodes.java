@@ -10,6 +10,7 @@ import dev.troupe.cluster.stream.StreamSettings;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.schedule.Scheduler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -44,6 +45,7 @@ final class SocketNodes implements AutoCloseable {
 
   private final Path folder;
   private final List<Node> nodes = new ArrayList<>();
+  private final List<Scheduler> schedulers = new ArrayList<>();
   private final Security tls;
   private int incarnations;
 
@@ -84,6 +86,9 @@ final class SocketNodes implements AutoCloseable {
   Node start(Transport transport) {
     var node = new Node(transport, new Recorder(transport.streams()));
     nodes.add(node);
+    // By this name, Warnings finds what the workers log while they serve the network.
+    schedulers.add(new Scheduler("troupe-network-" + node.member().name() + "-workers", 1));
+    transport.shareWith(schedulers.getLast());
     transport.start();
     return node;
   }
@@ -91,6 +96,7 @@ final class SocketNodes implements AutoCloseable {
   @Override
   public void close() {
     nodes.forEach(node -> node.transport().close());
+    schedulers.forEach(Scheduler::close);
     nodes.forEach(node -> assertThat(node.recorder().violations()).isEmpty());
   }
 }

@@ -2,6 +2,7 @@ package dev.troupe.node.stall;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.troupe.process.schedule.LoopThread;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,25 +23,41 @@ final class Patient {
   private static final int FRAMES = 24;
   private static final char UNKNOWN = '?';
 
-  private final Thread thread = Thread.currentThread();
-  private final @Nullable Path kernelsRecord = findKernelsRecord();
+  private final Thread thread;
 
-  private Patient() {}
+  /** The thread's folder in /proc, or its carrier's. */
+  private final @Nullable Path kernelsRecords;
+
+  private Patient(Thread thread, @Nullable Path kernelsRecords) {
+    this.thread = thread;
+    this.kernelsRecords = kernelsRecords;
+  }
 
   static Patient ofCaller() {
-    return new Patient();
+    return new Patient(Thread.currentThread(), findKernelsRecords());
+  }
+
+  static Patient of(LoopThread holder) {
+    return new Patient(holder.thread(), recordsOf(holder));
+  }
+
+  boolean is(LoopThread holder) {
+    return thread == holder.thread() && recordsOf(holder).equals(kernelsRecords);
   }
 
   String name() {
     return thread.getName();
   }
 
+  /** A virtual thread has only borrowed its loop, and may end once it has let go. */
   boolean isAlive() {
-    return thread.isAlive();
+    return thread.isVirtual() || thread.isAlive();
   }
 
   long cpuNanos() {
-    return THREADS.getThreadCpuTime(thread.threadId());
+    return thread.isVirtual()
+        ? kernelsRecord("schedstat").map(line -> Long.parseLong(line.split(" ", 2)[0])).orElse(0L)
+        : THREADS.getThreadCpuTime(thread.threadId());
   }
 
   /** For a thread that has used {@code cpu} in a time without progress. */
@@ -91,20 +109,28 @@ final class Patient {
 
   /** Linux's letter: R is running or ready to, S asleep, D waiting for a disk. */
   private char kernelState() {
-    if (kernelsRecord == null) {
-      return UNKNOWN;
-    }
+    return kernelsRecord("stat")
+        .map(line -> line.charAt(line.lastIndexOf(')') + 2))
+        .orElse(UNKNOWN);
+  }
+
+  private Optional<String> kernelsRecord(String name) {
     try {
-      String line = Files.readString(kernelsRecord);
-      return line.charAt(line.lastIndexOf(')') + 2);
-    } catch (IOException | IndexOutOfBoundsException _) {
-      return UNKNOWN;
+      return kernelsRecords == null
+          ? Optional.empty()
+          : Optional.of(Files.readString(kernelsRecords.resolve(name))).filter(it -> !it.isBlank());
+    } catch (IOException _) {
+      return Optional.empty();
     }
   }
 
-  private static @Nullable Path findKernelsRecord() {
+  private static Path recordsOf(LoopThread holder) {
+    return Path.of("/proc/self/task/" + holder.kernelId());
+  }
+
+  private static @Nullable Path findKernelsRecords() {
     try {
-      return Path.of("/proc/thread-self").toRealPath().resolve("stat");
+      return Path.of("/proc/thread-self").toRealPath();
     } catch (IOException _) {
       return null; // Not Linux.
     }

@@ -1,6 +1,7 @@
 package dev.troupe.node.stall;
 
 import dev.troupe.cluster.protocol.Loop;
+import dev.troupe.process.schedule.LoopThread;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,11 @@ final class Pulse {
   /** Tells of each stall once, while it is going on. */
   Optional<Stall> look(long now) {
     Patient known = patient;
-    if (known == null || !asked || loop.steps().getAsLong() != steps) {
+    if (loop.thread().get() instanceof LoopThread present
+        && (known == null || !known.is(present))) {
+      patient = Patient.of(present);
+      restart(now);
+    } else if (known == null || !asked || loop.steps().getAsLong() != steps) {
       restart(now);
     } else if (++stillLooks == STILL_LOOKS && known.isAlive()) {
       var cpu = Duration.ofNanos(known.cpuNanos() - cpuBefore);

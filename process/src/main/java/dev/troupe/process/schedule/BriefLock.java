@@ -14,7 +14,8 @@ import java.util.function.Supplier;
  *
  * <p>A thread that takes the lock again and again would keep such a waiter out for seconds. So a
  * platform thread that has waited for about a millisecond is <i>overdue</i>, and all others let it
- * go first. A virtual thread never is, since they might then wait for one that has no carrier.
+ * go first. A virtual thread never is unless it is pinned, since they might then wait for one that
+ * has no carrier.
  */
 public final class BriefLock {
   private static final int SPINS = 200;
@@ -31,7 +32,7 @@ public final class BriefLock {
   /** Waits until the lock is free, and takes it. */
   public void lock() {
     for (int tries = 0; hasOverdueWaiter() || !tryLock(); tries++) {
-      if (tries == SPINS + NAPS_UNTIL_OVERDUE && !Thread.currentThread().isVirtual()) {
+      if (tries == SPINS + NAPS_UNTIL_OVERDUE && OwnThreads.isCallerIndependent()) {
         lockFirst();
         return;
       }

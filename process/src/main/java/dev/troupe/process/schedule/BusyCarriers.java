@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +59,9 @@ final class BusyCarriers {
 
   private static volatile @Nullable BusyCarriers watching;
   private static boolean unsupported = !System.getProperty("os.name").equals("Linux");
+
+  /** How many workers are serving event loops. */
+  private static final AtomicInteger SERVING = new AtomicInteger();
 
   private static boolean prepared;
   private static volatile boolean linked;
@@ -141,6 +145,19 @@ final class BusyCarriers {
 
   static boolean isWatching() {
     return watching != null;
+  }
+
+  /**
+   * Returns whether the caller is sure not to be confined until it calls {@link #allowSplit}, which
+   * it must do in any case.
+   */
+  static boolean forbidSplit() {
+    SERVING.incrementAndGet();
+    return watching == null;
+  }
+
+  static void allowSplit() {
+    SERVING.decrementAndGet();
   }
 
   /**
@@ -253,7 +270,7 @@ final class BusyCarriers {
       held += carrier.held ? 1 : 0;
     }
     busy.removeIf(carrier -> !carrier.busy);
-    if (isSplit ? busy.size() <= cores / 2 : busy.size() > 2 * cores) {
+    if (isSplit ? busy.size() <= cores / 2 : busy.size() > 2 * cores && SERVING.get() == 0) {
       isSplit = !isSplit;
       threads.ids().stream().filter(id -> !carriers.containsKey(id)).forEach(this::moveAside);
     }

@@ -48,7 +48,7 @@ final class Carriers implements AutoCloseable {
    * Called every tick. Returns whether threads are waiting for a carrier in vain.
    *
    * @param detached how many tasks run, or block in foreign code, on threads of their own
-   * @param awake how many workers with a seat run, or are about to
+   * @param awake how many workers with a seat have a carrier, or are about to
    */
   boolean adjust(long progress, int detached, int awake) {
     long waiting = POOL.getQueuedVirtualThreadCount();
@@ -74,6 +74,11 @@ final class Carriers implements AutoCloseable {
       resize(Math.max(SPARE, added - idle() / 2));
     }
     return starved;
+  }
+
+  /** Whether some virtual thread waits for a carrier. */
+  static boolean isAnyAwaited() {
+    return POOL.getQueuedVirtualThreadCount() > 0;
   }
 
   /**

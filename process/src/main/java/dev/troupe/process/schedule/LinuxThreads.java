@@ -1,5 +1,7 @@
 package dev.troupe.process.schedule;
 
+import static dev.troupe.process.schedule.Libc.link;
+import static dev.troupe.process.schedule.Libc.unchecked;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -7,9 +9,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.charset.StandardCharsets;
@@ -161,19 +160,5 @@ final class LinuxThreads {
     } catch (IOException _) {
       return "";
     }
-  }
-
-  @SuppressWarnings("restricted")
-  private static MethodHandle link(String function, MemoryLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(function), FunctionDescriptor.of(JAVA_INT, parameters));
-  }
-
-  private static RuntimeException unchecked(Throwable thrown) {
-    if (thrown instanceof Error error) {
-      throw error;
-    }
-    return new IllegalStateException("A call to Linux failed", thrown);
   }
 }

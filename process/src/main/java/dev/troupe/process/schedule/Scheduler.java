@@ -28,6 +28,7 @@ public final class Scheduler implements TaskScheduler {
   final Roster roster = new Roster();
   final Suspects suspects = new Suspects();
   final SlowTasks slowTasks;
+  final SharedLoops loops = new SharedLoops(this);
 
   private final AtomicReferenceArray<Worker> seats;
   private final ThreadFactory threads;
@@ -143,6 +144,7 @@ public final class Scheduler implements TaskScheduler {
       seats.get(seat).wake();
     }
     watchdog.wake();
+    loops.close();
   }
 
   /** Changes whenever a task begins, or a worker is replaced. */
@@ -201,13 +203,21 @@ public final class Scheduler implements TaskScheduler {
     }
   }
 
-  /** Low seats go first, since their caches are the warmest. */
+  /** After the one that waits for the sockets, low seats go first: their caches are the warmest. */
   void wakeOne() {
+    if (loops.lightestSleeper() instanceof Worker sleeper && sleeper.wake()) {
+      return;
+    }
     for (int seat = 0; seat < seats.length() && awake.get() < seats.length(); seat++) {
       if (seats.get(seat).wake()) {
         return;
       }
     }
+  }
+
+  boolean isCallerSeated() {
+    Worker caller = Worker.current();
+    return caller != null && caller.scheduler == this && caller.step() != Worker.DETACHED;
   }
 
   boolean stealFor(Worker thief) {

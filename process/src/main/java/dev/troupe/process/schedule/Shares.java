@@ -92,6 +92,11 @@ final class Shares {
     since = now;
   }
 
+  /** So much of this stint has gone to the sockets, and is held against no source. */
+  void leaveOut(long nanos) {
+    since += nanos;
+  }
+
   /** The seat has slept, so nobody was waiting, and nobody owes anything. */
   void startOver(long now) {
     for (Source source : SOURCES) {

@@ -51,9 +51,7 @@ public final class ThreadPriorities {
   }
 
   private static void ifSupported(Runnable change) {
-    if (System.getProperty("os.name").equals("Linux")
-        && Runtime.getRuntime().availableProcessors() > 1
-        && ThreadPriorities.class.getModule().isNativeAccessEnabled()) {
+    if (Libc.isAtHand() && Runtime.getRuntime().availableProcessors() > 1) {
       try {
         change.run();
       } catch (LinkageError | RuntimeException failure) {

@@ -81,7 +81,8 @@ final class Watchdog {
         long step = worker.step();
         worked |= step != steps[seat];
         stuckTicks[seat] = step == steps[seat] && step % 2 == 1 ? stuckTicks[seat] + 1 : 0;
-        boolean crawls = step - steps[seat] <= STEPS_OF_A_SLOW_TICK;
+        boolean crawls =
+            step - steps[seat] <= STEPS_OF_A_SLOW_TICK && worker.lastSleptAt() <= steps[seat];
         steps[seat] = step;
         heldUp |= stuckTicks[seat] > 0 && worker.queue.size() > 0;
         if (inspect(worker, step, stuckTicks[seat], crawls, carriers)) {
@@ -97,12 +98,13 @@ final class Watchdog {
       if (!scheduler.deferred.isEmpty()) {
         scheduler.wakeForDeferred();
       }
+      scheduler.loops.inspect();
       scheduler.suspects.forgetOld();
       if (scheduler.unaccounted() > 0) {
         scheduler.slowTasks.startMore();
       }
-      boolean starved =
-          carriers.adjust(scheduler.progress(), scheduler.unaccounted(), scheduler.awake());
+      int seated = scheduler.awake() + scheduler.loops.keptCarriers();
+      boolean starved = carriers.adjust(scheduler.progress(), scheduler.unaccounted(), seated);
       quietTicks = worked || starved ? 0 : quietTicks + 1;
       if (quietTicks >= QUIET_TICKS_BEFORE_REST) {
         quietTicks = rest() ? 0 : QUIET_TICKS_BEFORE_REST;
@@ -124,6 +126,22 @@ final class Watchdog {
   /** Returns whether the worker was found stuck. */
   private boolean inspect(
       Worker worker, long step, int stuckTicks, boolean crawls, Carriers carriers) {
+    if (worker.isInRound()) {
+      if (stuckTicks >= TICKS_TO_CALL_IT_SPINNING) {
+        worker.detachFromRound(step);
+        return true;
+      }
+    } else if (detachIfStuck(worker, step, stuckTicks, crawls, carriers)) {
+      return true;
+    }
+    if (worker.queue.size() > 0) {
+      scheduler.wakeOne();
+    }
+    return false;
+  }
+
+  private boolean detachIfStuck(
+      Worker worker, long step, int stuckTicks, boolean crawls, Carriers carriers) {
     boolean blocked =
         step % 2 == 1 && (worker.isParked() || (crawls && worker.waitsInNativeCode()));
     if (blocked || stuckTicks >= TICKS_TO_CALL_IT_SPINNING) {
@@ -136,9 +154,6 @@ final class Watchdog {
     }
     if (crawls) {
       worker.queueWhatIsAside();
-    }
-    if (worker.queue.size() > 0) {
-      scheduler.wakeOne();
     }
     return false;
   }

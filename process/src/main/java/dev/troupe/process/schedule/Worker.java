@@ -43,6 +43,15 @@ public final class Worker extends TaskThread {
   private @Nullable Task task;
   private int number;
 
+  /** Whether it is serving the {@link SharedLoops}. That counts as a step, like a task. */
+  private volatile boolean inRound;
+
+  /** It leaves the loops to others until then, so that they take at most half of its time. */
+  private long nextLookAt = System.nanoTime();
+
+  /** Its step at that time. The watchdog takes it as a hint. */
+  private long lastSleptAt;
+
   /** See {@link BusyCarriers#carrierOfCaller}. It is noted between stints, so it is only a hint. */
   private int carrier;
 
@@ -185,6 +194,24 @@ public final class Worker extends TaskThread {
     return step;
   }
 
+  boolean isAsleep() {
+    return asleep;
+  }
+
+  long lastSleptAt() {
+    return lastSleptAt;
+  }
+
+  boolean isInRound() {
+    return inRound;
+  }
+
+  /** Detaches this worker if it is still in the round that it served at {@code seen}. */
+  void detachFromRound(long seen) {
+    wake(); // Its successor begins awake.
+    detachAt(seen);
+  }
+
   boolean isParked() {
     Thread.State state = thread.getState();
     return state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
@@ -247,7 +274,7 @@ public final class Worker extends TaskThread {
   /** Wakes this worker, and says whether it was asleep. */
   boolean wake() {
     boolean woken = asleep && endSleep();
-    if (woken) {
+    if (woken && !isCurrent() && !scheduler.loops.endWaitOf(this)) {
       LockSupport.unpark(thread);
     }
     return woken;
@@ -327,7 +354,16 @@ public final class Worker extends TaskThread {
       shareIfWorthIt();
     }
     while (!scheduler.isClosed()) {
-      Task next = next();
+      if (step == DETACHED) { // That was in a round.
+        scheduler.onDetachedRests();
+        scheduler.loops.callWorker();
+        return;
+      }
+      long now = System.nanoTime();
+      if (now - nextLookAt >= 0 && lookAtLoops(now)) {
+        continue;
+      }
+      Task next = next(now);
       if (next == null) {
         sleep();
         shares.startOver(System.nanoTime());
@@ -401,9 +437,41 @@ public final class Worker extends TaskThread {
     queueWhatIsAside(); // There is something only if the task has thrown.
   }
 
-  private @Nullable Task next() {
+  /** Returns whether it has served them. */
+  private boolean lookAtLoops(long now) {
+    if (!scheduler.loops.look(this, now)) {
+      nextLookAt = now + SharedLoops.BETWEEN_LOOKS_NANOS / 2;
+      return false;
+    }
+    serveLoops();
+    long took = System.nanoTime() - now;
+    nextLookAt = now + 2 * took;
+    if (step != DETACHED) {
+      shares.leaveOut(took);
+      shareIfWorthIt();
+    }
+    return true;
+  }
+
+  /** Meanwhile this thread is to all other code what a loop's own thread would be. */
+  private void serveLoops() {
+    long between = step;
+    task = null;
+    inRound = true;
+    STEP.setRelease(this, between + 1);
+    setCurrent(null);
+    try {
+      scheduler.loops.serve();
+    } catch (Throwable broken) { // A loop catches what its tasks throw.
+      scheduler.fail(broken);
+    }
+    setCurrent(this);
+    STEP.compareAndSet(this, between + 1, between + 2);
+    inRound = false;
+  }
+
+  private @Nullable Task next(long now) {
     inBatch = false;
-    long now = System.nanoTime();
     if (shares.isStintOver(now)) {
       carrier = BusyCarriers.carrierOfCaller();
       scheduler.evenOut(this);
@@ -513,13 +581,18 @@ public final class Worker extends TaskThread {
     queue.shrink();
     scheduler.arrivals.shrink();
     scheduler.onAsleep();
+    lastSleptAt = step;
     asleep = true;
-    // Whoever submitted just now may have counted on this worker, or found nobody to wake.
-    if (scheduler.hasUnclaimedLiveTasks() || scheduler.deferred.hasTaskFor(seat)) {
-      endSleep();
-    }
     while (asleep && !scheduler.isClosed()) {
-      LockSupport.park(this);
+      // Whoever submitted just now may have counted on this worker, or found nobody to wake.
+      if (scheduler.hasUnclaimedLiveTasks() || scheduler.deferred.hasTaskFor(seat)) {
+        endSleep();
+      } else if (scheduler.loops.awaitRound()) {
+        var _ = scheduler.loops.look(this, System.nanoTime()); // One busy loop must not hide others.
+        serveLoops();
+      } else if (!scheduler.loops.await(this)) {
+        LockSupport.park(this);
+      }
       Thread.interrupted();
     }
   }

@@ -13,11 +13,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -44,11 +41,7 @@ public final class Gateway implements AutoCloseable {
 
   private final Service service;
   private final Map<EventExecutor, Sweep> sweeps = new HashMap<>();
-  private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(
-          Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
-          new DefaultThreadFactory("gateway", true),
-          NioIoHandler.newFactory());
+  private final EventLoopGroup loops;
   private final Listener listener;
   private final URI uri;
 
@@ -72,6 +65,8 @@ public final class Gateway implements AutoCloseable {
     chat.backend()
         .onDisconnect(
             user -> roster.connectionsOf(user).forEach(it -> it.close(Farewell.DISCONNECTED)));
+    loops =
+        node.newEventLoops("gateway", Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
     loops.forEach(loop -> sweeps.put(loop, new Sweep(loop)));
     listener = listen(address, new Acceptor(roster));
     uri = listener.uri("ws", PATH);

@@ -1,0 +1,171 @@
+package dev.troupe.cluster.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.troupe.process.schedule.LoopThread;
+import dev.troupe.process.schedule.OwnThreads;
+import dev.troupe.process.schedule.Scheduler;
+import dev.troupe.process.schedule.SharedLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Netty event loop that can be a {@link SharedLoop}. It is then run by one thread at a time, but
+ * not always by the same. Otherwise it is an ordinary loop on a thread of its own.
+ */
+public final class SharedEventLoop extends SingleThreadIoEventLoop {
+  /** Busy senders never stop asking for flushes; after this long the sockets get their turn. */
+  private static final int TASK_QUANTUM_MILLIS = 1;
+
+  private static final IoHandlerContext WITHOUT_WAITING =
+      new IoHandlerContext() {
+        @Override
+        public boolean canBlock() {
+          return false;
+        }
+
+        @Override
+        public long delayNanos(long now) {
+          return 0;
+        }
+
+        @Override
+        public long deadlineNanos() {
+          return -1;
+        }
+      };
+
+  /** Netty's handler, except that a new task wakes whoever serves the loop at present. */
+  private record Redirected(IoHandler handler, SharedEventLoop loop) implements IoHandler {
+    @Override
+    public void wakeup() {
+      if (!(loop.shared instanceof SharedLoop shared && shared.requestRound())) {
+        handler.wakeup();
+      }
+    }
+
+    @Override
+    public void initialize() {
+      handler.initialize();
+    }
+
+    @Override
+    public int run(IoHandlerContext context) {
+      return handler.run(context);
+    }
+
+    @Override
+    public IoRegistration register(IoHandle handle) throws Exception {
+      return handler.register(handle);
+    }
+
+    @Override
+    public boolean isCompatible(Class<? extends IoHandle> type) {
+      return handler.isCompatible(type);
+    }
+
+    @Override
+    public void prepareToDestroy() {
+      handler.prepareToDestroy();
+    }
+
+    @Override
+    public void destroy() {
+      handler.destroy();
+    }
+  }
+
+  private final class Rounds implements SharedLoop.Rounds {
+    /** The sockets come last, since Java tells Linux what to watch for only when it selects. */
+    @Override
+    public long runRound() {
+      runAllTasks(MILLISECONDS.toNanos(TASK_QUANTUM_MILLIS));
+      boolean mayHaveMore = ioHandler().run(WITHOUT_WAITING) > 0;
+      return mayHaveMore || hasTasks() ? 0 : delayNanos(System.nanoTime());
+    }
+
+    @Override
+    public boolean isEnding() {
+      return isShuttingDown();
+    }
+  }
+
+  private volatile @Nullable SharedLoop shared;
+
+  SharedEventLoop(String name, IoHandlerFactory handlers) {
+    this(null, threadsCalled(name), handlers);
+  }
+
+  private SharedEventLoop(
+      @Nullable IoEventLoopGroup group, Executor threads, IoHandlerFactory handlers) {
+    super(
+        group,
+        threads,
+        loop -> new Redirected(handlers.newHandler(loop), (SharedEventLoop) loop),
+        Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        TASK_QUANTUM_MILLIS);
+  }
+
+  /** So many loops for NIO channels, which are shared with {@code workers}. */
+  public static IoEventLoopGroup newGroup(String name, int loops, Scheduler workers) {
+    if (loops < 1) {
+      throw new IllegalArgumentException("There must be at least one event loop, not " + loops);
+    }
+    var group =
+        new MultiThreadIoEventLoopGroup(loops, threadsCalled(name), NioIoHandler.newFactory()) {
+          @Override
+          protected IoEventLoop newChild(
+              Executor threads, IoHandlerFactory handlers, Object... arguments) {
+            return new SharedEventLoop(this, threads, handlers);
+          }
+        };
+    group.forEach(loop -> ((SharedEventLoop) loop).shareWith(workers));
+    return group;
+  }
+
+  /** Has {@code workers} serve this loop from now on, where that can be done. It must be idle. */
+  void shareWith(Scheduler workers) {
+    if (SharedLoop.isSupported() && !Boolean.getBoolean("x.off")) {
+      EpollFiles.awaitedBy(this)
+          .ifPresent(file -> execute(() -> shared = new SharedLoop(workers, file, new Rounds())));
+    }
+  }
+
+  /** Null if the loop is not shared. */
+  @Nullable LoopThread threadInCharge() {
+    return shared instanceof SharedLoop loop ? loop.threadInCharge() : null;
+  }
+
+  @Override
+  public boolean inEventLoop(Thread thread) {
+    return shared instanceof SharedLoop loop ? loop.isHeldBy(thread) : super.inEventLoop(thread);
+  }
+
+  @Override
+  protected int runIo() {
+    if (shared instanceof SharedLoop loop) {
+      loop.lend();
+    }
+    // A worker may have taken the task by which Netty keeps an ending loop from waiting.
+    return isShuttingDown() ? ioHandler().run(WITHOUT_WAITING) : super.runIo();
+  }
+
+  private static Executor threadsCalled(String name) {
+    ThreadFactory threads = new DefaultThreadFactory(name, true);
+    return body -> threads.newThread(OwnThreads.marked(body)).start();
+  }
+}

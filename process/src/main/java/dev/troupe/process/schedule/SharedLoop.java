@@ -1,0 +1,182 @@
+package dev.troupe.process.schedule;
+
+import java.io.IOException;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An event loop whose own thread lends it to the workers. One thread then reads a message, gives
+ * its receiver a turn and writes the answer, and wakes no other.
+ *
+ * <p>Invariant: one thread at a time holds the loop, and none runs a task of the scheduler while it
+ * does. So no handler can keep the loop from others, and its own thread serves it whenever the
+ * workers do not.
+ */
+public final class SharedLoop {
+  /** The event loop itself. */
+  public interface Rounds {
+    /**
+     * Does some of what is ready, without waiting. Returns in how many nanoseconds the next round
+     * is due. That must be 0 unless it has found its file not ready, and has nothing left to do.
+     */
+    long runRound();
+
+    /** Whether its own thread needs it back, in order to end. */
+    boolean isEnding();
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(SharedLoop.class);
+
+  /** The watchdog calls the loop's own thread far sooner, but pings do not depend on it. */
+  private static final long STAND_BY_NANOS = 100_000_000;
+
+  private static final long POLL_NANOS = 500_000;
+
+  /** A timer is not set again for so little. */
+  private static final long SLACK_NANOS = 20_000;
+
+  final int file;
+
+  private final SharedLoops loops;
+  private final Rounds rounds;
+  private final LoopThread ownThread = LoopThread.ofCaller();
+  private final Baton<LoopThread> baton = new Baton<>(ownThread);
+  private volatile boolean lent;
+
+  // For the holder.
+  private Epoll.@Nullable Timer timer;
+  private long timerRingsAt;
+
+  /**
+   * For the loop's own thread, which must be a platform thread. It holds the loop for now.
+   *
+   * @param file the number of the epoll file that is ready whenever one of the loop's sockets is
+   */
+  public SharedLoop(Scheduler scheduler, int file, Rounds rounds) {
+    this.loops = scheduler.loops;
+    this.file = file;
+    this.rounds = rounds;
+  }
+
+  /** Whether loops can be lent here. It takes Linux, and leave for native access. */
+  public static boolean isSupported() {
+    return SharedLoops.isSupported();
+  }
+
+  /** Whether {@code thread} may touch what belongs to the loop. */
+  public boolean isHeldBy(Thread thread) {
+    return baton.holder() instanceof LoopThread holding && holding.thread() == thread;
+  }
+
+  /** Whom to examine if the loop stands still: its holder, or else its own thread. */
+  public LoopThread threadInCharge() {
+    return baton.holder() instanceof LoopThread holding ? holding : ownThread;
+  }
+
+  /**
+   * Has a round begin after this call. Any thread. Returns false if the loop is not lent, and then
+   * the caller must wake its own thread.
+   */
+  public boolean requestRound() {
+    VarHandle.fullFence(); // The caller's queue may have stored its task without one.
+    if (!lent) {
+      return false;
+    }
+    if (rounds.isEnding()) {
+      callOwnThread();
+    } else if (baton.request() && !isHeldBy(Thread.currentThread())) {
+      loops.onDue();
+    }
+    return true;
+  }
+
+  /**
+   * For the loop's own thread. Lends the loop for as long as the workers can take it, which may be
+   * not at all, and returns holding it.
+   */
+  public void lend() {
+    if (!mayBeLent()) {
+      return;
+    }
+    try (var opened = new Epoll.Timer()) {
+      timer = opened;
+      timerRingsAt = System.nanoTime();
+      loops.add(this, opened);
+      standBy();
+    } catch (IOException failure) {
+      LOG.debug("An event loop stays on its own thread for now", failure);
+    } finally {
+      loops.remove(this);
+    }
+  }
+
+  private boolean mayBeLent() {
+    return loops.areWelcome() && !rounds.isEnding();
+  }
+
+  private void standBy() {
+    lent = true;
+    baton.request();
+    try {
+      baton.release();
+      loops.callWorker();
+      while (mayBeLent()) {
+        boolean neglected = loops.areNeglected();
+        if (neglected) {
+          baton.request();
+          serveIfDue(ownThread);
+          loops.callWorker();
+        }
+        if (!neglected || !awaitsRound()) {
+          LockSupport.parkNanos(this, neglected ? POLL_NANOS : STAND_BY_NANOS);
+        }
+      }
+    } finally {
+      while (!baton.take(ownThread)) {
+        LockSupport.parkNanos(this, POLL_NANOS);
+      }
+      lent = false;
+    }
+  }
+
+  void callOwnThread() {
+    LockSupport.unpark(ownThread.thread());
+  }
+
+  void onReady() {
+    baton.request();
+  }
+
+  boolean awaitsRound() {
+    return baton.isUpForTaking();
+  }
+
+  void serveIfDue(LoopThread caller) {
+    if (baton.takeIfWanted(caller)) {
+      long delay = 0;
+      try {
+        delay = rounds.runRound();
+        if (delay > 0) {
+          ringWithin(delay);
+        }
+      } finally {
+        if (delay <= 0) {
+          baton.request();
+        }
+        baton.release();
+      }
+    }
+  }
+
+  private void ringWithin(long delay) {
+    long now = System.nanoTime();
+    long left = timerRingsAt - now;
+    if (timer != null && (left <= 0 || left > delay + SLACK_NANOS)) {
+      timerRingsAt = now + delay;
+      timer.set(delay);
+    }
+  }
+}
