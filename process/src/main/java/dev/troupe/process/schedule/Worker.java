@@ -588,7 +588,8 @@ public final class Worker extends TaskThread {
       if (scheduler.hasUnclaimedLiveTasks() || scheduler.deferred.hasTaskFor(seat)) {
         endSleep();
       } else if (scheduler.loops.awaitRound()) {
-        var _ = scheduler.loops.look(this, System.nanoTime()); // One busy loop must not hide others.
+        var _ =
+            scheduler.loops.look(this, System.nanoTime()); // One busy loop must not hide others.
         serveLoops();
       } else if (!scheduler.loops.await(this)) {
         LockSupport.park(this);

@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import tools.jackson.databind.util.RawValue;
 
 /** The operations of the {@link ServerApi}, which {@code docs/openapi.yaml} describes. */
 final class ApiRoutes {
@@ -105,7 +106,11 @@ final class ApiRoutes {
             page -> {
               var body = object();
               var posts = body.putArray("posts");
-              page.messages().forEach(post -> posts.add(Outbound.post(post).without("type")));
+              page.messages()
+                  .forEach(
+                      post ->
+                          posts.addRawValue(
+                              new RawValue(Outbound.withPost(new JsonObject(), post).toString())));
               return ok(body.put("more", page.more()));
             });
   }

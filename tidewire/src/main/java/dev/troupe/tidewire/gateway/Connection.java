@@ -47,6 +47,11 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   private Tokens.@Nullable Grant grant;
   private boolean isSignedOut;
 
+  /**
+   * That of the grant. It is kept here too, since the {@link Sweep} would miss the cache for it.
+   */
+  private double expiry = Double.POSITIVE_INFINITY;
+
   /** The positions of many rooms take several messages. */
   private Optional<Map<String, Position>> positionsSoFar = Optional.empty();
 
@@ -79,7 +84,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   }
 
   private void onMessage(Channel channel, byte[] bytes) {
-    closeIfExpired();
+    closeIfExpired(Tokens.now());
     if (outbox.isClosing()) {
       return;
     }
@@ -113,8 +118,8 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   }
 
   /** A connection is good for as long as its latest token. */
-  void closeIfExpired() {
-    if (grant != null && grant.hasExpired()) {
+  void closeIfExpired(double dateNow) {
+    if (dateNow >= expiry) {
       outbox.close(Farewell.BAD_TOKEN);
     }
   }
@@ -157,7 +162,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
     leftSoFar = hasMore ? left : Optional.empty();
     Consumer<Tokens.Grant> onGranted =
         granted -> {
-          grant = granted;
+          adopt(granted);
           tokenOfParts = hasMore ? token : null;
           if (!hasMore) {
             admit(channel, granted.user(), positions, left);
@@ -178,6 +183,11 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
               later.forEach(next -> onMessage(channel, next));
             }),
         refusal -> outbox.close(refusal.isUndecided ? Farewell.TRY_ELSEWHERE : Farewell.BAD_TOKEN));
+  }
+
+  private void adopt(Tokens.Grant latest) {
+    grant = latest;
+    expiry = latest.expiry();
   }
 
   private void refundAsAPart(int bytes) {
@@ -220,7 +230,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
         message.token(),
         fresh -> {
           if (fresh.user().equals(user)) {
-            grant = fresh;
+            adopt(fresh);
             outbox.send(Outbound.done(tag));
           } else {
             reject.accept("The token is another user's");

@@ -41,6 +41,12 @@ final class Frame {
     return new Frame(frame.put(payload).array());
   }
 
+  /** Both, for one write. */
+  Frame followedBy(Frame next) {
+    return new Frame(
+        ByteBuffer.allocate(length() + next.length()).put(bytes).put(next.bytes).array());
+  }
+
   int length() {
     return bytes.length;
   }

@@ -22,6 +22,7 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
   private long quietSince = System.nanoTime();
 
   private boolean isPinged;
+  private boolean isOpen = true;
 
   Meter(
       Outbox outbox, Allowance allowance, Sweep sweep, Connection connection, Duration maxSilence) {
@@ -36,6 +37,7 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     quietSince = System.nanoTime();
     isPinged = false;
+    outbox.onHeard(quietSince);
     if (frame instanceof PongWebSocketFrame && outbox.onPong(frame.content())) {
       return; // It is free, or a quick reader of much would be a flood.
     }
@@ -63,17 +65,22 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
     }
   }
 
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    isOpen = false;
+  }
+
   void dismiss(Farewell why) {
     outbox.close(why);
   }
 
   boolean isOpen() {
-    return outbox.isOpen();
+    return isOpen;
   }
 
   /** Pings or closes, if a deadline has passed. A client that is reading its way on may stay. */
-  void checkDeadlines(long now) {
-    connection.closeIfExpired();
+  void checkDeadlines(long now, double dateNow) {
+    connection.closeIfExpired(dateNow);
     boolean pingMayBeQueued = isPinged && now - outbox.madeRoomAt() <= 2 * pingAfterNanos;
     if (now - quietSince <= pingAfterNanos || pingMayBeQueued) {
       outbox.closeIfStalled(now);

@@ -7,21 +7,16 @@ import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
 import java.util.Locale;
 import java.util.OptionalLong;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.util.RawValue;
 
 /** The messages for a client, as JSON. */
 final class Outbound {
-  private static final JsonMapper JSON = JsonMapper.shared();
-
   private Outbound() {}
 
   static byte[] notice(Notice notice, String self, String node) {
-    return JSON.writeValueAsBytes(
+    JsonObject message =
         switch (notice) {
           case Notice.SignedIn(var rooms) ->
-              typed("signed_in").put("user", self).put("node", node).putPOJO("rooms", rooms);
+              typed("signed_in").put("user", self).put("node", node).putTexts("rooms", rooms);
           case Notice.Interrupted(var reason) -> typed("interrupted").put("reason", word(reason));
           case Notice.Left(var room) -> typed("left").put("room", room);
           case Notice.Online(var user, int sessions) ->
@@ -29,17 +24,15 @@ final class Outbound {
           case Notice.WatchRefused(var user, var why) ->
               typed("watch_refused").put("user", user).put("reason", lowerCase(why));
           case Notice.Signalled(var room, var author, var data) ->
-              typed("signal")
-                  .put("room", room)
-                  .put("author", author)
-                  .putRawValue("data", new RawValue(data));
+              typed("signal").put("room", room).put("author", author).putJson("data", data);
           case Notice.Answer answer -> answer(answer).put("id", answer.tag());
-        });
+        };
+    return message.toBytes();
   }
 
   /** An event reads the same to every client. */
   static byte[] event(Event<Post> event) {
-    return JSON.writeValueAsBytes(
+    JsonObject message =
         switch (event) {
           case Event.Published<Post> published -> post(published);
           case Event.Live<Post>(var room, var position) ->
@@ -53,35 +46,39 @@ final class Outbound {
                   .put("reason", lowerCase(cause))
                   .put("lost", true)
                   .put("position", position.toString());
-        });
+        };
+    return message.toBytes();
   }
 
   static byte[] done(long id) {
-    return JSON.writeValueAsBytes(typed("done").put("id", id));
+    return typed("done").put("id", id).toBytes();
   }
 
   static byte[] error(OptionalLong id, String reason, String message) {
-    ObjectNode error = typed("error").put("reason", reason).put("message", message);
+    JsonObject error = typed("error").put("reason", reason).put("message", message);
     id.ifPresent(value -> error.put("id", value));
-    return JSON.writeValueAsBytes(error);
+    return error.toBytes();
   }
 
-  static ObjectNode post(Event.Published<Post> published) {
+  private static JsonObject post(Event.Published<Post> published) {
+    return withPost(typed("post"), published);
+  }
+
+  static JsonObject withPost(JsonObject frame, Event.Published<Post> published) {
     Post post = published.message();
-    ObjectNode frame =
-        typed("post")
-            .put("room", published.topic())
-            .put("number", published.position().offset())
-            .put("position", published.position().toString())
-            .put("author", post.author())
-            .put("text", post.text());
+    frame
+        .put("room", published.topic())
+        .put("number", published.position().offset())
+        .put("position", published.position().toString())
+        .put("author", post.author())
+        .put("text", post.text());
     if (post.data() != null) {
-      frame.putRawValue("data", new RawValue(post.data()));
+      frame.putJson("data", post.data());
     }
     return published.key() instanceof Key key ? frame.put("key", key.id()) : frame;
   }
 
-  private static ObjectNode answer(Notice.Answer answer) {
+  private static JsonObject answer(Notice.Answer answer) {
     return switch (answer) {
       case Notice.Accepted(_, var position, boolean repeat) ->
           typed("accepted")
@@ -89,15 +86,15 @@ final class Outbound {
               .put("position", position.toString())
               .put("repeat", repeat);
       case Notice.Done _ -> typed("done");
-      case Notice.History(_, var room, var posts, boolean more) -> {
-        ObjectNode page = typed("history").put("room", room);
-        page.putArray("posts").addAll(posts.stream().map(Outbound::post).toList());
-        yield page.put("more", more);
-      }
+      case Notice.History(_, var room, var posts, boolean more) ->
+          typed("history")
+              .put("room", room)
+              .putObjects("posts", posts.stream().map(Outbound::post).toList())
+              .put("more", more);
       case Notice.Members(_, var users, int total, boolean complete) ->
-          typed("members").putPOJO("users", users).put("total", total).put("complete", complete);
+          typed("members").putTexts("users", users).put("total", total).put("complete", complete);
       case Notice.Refused(_, var why, long millis) -> {
-        ObjectNode refusal = typed("refused").put("reason", lowerCase(why));
+        JsonObject refusal = typed("refused").put("reason", lowerCase(why));
         yield millis == 0 ? refusal : refusal.put("retry_after_ms", millis);
       }
       case Notice.Unconfirmed(_, var reason) -> typed("unconfirmed").put("reason", word(reason));
@@ -117,7 +114,7 @@ final class Outbound {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
-  private static ObjectNode typed(String type) {
-    return JSON.createObjectNode().put("type", type);
+  private static JsonObject typed(String type) {
+    return new JsonObject().put("type", type);
   }
 }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * writes to the socket. Only what the kernel does not take goes into a backlog, which the event
  * loop writes when there is room.
  *
+ * <p>A write costs about the same for several frames as for one. So on a busy connection frames are
+ * gathered until the event loop's next round: a post and its receipt, or those of a sign-in.
+ *
  * <p>Invariant: the client gets a prefix of the frames that were sent. Once one is dropped, so is
  * every later one, and the connection closes.
  */
@@ -65,6 +68,11 @@ final class Outbox {
   /** They span more than can be on its way to a client. */
   private static final int MOST_PONGS_DUE = 1024;
 
+  /** A connection is busy for so long after a frame in either direction. */
+  private static final long BUSY_NANOS = Long.getLong("x.busy", 10_000_000);
+
+  private static final int MOST_GATHERED_BYTES = 2 << 10;
+
   private static final Frame PING = Frame.of(Frame.PING, new byte[0]);
 
   /** The name of the handler that holds back reads. */
@@ -84,6 +92,11 @@ final class Outbox {
 
   /** Null unless something waits. */
   private @Nullable Backlog backlog;
+
+  /** The frames that wait for the next round. There are none while there is a backlog. */
+  private @Nullable Frame gathered;
+
+  private volatile long busyUntil = System.nanoTime();
 
   /** Null until the first. Only the event loop uses it. */
   private @Nullable Challenges challenges;
@@ -117,12 +130,18 @@ final class Outbox {
       close(Farewell.TOO_SLOW);
     }
     if (!isClosing) {
-      append(frame);
+      gatherOrAppend(frame);
       bytesSincePing += frame.length();
       if (bytesSincePing >= BYTES_BETWEEN_PINGS && !isClosing) {
-        append(nextPing()); // It goes with that frame, also if that has used up what may wait.
+        gatherOrAppend(
+            nextPing()); // It goes with that frame, also if that has used up what may wait.
       }
     }
+  }
+
+  /** A frame has come from the client. */
+  void onHeard(long now) {
+    busyUntil = now + BUSY_NANOS;
   }
 
   synchronized void ping() {
@@ -226,10 +245,6 @@ final class Outbox {
     return !isClosing && channel.readAll() && !isClosing;
   }
 
-  boolean isOpen() {
-    return channel.isOpen();
-  }
-
   boolean isClosing() {
     return isClosing;
   }
@@ -302,7 +317,34 @@ final class Outbox {
     return ping;
   }
 
+  private void gatherOrAppend(Frame frame) {
+    long now = System.nanoTime();
+    boolean isBusy = now - busyUntil < 0;
+    busyUntil = now + BUSY_NANOS;
+    int room = MOST_GATHERED_BYTES - (gathered == null ? 0 : gathered.length());
+    if (!isBusy || backlog != null || frame.length() > room) {
+      append(frame);
+    } else if (gathered != null) {
+      gathered = gathered.followedBy(frame);
+    } else {
+      gathered = frame;
+      onEventLoop(this::writeGathered);
+    }
+  }
+
+  private synchronized void writeGathered() {
+    if (gathered instanceof Frame all) {
+      gathered = null;
+      write(all);
+    }
+  }
+
   private void append(Frame frame) {
+    gathered = gathered == null ? frame : gathered.followedBy(frame);
+    writeGathered();
+  }
+
+  private void write(Frame frame) {
     try {
       if (backlog == null) {
         int written = channel.writeNow(frame.from(0));
@@ -360,7 +402,8 @@ final class Outbox {
    */
   private synchronized void closeNow() {
     isClosing = true;
-    boolean isCutShort = backlog != null;
+    boolean isCutShort = backlog != null || gathered != null;
+    gathered = null;
     if (backlog != null) {
       backlog.frames.forEach(this::release);
       backlog = null;

@@ -58,11 +58,13 @@ final class Sweep {
   private void tick() {
     long now = System.nanoTime();
     noteRunning(now);
+    // Once, since a read of a clock waits for all cache misses that are under way.
+    double dateNow = Tokens.now();
     for (int left = Math.ceilDiv(meters.size(), TICKS_PER_ROUND); left > 0 && !meters.isEmpty(); ) {
       next = next < meters.size() ? next : 0;
       Meter meter = meters.get(next);
       if (meter.isOpen()) {
-        meter.checkDeadlines(now);
+        meter.checkDeadlines(now, dateNow);
         next++;
         left--;
       } else {

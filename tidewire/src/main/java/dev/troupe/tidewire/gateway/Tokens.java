@@ -47,11 +47,7 @@ public final class Tokens {
    *
    * @param expiry in seconds since 1970
    */
-  record Grant(String user, double expiry) {
-    boolean hasExpired() {
-      return now() >= expiry;
-    }
-  }
+  record Grant(String user, double expiry) {}
 
   /** Why a token is not accepted. It quotes nothing that a stranger can choose. */
   static final class Refused extends Exception {
@@ -206,7 +202,8 @@ public final class Tokens {
     }
   }
 
-  private static double now() {
+  /** In seconds since 1970. */
+  static double now() {
     return System.currentTimeMillis() / 1000.0;
   }
 
