@@ -18,15 +18,20 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A Netty event loop that can be a {@link SharedLoop}. It is then run by one thread at a time, but
  * not always by the same. Otherwise it is an ordinary loop on a thread of its own.
  */
 public final class SharedEventLoop extends SingleThreadIoEventLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedEventLoop.class);
+
   /** Busy senders never stop asking for flushes; after this long the sockets get their turn. */
   private static final int TASK_QUANTUM_MILLIS = 1;
 
@@ -139,9 +144,16 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
 
   /** Has {@code workers} serve this loop from now on, where that can be done. It must be idle. */
   void shareWith(Scheduler workers) {
-    if (SharedLoop.isSupported() && !Boolean.getBoolean("x.off")) {
-      EpollFiles.awaitedBy(this)
-          .ifPresent(file -> execute(() -> shared = new SharedLoop(workers, file, new Rounds())));
+    if (SharedLoop.isSupported()) {
+      EpollFiles.awaitedBy(this).ifPresent(file -> execute(() -> share(workers, file)));
+    }
+  }
+
+  private void share(Scheduler workers, int file) {
+    try {
+      shared = new SharedLoop(workers, file, new Rounds());
+    } catch (IOException failure) {
+      LOG.info("Sockets keep a thread of their own, which is slower: {}", failure.getMessage());
     }
   }
 
@@ -153,6 +165,17 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
   @Override
   public boolean inEventLoop(Thread thread) {
     return shared instanceof SharedLoop loop ? loop.isHeldBy(thread) : super.inEventLoop(thread);
+  }
+
+  @Override
+  protected void run() {
+    try {
+      super.run();
+    } finally {
+      if (shared instanceof SharedLoop loop) {
+        loop.close();
+      }
+    }
   }
 
   @Override

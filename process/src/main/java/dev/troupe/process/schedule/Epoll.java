@@ -35,7 +35,6 @@ final class Epoll {
   private static final int CLOSE_ON_EXEC = 0x80000;
   private static final int MONOTONIC = 1;
   private static final int ADD = 1;
-  private static final int DELETE = 2;
   private static final int READABLE = 1;
   private static final int EDGE_TRIGGERED = 1 << 31;
 
@@ -93,13 +92,9 @@ final class Epoll {
 
   /** Has {@code key}, which is not negative, reported whenever {@code watched} becomes ready. */
   void add(int watched, int key) throws IOException {
-    if (!control(ADD, watched, key)) {
+    if (!tryAdd(watched, key)) {
       throw new IOException("Linux does not watch file " + watched);
     }
-  }
-
-  void remove(int watched) {
-    var _ = control(DELETE, watched, 0);
   }
 
   /** Reports the keys of what has become ready. One thread at a time may call it. */
@@ -147,7 +142,7 @@ final class Epoll {
     }
   }
 
-  private boolean control(int operation, int watched, int key) {
+  private boolean tryAdd(int watched, int key) {
     if (!uses.begin()) {
       return false;
     }
@@ -155,7 +150,7 @@ final class Epoll {
       MemorySegment event = arena.allocate(EVENT_BYTES, Long.BYTES);
       event.set(JAVA_INT, 0, READABLE | EDGE_TRIGGERED);
       event.set(JAVA_INT, KEY_OFFSET, key);
-      return (int) CONTROL.invokeExact(file, operation, watched, event) == 0;
+      return (int) CONTROL.invokeExact(file, ADD, watched, event) == 0;
     } catch (Throwable thrown) {
       throw unchecked(thrown);
     } finally {

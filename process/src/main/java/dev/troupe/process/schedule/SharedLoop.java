@@ -3,9 +3,6 @@ package dev.troupe.process.schedule;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * An event loop whose own thread lends it to the workers. One thread then reads a message, gives
@@ -15,7 +12,7 @@ import org.slf4j.LoggerFactory;
  * does. So no handler can keep the loop from others, and its own thread serves it whenever the
  * workers do not.
  */
-public final class SharedLoop {
+public final class SharedLoop implements AutoCloseable {
   /** The event loop itself. */
   public interface Rounds {
     /**
@@ -27,8 +24,6 @@ public final class SharedLoop {
     /** Whether its own thread needs it back, in order to end. */
     boolean isEnding();
   }
-
-  private static final Logger LOG = LoggerFactory.getLogger(SharedLoop.class);
 
   /** The watchdog calls the loop's own thread far sooner, but pings do not depend on it. */
   private static final long STAND_BY_NANOS = 100_000_000;
@@ -47,18 +42,26 @@ public final class SharedLoop {
   private volatile boolean lent;
 
   // For the holder.
-  private Epoll.@Nullable Timer timer;
-  private long timerRingsAt;
+  private final Epoll.Timer timer;
+  private long timerRingsAt = System.nanoTime();
 
   /**
    * For the loop's own thread, which must be a platform thread. It holds the loop for now.
    *
    * @param file the number of the epoll file that is ready whenever one of the loop's sockets is
+   * @throws IOException if no file can be opened, or the workers have stopped
    */
-  public SharedLoop(Scheduler scheduler, int file, Rounds rounds) {
+  public SharedLoop(Scheduler scheduler, int file, Rounds rounds) throws IOException {
     this.loops = scheduler.loops;
     this.file = file;
     this.rounds = rounds;
+    timer = new Epoll.Timer();
+    try {
+      loops.watch(this, timer);
+    } catch (IOException failure) {
+      timer.close();
+      throw failure;
+    }
   }
 
   /** Whether loops can be lent here. It takes Linux, and leave for native access. */
@@ -98,19 +101,20 @@ public final class SharedLoop {
    * not at all, and returns holding it.
    */
   public void lend() {
-    if (!mayBeLent()) {
-      return;
+    if (mayBeLent()) {
+      loops.add(this);
+      try {
+        standBy();
+      } finally {
+        loops.remove(this);
+      }
     }
-    try (var opened = new Epoll.Timer()) {
-      timer = opened;
-      timerRingsAt = System.nanoTime();
-      loops.add(this, opened);
-      standBy();
-    } catch (IOException failure) {
-      LOG.debug("An event loop stays on its own thread for now", failure);
-    } finally {
-      loops.remove(this);
-    }
+  }
+
+  /** For the loop's own thread, when it ends. */
+  @Override
+  public void close() {
+    timer.close();
   }
 
   private boolean mayBeLent() {
@@ -174,7 +178,7 @@ public final class SharedLoop {
   private void ringWithin(long delay) {
     long now = System.nanoTime();
     long left = timerRingsAt - now;
-    if (timer != null && (left <= 0 || left > delay + SLACK_NANOS)) {
+    if (left <= 0 || left > delay + SLACK_NANOS) {
       timerRingsAt = now + delay;
       timer.set(delay);
     }

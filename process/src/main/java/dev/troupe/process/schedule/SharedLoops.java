@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SharedLoops {
   /** Busy workers leave the loops alone for so long, so that a packet carries several messages. */
-  static final long BETWEEN_LOOKS_NANOS = Long.getLong("x.look", 200_000);
+  static final long BETWEEN_LOOKS_NANOS = 200_000;
 
   private static final long LATE_NANOS = 1_000_000;
   private static final long NEGLECTED_NANOS = 2 * LATE_NANOS;
@@ -72,7 +72,11 @@ final class SharedLoops {
     return !scheduler.isClosed() && !BusyCarriers.isWatching() && scheduler.failure() == null;
   }
 
-  synchronized void add(SharedLoop loop, Epoll.Timer timer) throws IOException {
+  /**
+   * Watches a loop's files until they are closed. Linux goes through all the loop's sockets for
+   * that, so it is done once, before there are many.
+   */
+  synchronized void watch(SharedLoop loop, Epoll.Timer timer) throws IOException {
     if (scheduler.isClosed()) {
       throw new IOException("the workers have stopped");
     }
@@ -80,15 +84,15 @@ final class SharedLoops {
     epoll = files;
     files.add(loop.file, loop.file);
     files.add(timer.file, loop.file);
+  }
+
+  synchronized void add(SharedLoop loop) {
     SharedLoop[] more = Arrays.copyOf(loops, loops.length + 1);
     more[loops.length] = loop;
     loops = more;
   }
 
   synchronized void remove(SharedLoop loop) {
-    if (epoll instanceof Epoll files) {
-      files.remove(loop.file);
-    }
     loops = Arrays.stream(loops).filter(other -> other != loop).toArray(SharedLoop[]::new);
   }
 

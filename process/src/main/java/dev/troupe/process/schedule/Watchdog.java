@@ -81,8 +81,7 @@ final class Watchdog {
         long step = worker.step();
         worked |= step != steps[seat];
         stuckTicks[seat] = step == steps[seat] && step % 2 == 1 ? stuckTicks[seat] + 1 : 0;
-        boolean crawls =
-            step - steps[seat] <= STEPS_OF_A_SLOW_TICK && worker.lastSleptAt() <= steps[seat];
+        boolean crawls = step - steps[seat] <= STEPS_OF_A_SLOW_TICK;
         steps[seat] = step;
         heldUp |= stuckTicks[seat] > 0 && worker.queue.size() > 0;
         if (inspect(worker, step, stuckTicks[seat], crawls, carriers)) {

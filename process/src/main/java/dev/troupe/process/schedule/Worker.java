@@ -49,9 +49,6 @@ public final class Worker extends TaskThread {
   /** It leaves the loops to others until then, so that they take at most half of its time. */
   private long nextLookAt = System.nanoTime();
 
-  /** Its step at that time. The watchdog takes it as a hint. */
-  private long lastSleptAt;
-
   /** See {@link BusyCarriers#carrierOfCaller}. It is noted between stints, so it is only a hint. */
   private int carrier;
 
@@ -196,10 +193,6 @@ public final class Worker extends TaskThread {
 
   boolean isAsleep() {
     return asleep;
-  }
-
-  long lastSleptAt() {
-    return lastSleptAt;
   }
 
   boolean isInRound() {
@@ -581,7 +574,6 @@ public final class Worker extends TaskThread {
     queue.shrink();
     scheduler.arrivals.shrink();
     scheduler.onAsleep();
-    lastSleptAt = step;
     asleep = true;
     while (asleep && !scheduler.isClosed()) {
       // Whoever submitted just now may have counted on this worker, or found nobody to wake.

@@ -69,7 +69,6 @@ final class JsonObject {
   }
 
   private void quote(String text) {
-    JsonStringEncoder.getInstance().quoteAsString(text, json.append('"'));
-    json.append('"');
+    json.append('"').append(JsonStringEncoder.getInstance().quoteAsCharArray(text)).append('"');
   }
 }

@@ -69,7 +69,7 @@ final class Outbox {
   private static final int MOST_PONGS_DUE = 1024;
 
   /** A connection is busy for so long after a frame in either direction. */
-  private static final long BUSY_NANOS = Long.getLong("x.busy", 10_000_000);
+  private static final long BUSY_NANOS = 10_000_000;
 
   private static final int MOST_GATHERED_BYTES = 2 << 10;
 

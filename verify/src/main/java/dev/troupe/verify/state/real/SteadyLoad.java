@@ -34,8 +34,7 @@ final class SteadyLoad {
 
   /** Returns what a write cost this node's own threads, and how long joins and leaves took. */
   String run(int users, int writesPerSecond, Duration duration) {
-    List<String> threads =
-        List.of("troupe-state-" + node.id().name() + "-helper", "troupe-state", "troupe-network");
+    List<String> threads = List.of("troupe-state-" + node.id().name() + "-helper", "troupe-state");
     long[] before = cpuNanos(threads);
     latencies.clear();
     long writes = 0;
@@ -47,11 +46,10 @@ final class SteadyLoad {
     }
     long[] after = cpuNanos(threads);
     List<Long> sorted = List.copyOf(latencies).stream().sorted().toList();
-    return "a write took %d us of the store's thread, %d of the protocol's and %d of the network's; joins' p50 was %.1f ms, and their p99 %.1f ms"
+    return "a write took %d us of the store's thread and %d of the protocol's; joins' p50 was %.1f ms, and their p99 %.1f ms"
         .formatted(
             (after[0] - before[0]) / writes / 1000,
             (after[1] - before[1]) / writes / 1000,
-            (after[2] - before[2]) / writes / 1000,
             sorted.get(sorted.size() / 2) / 1e6,
             sorted.get(sorted.size() * 99 / 100) / 1e6);
   }
