@@ -29,9 +29,17 @@ final class Encoding {
   static void write(Entry entry, FastByteArrayOutputStream out) {
     switch (entry) {
       case Post post -> {
-        write(out, 'P', post.room(), post.user(), pack(post.seat()), post.connection(), post.due());
-        write(out, post.answered() - post.due(), post.answer().ordinal(), pack(post.setback()));
-        write(out, post.epoch(), post.offset());
+        write(out, 'P'); // Nearly all entries are these, so they do without an array.
+        write(out, post.room());
+        write(out, post.user());
+        write(out, pack(post.seat()));
+        write(out, post.connection());
+        write(out, post.due());
+        write(out, post.answered() - post.due());
+        write(out, post.answer().ordinal());
+        write(out, pack(post.setback()));
+        write(out, post.epoch());
+        write(out, post.offset());
       }
       case Stretch stretch -> {
         write(out, 'S', stretch.room(), stretch.user(), pack(stretch.seat()), stretch.from());
@@ -125,12 +133,16 @@ final class Encoding {
 
   private static void write(FastByteArrayOutputStream out, long... numbers) {
     for (long number : numbers) {
-      long rest = number << 1 ^ number >> 63;
-      for (; rest >>> 7 != 0; rest >>>= 7) {
-        out.write((int) rest | 0x80);
-      }
-      out.write((int) rest);
+      write(out, number);
     }
+  }
+
+  private static void write(FastByteArrayOutputStream out, long number) {
+    long rest = number << 1 ^ number >> 63;
+    for (; rest >>> 7 != 0; rest >>>= 7) {
+      out.write((int) rest | 0x80);
+    }
+    out.write((int) rest);
   }
 
   private static long number(InputStream in) throws IOException {

@@ -25,6 +25,9 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
   private final int boundOfEach;
   private volatile boolean writingThrough;
 
+  /** It takes the place of the next one that is flushed. New ones would lengthen each pause. */
+  private FastByteArrayOutputStream spare = new FastByteArrayOutputStream();
+
   /** Null while a thread has the buffer. */
   private final AtomicReferenceArray<@Nullable FastByteArrayOutputStream> buffers =
       new AtomicReferenceArray<>(BUFFERS * SPACING);
@@ -80,9 +83,14 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
         Thread.yield();
       }
       boolean empty = taken.length == 0;
-      buffers.setRelease(slot, empty ? taken : new FastByteArrayOutputStream());
+      buffers.setRelease(slot, empty ? taken : spare);
       if (!empty) {
-        write(taken);
+        spare = taken;
+        try {
+          write(taken);
+        } finally {
+          taken.reset();
+        }
       }
     }
   }
