@@ -89,6 +89,9 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   /** The user's last list. Null while the session waits for a whole one that it has asked for. */
   private @Nullable Map<String, Position> listed;
 
+  /** The receipts that it awaits, as long as it has no submitter to count them. */
+  private byte receiptsByMail;
+
   /** By room. It is nearly always empty, and then takes no memory. */
   private Map<String, Change> changes = Map.of();
 
@@ -116,7 +119,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
           self.postpone();
       case Forwarded(var update) -> onUpdate(update);
       case Request.Say say -> say(self, say);
-      case Local.Receipted mail -> submitter(self).onReceipt(mail);
+      case Local.Receipted mail -> onReceipt(mail);
       case Submitter.Look _ -> submitter(self).look();
       // From a user that was cut off. Without a monitor, its next loss would go unnoticed.
       case FromUser.Rooms _, FromUser.Changed _ when user == null -> {}
@@ -347,15 +350,26 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private void say(Context<SessionMessage> self, Request.Say say) throws Exception {
     long tag = say.tag();
-    if (!admitsMember(self, tag, say.room())) {
-      return;
-    }
-    if (!reader.isLive(say.room())) {
-      refuse(tag, Refusal.UNAVAILABLE);
+    if (!isSignedIn() || !Chat.isName(say.room()) || !reader.isLive(say.room())) {
+      if (admitsMember(self, tag, say.room())) {
+        refuse(tag, Refusal.UNAVAILABLE);
+      }
     } else if (isTooLate(say)) {
       refuse(tag, Refusal.OVERLOADED);
-    } else {
+    } else if (submitter != null || Submitter.isNeeded(client, receiptsByMail)) {
       submitter(self).submit(say);
+    } else {
+      receiptsByMail++;
+      Submitter.submitByMail(self, chat, say.by(client.user()), say);
+    }
+  }
+
+  private void onReceipt(Local.Receipted mail) throws Exception {
+    if (submitter != null) {
+      submitter.onReceipt(mail);
+    } else {
+      receiptsByMail--;
+      client.onNotice(Room.answer(mail.tag(), mail.receipt()));
     }
   }
 
@@ -365,7 +379,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private Submitter submitter(Context<SessionMessage> self) {
     if (submitter == null) {
-      submitter = new Submitter(self, chat, client, reader);
+      submitter = new Submitter(self, chat, client, reader, receiptsByMail);
     }
     return submitter;
   }

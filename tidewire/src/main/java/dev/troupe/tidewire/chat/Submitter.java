@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a session's posts on to their rooms, in order, and answers them. It runs inside the
- * session.
+ * session, which makes one only once it {@linkplain #isNeeded is needed}.
  *
  * <p>Posts pile up behind a slow client, in its session or in the client itself. If they all went
  * on when it recovers, the room would refuse everybody's. So they are <i>paced</i> for a while:
@@ -69,12 +69,35 @@ final class Submitter {
   private int unitsInRound;
   private int receiptsByMail;
 
-  Submitter(Context<SessionMessage> self, Chat chat, WatchedClient client, Reader<Post> reader) {
+  Submitter(
+      Context<SessionMessage> self,
+      Chat chat,
+      WatchedClient client,
+      Reader<Post> reader,
+      int receiptsByMail) {
+    this.receiptsByMail = receiptsByMail;
     this.self = self;
     this.chat = chat;
     this.client = client;
     this.reader = reader;
     roundBegan = chat.nanoTime();
+  }
+
+  /** Whether a session's next post may have to be paced, or answered by a callback. */
+  static boolean isNeeded(WatchedClient client, int receiptsByMail) {
+    return client.wasEverSlow() || receiptsByMail >= MOST_RECEIPTS_BY_MAIL;
+  }
+
+  /** The session gets a {@link Session.Local.Receipted}. */
+  static void submitByMail(Context<SessionMessage> self, Chat chat, Post post, Request.Say say) {
+    long tag = say.tag();
+    chat.rooms()
+        .get(say.room())
+        .submit(
+            keyOf(post, say),
+            request(post),
+            self.pid(),
+            it -> new Session.Local.Receipted(tag, it));
   }
 
   void submit(Request.Say say) throws Exception {
@@ -121,13 +144,15 @@ final class Submitter {
 
   /** A room that catches up sends thousands of receipts at once. Callbacks overflow no mailbox. */
   private void submitAtOnce(Request.Say say) {
-    long tag = say.tag();
-    var room = chat.rooms().get(say.room());
+    Post post = say.by(client.user());
     if (receiptsByMail < MOST_RECEIPTS_BY_MAIL) {
       receiptsByMail++;
-      room.submit(keyOf(say), request(say), self.pid(), it -> new Session.Local.Receipted(tag, it));
+      submitByMail(self, chat, post, say);
     } else {
-      self.onComplete(room.submit(keyOf(say), request(say)), receipt -> onReceipt(tag, receipt));
+      long tag = say.tag();
+      self.onComplete(
+          chat.rooms().get(say.room()).submit(keyOf(post, say), request(post)),
+          receipt -> onReceipt(tag, receipt));
     }
   }
 
@@ -192,12 +217,11 @@ final class Submitter {
     return Audience.units(say.by(client.user()));
   }
 
-  private @Nullable Key keyOf(Request.Say say) {
-    return say.key() == null ? null : new Key(client.user(), say.key());
+  private static @Nullable Key keyOf(Post post, Request.Say say) {
+    return say.key() == null ? null : new Key(post.author(), say.key());
   }
 
-  private Function<Ticket, Room.Publish> request(Request.Say say) {
-    Post post = say.by(client.user());
+  private static Function<Ticket, Room.Publish> request(Post post) {
     return ticket -> new Room.Publish(post, ticket);
   }
 
