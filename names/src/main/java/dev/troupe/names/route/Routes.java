@@ -40,7 +40,7 @@ public final class Routes {
   /** Hands the parcel to the cached holder, or leaves it in the name's lobby. */
   void dispatch(String id, Parcel parcel) {
     while (true) {
-      switch (slots.computeIfAbsent(id, _ -> new Lobby(this, id))) {
+      switch (slotOrNewLobby(id)) {
         case Lobby lobby when lobby.getInTurn(() -> lobby.add(parcel)) -> {
           if (lobby.isOutOfReach()) {
             parcel.excuse();
@@ -61,9 +61,16 @@ public final class Routes {
   }
 
   void onOffer(String id) {
-    if (slots.computeIfAbsent(id, _ -> new Lobby(this, id)) instanceof Lobby lobby) {
+    if (slotOrNewLobby(id) instanceof Lobby lobby) {
       lobby.runInTurn(lobby::onOffer);
     }
+  }
+
+  /** The key is interned, so that an application's own table of ids can share its cache lines. */
+  private Slot slotOrNewLobby(String id) {
+    return slots.get(id) instanceof Slot slot
+        ? slot
+        : slots.computeIfAbsent(id.intern(), key -> new Lobby(this, key));
   }
 
   /** A lobby is handing parcels to this binding. */

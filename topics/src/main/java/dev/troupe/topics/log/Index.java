@@ -78,6 +78,9 @@ final class Index {
 
   /** The highest offset that has this key, or 0 if none has. */
   long find(long key) {
+    if (count < capacity) {
+      rows[count * COLUMNS + KEY] = key; // An add is likely, and its cache misses overlap these.
+    }
     int rowPlusOne = count;
     if (byKey != null) {
       rowPlusOne = byKey[cellOf(key, byKey)] & ROW_BITS;
@@ -109,7 +112,7 @@ final class Index {
   private void enter(long key, int row) {
     if (key != NO_KEY && capacity > FEW) {
       if (byKey == null) {
-        byKey = new int[Integer.highestOneBit(capacity * 3)];
+        byKey = new int[cells()];
       }
       byKey[cellOf(key, byKey)] = ((int) key & ~ROW_BITS) | (row + 1);
     }
@@ -121,12 +124,16 @@ final class Index {
 
   /** The cell that has this key, or the empty one where it belongs. */
   private int cellOf(long key, int[] table) {
-    int mask = table.length - 1;
+    int mask = cells() - 1; // The array's length would be a cache miss before that of the cell.
     int cell = (int) (key >>> Integer.SIZE) & mask;
     while (table[cell] != 0 && !holds(table[cell], key)) {
       cell = (cell + 1) & mask;
     }
     return cell;
+  }
+
+  private int cells() {
+    return Integer.highestOneBit(capacity * 3);
   }
 
   private boolean holds(int cell, long key) {

@@ -92,7 +92,7 @@ public final class OwnedTopic implements Resource, Outlet {
     this.durable = durable;
     this.surroundings = surroundings;
     this.ownership = ownership;
-    id = ownership.id();
+    id = ownership.id().intern(); // As its route has it, which a request has just read.
     heldSince = surroundings.clock().now();
     lastUsed = heldSince;
   }
