@@ -30,3 +30,5 @@ See [the runs](../../docs/performance.md).
 - The grace could be short only if it begins within 2 s after a silence is noticed, or just before. That would halve the time in which this can happen, and would not pass the test.
 
 Neither helps a move that itself takes over 0.45 s. No grace can cover a move of any length, since the session must tell within 5 s. The signal is true when it comes, and nothing is lost.
+
+**Fixed** by [forwarders](../signing-in-without-a-name.md). Posts no longer pass through a user, so its move or absence shows only if a change cannot be confirmed for 4 s. The grace is for a crash of the local forwarder, and is 1.5 s again; `Losses` and the cases of `GraceTest` that tested it are gone. `GraceTest#aUserThatStaysAwayForLongerThanAStallAndAMoveInterruptsNobody` takes their place.

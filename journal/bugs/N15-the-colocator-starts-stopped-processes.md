@@ -15,3 +15,5 @@
 **Cost.** One look-up more for each move. Not measured.
 
 **Review.** By reading, nothing was found.
+
+**Since then** [forwarders](../signing-in-without-a-name.md) run beside their sessions, and this code has gone with its test.

@@ -383,7 +383,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [L2](L2-a-user-that-catches-up-overflows-its-sessions.md). A user that catches up overflows the sessions of clients that are not slow
 - [L3](L3-a-recovery-takes-longer-than-ten-seconds.md). A recovery takes longer than the 10 s that the audit allows (*open*)
 - [L4](L4-a-slow-machine-misses-the-heal.md). On a machine that is a third slower, replicas take 5 s to agree after a heal
-- [L5](L5-a-pause-interrupts-moving-users.md). A pause of 1.4 s interrupts the users that are moving (*open*)
+- [L5](L5-a-pause-interrupts-moving-users.md). A pause of 1.4 s interrupts the users that are moving
 - [L6](L6-noise-excuses-every-overflow.md). A little noise makes the audit excuse every overflow and every refused post of a run
 - [L7](L7-the-benchmark-does-not-take-in-a-dead-nodes-clients.md). After a kill the benchmark does not take in the dead node's clients, and its audit blames the system
 - [L8](L8-a-list-of-members-lacks-someone-during-a-long-recovery.md). A list of members lacks someone during a long recovery

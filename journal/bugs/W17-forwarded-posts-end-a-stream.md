@@ -17,3 +17,5 @@ The tester's case passed 2 runs of 2 on three real nodes, with all 180,000 deliv
 **Cost.** A post that is left out comes 0.1 s and a fetch later. If its room's node dies in between, that session gets a gap for it.
 The burst is still felt: with all nodes and clients on 4 cores, the slowest post of a bystander took 2.8 and 3.2 s. With both devices on one node it took 0.5 s, and 2.5 s in the tester's run.
 A user looks at congestion for each post and session. Speed was not measured.
+
+**Since then** [forwarders](../signing-in-without-a-name.md) run beside their sessions, and this code has gone with its test.

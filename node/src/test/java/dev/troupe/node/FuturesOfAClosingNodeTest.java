@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.Factory;
-import dev.troupe.names.Colocator;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
@@ -128,7 +127,6 @@ class FuturesOfAClosingNodeTest {
         node.name("name", String.class),
         kind,
         kind.get("id"),
-        new Colocator<>(node, node.cluster(), kind, _ -> "here?", FOR_EVER, () -> false),
         node.cluster(),
         state,
         state.set("set", String.class),
@@ -207,7 +205,7 @@ class FuturesOfAClosingNodeTest {
 
   private static List<Method> methodsWithFutures() {
     Set<Method> methods = new HashSet<>();
-    Stream.of(Node.class, Colocator.class, Children.class).forEach(type -> explore(type, methods));
+    Stream.of(Node.class, Children.class).forEach(type -> explore(type, methods));
     return methods.stream()
         .filter(method -> CompletableFuture.class.isAssignableFrom(method.getReturnType()))
         .sorted(

@@ -5,6 +5,7 @@ import dev.troupe.topics.Key;
 import dev.troupe.topics.Receipt;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a deployment's own servers can do to the chat, through any node. Thread-safe. */
 public final class Backend {
+  private static final Duration TO_RELIST = Duration.ofSeconds(10);
+  private static final int TRIES_TO_RELIST = 300;
+
   private final Node node;
   private final Chat chat;
   private final Disconnections disconnections;
@@ -76,7 +80,24 @@ public final class Backend {
 
   /** A room's members, as a {@link Request.ListMembers} with the tag 0 would get them. */
   public CompletableFuture<Notice.Members> listMembers(String room) {
-    return chat.members(room).thenApply(found -> Chat.toNotice(0, found));
+    return chat.memberLists().list(room).thenApply(found -> found.toNotice(0));
+  }
+
+  /** See {@link UserMessage.Relist}. It fails only after minutes. */
+  CompletableFuture<Boolean> relist(String user, Set<String> rooms) {
+    return Chat.isName(user)
+        ? relist(user, Set.copyOf(rooms), TRIES_TO_RELIST)
+        : CompletableFuture.completedFuture(true);
+  }
+
+  private CompletableFuture<Boolean> relist(String user, Set<String> rooms, int tries) {
+    CompletableFuture<Boolean> answer =
+        chat.users().get(user).ask(reply -> new UserMessage.Relist(rooms, reply), TO_RELIST);
+    return tries == 1
+        ? answer
+        : answer.exceptionallyComposeAsync(
+            _ -> relist(user, rooms, tries - 1),
+            CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
   }
 
   CompletableFuture<Void> change(String user, String room, Enrolment.Kind kind, Duration patience) {

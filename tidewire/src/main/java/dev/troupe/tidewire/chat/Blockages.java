@@ -1,6 +1,5 @@
 package dev.troupe.tidewire.chat;
 
-import dev.troupe.cluster.Factory;
 import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -12,16 +11,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Tells a session that its client holds up from one that a busy node leaves waiting. Neither can
- * answer its user, so another process of its node looks whether it stays inside calls of its
- * client. Thread-safe.
+ * answer its forwarder, so another process looks whether it stays inside calls of its client.
+ * Thread-safe.
  */
 final class Blockages {
-  /** The user is sent {@link UserMessage.Blocked} if the session's client holds it up. */
-  record Inquiry(Pid<SessionMessage> session, Pid<UserMessage> user) {}
+  /** The forwarder is sent {@link ForwarderMessage.Blocked} if the session's client holds it up. */
+  private record Inquiry(Pid<SessionMessage> session, Pid<ForwarderMessage> forwarder) {}
 
-  private static final Factory<Inquiry, Boolean> LOOK =
-      new Factory<>("chat/blockage", Inquiry.class, Boolean.class);
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final int FIRST_SWEEP = 1024;
 
   /** They span a second. One stall of the whole node can mislead only one of them. */
@@ -41,10 +37,6 @@ final class Blockages {
     this.node = node;
   }
 
-  void serve() {
-    node.cluster().define(LOOK, inquiry -> new Look(this, inquiry));
-  }
-
   /** A session that is killed cannot remove itself, so the dead are swept out now and then. */
   void add(Pid<SessionMessage> session, AtomicInteger edges) {
     edgesOf.put(session, edges);
@@ -59,10 +51,8 @@ final class Blockages {
     edgesOf.remove(session);
   }
 
-  /** The question may be lost, so ask again for as long as the session is behind. */
-  void inquire(Pid<SessionMessage> session, Pid<UserMessage> user) {
-    var _ =
-        node.cluster().launch(session.node().name(), LOOK, new Inquiry(session, user), PATIENCE);
+  void inquire(Pid<SessionMessage> session, Pid<ForwarderMessage> forwarder) {
+    node.spawn(new Look(this, new Inquiry(session, forwarder)));
   }
 
   /** A quick client that is catching up is nearly always in a call too, but it gets on. */
@@ -91,7 +81,7 @@ final class Blockages {
       } else if (++looks < LOOKS) {
         self.sendAfter(BETWEEN_LOOKS, true);
       } else {
-        inquiry.user().send(new UserMessage.Blocked(inquiry.session()));
+        inquiry.forwarder().send(new ForwarderMessage.Blocked(inquiry.session()));
         self.stop();
       }
     }

@@ -26,24 +26,34 @@ import org.jspecify.annotations.Nullable;
 final class Change {
   static final Duration ANSWER_WITHIN = Duration.ofSeconds(3);
 
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(20);
+
   /** The session's timer for its change of this room. */
   record Expired(String room) implements SessionMessage {}
 
+  /** The session's timer for asking the user again. */
+  record Retry(String room) implements SessionMessage {}
+
   private enum Stage {
-    /** A join waits for permission, and then for the room's head and {@link Chat#keepUser}. */
+    /** A join waits for permission, and then for the room's head and its user. */
     PREPARING,
     SAVING,
-    /** It is on disk, and the session has yet to see it. */
+    /** It is on disk, and the forwarder may not know. */
+    WRITTEN,
+    /** The session has been sent it, and has yet to see its effect. */
     SAVED,
     ANSWERED
   }
 
   private final Context<SessionMessage> self;
+  private final Chat chat;
+  private final String user;
   private final long tag;
   private final String room;
   private final Reader<Post> reader;
   private final Context.Callback<Answer> onAnswer;
   private final Timer deadline;
+  private @Nullable Timer retry;
   private Stage stage = Stage.PREPARING;
 
   /** Whether a user has ended with it. A successor's refusal then does not mean "no effect". */
@@ -53,15 +63,19 @@ final class Change {
   private @Nullable Position head;
 
   /** Null while the session is looking for it. */
-  private @Nullable Pid<UserMessage> user;
+  private @Nullable Pid<ForwarderMessage> forwarder;
 
   Change(
       Context<SessionMessage> self,
+      Chat chat,
+      String user,
       long tag,
       String room,
       Reader<Post> reader,
       Context.Callback<Answer> onAnswer) {
     this.self = self;
+    this.chat = chat;
+    this.user = user;
     this.tag = tag;
     this.room = room;
     this.reader = reader;
@@ -69,14 +83,17 @@ final class Change {
     deadline = self.sendAfter(ANSWER_WITHIN, new Expired(room));
   }
 
-  void join(Chat chat, String name) {
+  void join() {
     Context.Callback<Throwable> unavailable = _ -> answer(new Refused(tag, Refusal.UNAVAILABLE));
     self.onComplete(
-        Verdicts.of(() -> chat.hooks().mayJoin(name, room)),
+        Verdicts.of(() -> chat.hooks().mayJoin(user, room)),
         allowed -> {
           if (allowed) {
             var ready =
-                chat.rooms().get(room).head().thenCombine(chat.keepUser(name), (at, _) -> at);
+                chat.rooms()
+                    .get(room)
+                    .head()
+                    .thenCombine(chat.users().get(user).reach(), (at, _) -> at);
             self.onComplete(ready, this::save, unavailable);
           } else {
             answer(new Refused(tag, Refusal.FORBIDDEN));
@@ -89,15 +106,20 @@ final class Change {
     save(null);
   }
 
-  /** A user that has moved or crashed may not have saved it, so its successor is asked too. */
-  void onUser(@Nullable Pid<UserMessage> present) {
-    user = present;
-    if (present != null && stage == Stage.SAVING) {
-      self.<UserMessage, Answer>ask(
+  /** The answer must not overtake what the forwarder has yet to tell, so it goes by way of that. */
+  void onForwarder(@Nullable Pid<ForwarderMessage> present) {
+    forwarder = present;
+    if (present != null && stage == Stage.WRITTEN) {
+      self.<ForwarderMessage, Answer>ask(
           present,
-          reply -> new Propose(new Save(self.pid(), tag, room, head, reply)),
+          reply -> new ForwarderMessage.Confirm(self.pid(), new Done(tag), reply),
           ANSWER_WITHIN,
-          this::onSaved);
+          outcome -> {
+            if (stage == Stage.WRITTEN && outcome instanceof Outcome.Replied) {
+              stage = Stage.SAVED;
+              review();
+            }
+          });
     }
   }
 
@@ -136,7 +158,17 @@ final class Change {
     if (stage == Stage.PREPARING) {
       stage = Stage.SAVING;
       head = joinAt;
-      onUser(user);
+      propose();
+    }
+  }
+
+  void propose() {
+    if (stage == Stage.SAVING) {
+      self.<UserMessage, Answer>ask(
+          chat.users().get(user),
+          reply -> new Propose(new Save(self.pid(), tag, room, head, reply)),
+          ANSWER_WITHIN,
+          this::onSaved);
     }
   }
 
@@ -146,12 +178,15 @@ final class Change {
     }
     switch (outcome) {
       case Outcome.Replied<Answer>(Done _) -> {
-        stage = Stage.SAVED;
-        review();
+        stage = Stage.WRITTEN;
+        onForwarder(forwarder);
       }
       case Outcome.Replied<Answer>(Refused _) when inDoubt -> expire();
       case Outcome.Replied<Answer>(var other) -> answer(other);
-      case Outcome.Failed<Answer> _ -> inDoubt = true;
+      case Outcome.Failed<Answer> _ -> { // Its successor is asked.
+        inDoubt = true;
+        retry = self.sendAfter(BETWEEN_TRIES, new Retry(room));
+      }
     }
   }
 
@@ -159,6 +194,9 @@ final class Change {
     if (stage != Stage.ANSWERED) {
       stage = Stage.ANSWERED;
       deadline.cancel();
+      if (retry != null) {
+        retry.cancel();
+      }
       onAnswer.accept(answer);
     }
   }

@@ -2,7 +2,6 @@ package dev.troupe.tidewire.chat;
 
 import dev.troupe.cluster.view.Horizon;
 import dev.troupe.cluster.view.View;
-import dev.troupe.names.Colocator;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
@@ -29,19 +28,18 @@ import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.History;
 import dev.troupe.topics.Position;
-import dev.troupe.topics.Subscribers;
 import dev.troupe.topics.Topics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The chat service on one node. Users and rooms run once in the whole cluster and outlive their
- * nodes; a session runs where its client is, and its user follows it there in time.
+ * The chat service on one node. A room runs once in the whole cluster and outlives its node, and so
+ * does a user while it joins or leaves. A session runs where its client is, beside its user's
+ * forwarder.
  */
 public final class Chat {
   /** The messages that cross nodes, for the node to register. */
@@ -75,13 +73,10 @@ public final class Chat {
   /** About as fast as other nodes can sign clients in, beside their other work. */
   private static final Duration BETWEEN_DISMISSALS = Duration.ofMillis(1);
 
-  /** Long enough for a recovery to end, and for a client that only looks in to leave. */
-  public static final Duration BEFORE_A_MOVE = Duration.ofSeconds(15);
-
   private static final Duration TO_ENROLL = Duration.ofMinutes(1);
   private static final int MAX_SESSIONS = 5_000_000;
-  private static final String USER = "user";
-  private static final String ROOMS_OF = "rooms/";
+  static final String USER = "user";
+  static final String ROOMS_OF = "rooms/";
 
   /** A client that cannot keep up loses its session, instead of filling the node's memory. */
   private static final SpawnOptions SESSION =
@@ -98,15 +93,16 @@ public final class Chat {
   private final Hooks hooks;
   private final AdmissionControl admission;
   private final WatchBudget watchBudget = new WatchBudget();
-  private final Exemptions exemptions = new Exemptions();
-  private final Losses losses;
+
   private final Blockages blockages;
-  private final Predicate<NodeId> congestion;
+
   private final EntityTopics<Room.Publish, Post> rooms;
   private final Topics<Signals.Signal> signals;
   private final Backend backend;
   private final KeepAlive<UserMessage> users;
-  private final Colocator<UserMessage> colocator;
+  private final Forwarders forwarders;
+  private final Announcements announcements;
+  private final MemberLists memberLists;
   private final DynamicSupervisor<Client, SessionMessage> sessions;
   private volatile boolean isDraining;
 
@@ -117,28 +113,20 @@ public final class Chat {
 
   /** The same, with hooks. */
   public Chat(Node node, RestartLimit limit, Hooks hooks) {
-    this(node, limit, hooks, BEFORE_A_MOVE);
-  }
-
-  /** The same, with a user following its sessions once there has been calm for so long. */
-  public Chat(Node node, RestartLimit limit, Hooks hooks, Duration beforeAMove) {
-    this(node, limit, hooks, beforeAMove, Duration.ZERO);
+    this(node, limit, Duration.ZERO, hooks);
   }
 
   /**
    * The same, with each post on disk before it is accepted, and kept there for {@code keepPosts}.
    * With zero, as by the other constructors, posts are only in memory. All nodes must choose alike.
    */
-  public Chat(
-      Node node, RestartLimit limit, Hooks hooks, Duration beforeAMove, Duration keepPosts) {
+  public Chat(Node node, RestartLimit limit, Duration keepPosts, Hooks hooks) {
     this.node = node;
     this.hooks = hooks;
     admission = node.admission();
-    losses = new Losses(node);
-    losses.watch();
+
     blockages = new Blockages(node);
-    blockages.serve();
-    congestion = node.cluster()::isCongested;
+
     KeepAliveOptions options =
         KeepAliveOptions.DEFAULT
             .withPlacement(Placement.NEAR_CALLER)
@@ -148,27 +136,20 @@ public final class Chat {
     rooms = Room.declare(node, hooks, options, keepPosts);
     signals = node.topics("signals", Signals.Signal.class);
     backend = new Backend(node, this);
-    // A user belongs with its sessions, so a new node gets users as it gets clients.
+    memberLists = new MemberLists(this);
+    forwarders = new Forwarders(node, this, limit);
+    announcements = new Announcements(node.cluster(), forwarders);
     users =
         node.keepWithNotes(
             USER,
             Notebook.Notes.class,
             Notebook.Notes.NONE,
             notes -> new User(this, notes),
-            options
-                .withoutRebalancing()
-                .withRevival()
-                .withOwner(Revival.owner(node, this, limit.period())));
-    colocator =
-        new Colocator<>(
-            node,
-            node.cluster(),
-            users,
-            UserMessage.BelongsHere::new,
-            beforeAMove,
-            admission::isShedding);
+            options.withoutRebalancing().withRevival());
+    announcements.serve();
+    forwarders.watchNodes();
     sessions = node.supervise(sessionSupervisor(limit));
-    node.cluster().onOverdue(this::onOverdue);
+    node.spawn(new Backfill(this));
     node.onDrain(this::drain, () -> isDraining = false);
   }
 
@@ -218,10 +199,6 @@ public final class Chat {
     return sessions.dismiss(new Session.Local.Dismiss(), BETWEEN_DISMISSALS, TO_DISMISS_ALL);
   }
 
-  private void onOverdue(NodeId peer) {
-    var _ = sessions.pids().thenAccept(all -> node.sendAll(all, new Session.Local.Overdue(peer)));
-  }
-
   /** The process of a room, for placing or inspecting it. */
   public Kept<?> room(String name) {
     return rooms.entities().get(name);
@@ -241,23 +218,27 @@ public final class Chat {
     return rooms.get(room).history(before, count, joinedAt);
   }
 
-  /** The process of a user, for placing or inspecting it. */
+  /** The process that passes posts to a user's sessions on this node, for inspecting it. */
+  public Optional<Pid<?>> forwarder(String user) {
+    return forwarders.find(user).map(pid -> pid);
+  }
+
+  /** The process that writes a user's joins and leaves, for inspecting it. It stops when idle. */
   public Kept<?> user(String name) {
     return users.get(name);
   }
 
   /**
    * The rooms that a user is a member of, each with its position when the user joined. The user
-   * follows whatever is written here.
+   * follows whatever is written here, and the lists of members do a moment later.
    */
   public SharedMap<String, SharedSet<Position>, Set<Position>> roomsOf(String user) {
-    return state().map(ROOMS_OF + user, String.class, Joins.KIND);
+    return OthersWrites.roomsOf(this, user);
   }
 
   /**
    * Imports a membership without asking the hooks. A new member may read all that the room retains.
-   * One who has joined before keeps that start, and may do so if the join was unconfirmed. This
-   * starts the user, here unless it is running.
+   * One who has joined before keeps that start, and may do so if the join was unconfirmed.
    *
    * @return completes once the user is listed as a member. It fails if the user has too many rooms,
    *     or after a minute, in which case it may take effect all the same
@@ -273,11 +254,21 @@ public final class Chat {
   }
 
   /**
-   * Stores a membership in one write, to fill a cluster that has no clients yet. It checks nothing.
-   * Start every such {@linkplain #user user} before the first client comes.
+   * Stores a membership without its user, to fill a cluster that has no clients yet. It checks
+   * nothing.
    */
   public Write preload(String user, String room) {
-    return roomsOf(user).at(room).add(Joins.LONG_AGO);
+    return new JointWrite(
+        List.of(storedRoomsOf(user).at(room).add(Joins.LONG_AGO), memberLists.of(room).add(user)),
+        () -> {});
+  }
+
+  /**
+   * Completes once lists of members can be complete. That takes a moment in a new cluster, and a
+   * pass over all users on data folders from before those lists were stored.
+   */
+  public CompletableFuture<Void> whenMembersAreListed() {
+    return memberLists.backfilled().copy();
   }
 
   /** The sessions that a user has. */
@@ -285,9 +276,9 @@ public final class Chat {
     return state().presence("online/" + user, Boolean.class);
   }
 
-  /** How many users and rooms run on this node. */
+  /** How many users' forwarders and rooms run on this node. */
   public int usersAndRooms() {
-    return users.localCount() + rooms.entities().localCount();
+    return forwarders.count() + rooms.entities().localCount();
   }
 
   /** Whether {@code text} may name a user or a room. */
@@ -305,20 +296,18 @@ public final class Chat {
     return state().set(ROOMS_OF + user, String.class);
   }
 
-  /** The members whose users have a feed of the room. */
-  CompletableFuture<Subscribers> members(String room) {
-    return rooms.get(room).subscribers(MAX_LISTED);
+  SharedMap<String, SharedSet<Position>, Set<Position>> storedRoomsOf(String user) {
+    return state().map(ROOMS_OF + user, String.class, Joins.KIND);
   }
 
-  /** Thousands of requests may share one list, so a session makes its copy only to pass it on. */
-  static Notice.Members toNotice(long tag, Subscribers members) {
-    var names = members.names().stream().map(name -> name.substring(USER.length() + 1));
-    return new Notice.Members(tag, names.distinct().toList(), members.total(), members.complete());
+  CompletableFuture<Boolean> hasNoNotes(String user) {
+    return node.hasNoNotes(USER, user);
   }
 
-  /** Tells whether the way to a node is congested. All users share the one object. */
-  Predicate<NodeId> congestion() {
-    return congestion;
+  /** Whether no node in reach has an earlier name. */
+  boolean isFirstNode() {
+    return node.cluster().reachable().stream()
+        .allMatch(it -> it.name().compareTo(node.id().name()) > 0);
   }
 
   boolean reaches(NodeId other) {
@@ -347,11 +336,6 @@ public final class Chat {
     return node.cluster().view().map(View::number).orElse(0L);
   }
 
-  /** Whether a node has fallen silent, and the news of that may still be on its way to clients. */
-  boolean hasJustLostANode() {
-    return losses.isAnySilenceRecent() && !reachesAllNodes();
-  }
-
   private int nodesInReach() {
     return 1 + node.cluster().reachable().size();
   }
@@ -376,12 +360,16 @@ public final class Chat {
     return watchBudget;
   }
 
-  Exemptions exemptions() {
-    return exemptions;
+  Forwarders forwarders() {
+    return forwarders;
   }
 
-  Colocator<UserMessage> colocator() {
-    return colocator;
+  Announcements announcements() {
+    return announcements;
+  }
+
+  MemberLists memberLists() {
+    return memberLists;
   }
 
   Hooks hooks() {
@@ -398,15 +386,6 @@ public final class Chat {
 
   KeepAlive<UserMessage> users() {
     return users;
-  }
-
-  /**
-   * Completes once the user's start is on disk, and fails while it rests. That must come before any
-   * join of its, since a room's members are listed by their users' feeds.
-   */
-  CompletableFuture<Pid<UserMessage>> keepUser(String name) {
-    Kept<UserMessage> user = users.get(name);
-    return user.reach().thenCompose(found -> user.start(Placement.on(found.node().name())));
   }
 
   private DynamicSupervisorSpec<Client, SessionMessage> sessionSupervisor(RestartLimit limit) {

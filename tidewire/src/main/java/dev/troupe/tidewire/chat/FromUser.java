@@ -1,13 +1,14 @@
 package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What a user sends to its sessions. */
+/** What a user or its forwarder sends to a session. */
 sealed interface FromUser extends SessionMessage {
   /**
    * All the user's rooms, each with its position when the user joined. It comes before any update
@@ -15,12 +16,14 @@ sealed interface FromUser extends SessionMessage {
    */
   record Rooms(Map<String, Position> joinedAt) implements FromUser {}
 
-  /** It stands for the next list, whose digest it has; see {@link RoomList}. */
-  record Changed(Map<String, Position> joinedAt, Set<String> left, long digest)
-      implements FromUser {}
+  /** It stands for the next list; see {@link RoomList}. */
+  record Changed(Map<String, Position> joinedAt, Set<String> left) implements FromUser {}
 
-  /** An update of a room, which the user passes on as it is. */
-  record Forwarded(Update<Post> update) implements FromUser, UserMessage {}
+  /** An update of a room, which the forwarder passes on as it is. */
+  record Forwarded(Update<Post> update) implements FromUser, ForwarderMessage {}
+
+  /** The user's rooms may change unheard. Nothing is forwarded until the next {@link Rooms}. */
+  record Interrupted(Reason reason) implements FromUser {}
 
   /**
    * Asks whether the session still waits for this {@link UserMessage.Save} to be made.

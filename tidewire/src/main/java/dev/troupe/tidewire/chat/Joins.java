@@ -31,6 +31,14 @@ final class Joins {
     return Map.copyOf(first);
   }
 
+  /** The same for a list that may have come from another node. */
+  static Map<String, Position> shared(Map<String, Position> rooms) {
+    var shared = new HashMap<String, Position>();
+    rooms.forEach(
+        (room, start) -> shared.put(room.intern(), start.equals(LONG_AGO) ? LONG_AGO : start));
+    return Map.copyOf(shared);
+  }
+
   static Position first(Set<Position> all) {
     return all.contains(LONG_AGO) ? LONG_AGO : Collections.min(all, IN_TIME);
   }

@@ -14,10 +14,10 @@ import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.UserMessage.Save;
-import dev.troupe.tidewire.chat.UserMessage.Stored;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -26,6 +26,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,8 +58,6 @@ final class Memberships {
   interface Listener {
     /** Acts on what is believed now. */
     void follow(Context<UserMessage> self);
-
-    void onSaved(Context<UserMessage> self, Save save, Answer answer);
   }
 
   /** The user's timer for comparing a room with its homes. */
@@ -66,6 +65,9 @@ final class Memberships {
 
   /** The user's timer for the replica's first word. */
   record NoWord() implements User.Local {}
+
+  /** The user's timer for reading a home again. */
+  record Load() implements User.Local {}
 
   private record Unheard(Subscription subscription, Timer timer) {}
 
@@ -84,6 +86,9 @@ final class Memberships {
     /** Whether a session reads it, although this run has never believed it. */
     boolean isMissed;
 
+    /** Who waits for its homes to be read, and for its list of members to say the same. */
+    @Nullable CompletableFuture<Boolean> relisted;
+
     @Nullable Timer nextReview;
     boolean isUnderReview;
     int reviews;
@@ -92,13 +97,14 @@ final class Memberships {
 
   private final Chat chat;
   private final Notebook notes;
+  private final Listing listing;
   private final Listener listener;
   private final SharedMap<String, SharedSet<Position>, Set<Position>> joins;
 
   /** The rooms as the replica has them. */
   private Map<String, Position> heard = Map.of();
 
-  /** Null before the replica's first word. */
+  /** Null until a home has been read. */
   private @Nullable Map<String, Position> believed;
 
   /** Null from the replica's first word on. */
@@ -107,17 +113,16 @@ final class Memberships {
   /** It is nearly always empty, and then takes no memory. */
   private Map<String, Unsettled> unsettled = Map.of();
 
-  Memberships(Chat chat, String user, Notebook notes, Listener listener) {
+  Memberships(Chat chat, Notebook notes, Listing listing, Listener listener) {
     this.chat = chat;
     this.notes = notes;
     this.listener = listener;
-    joins = chat.roomsOf(user);
+    this.listing = listing;
+    joins = chat.storedRoomsOf(notes.user());
   }
 
   void subscribe(Context<UserMessage> self) {
-    Subscription subscription =
-        joins.subscribe(
-            self.pid(), news -> new Stored(Joins.firstByRoom(news.updated()), news.removed()));
+    Subscription subscription = joins.subscribe(self.pid(), Stored::of);
     unheard = new Unheard(subscription, self.sendAfter(FOR_THE_FIRST_WORD, new NoWord()));
   }
 
@@ -141,6 +146,10 @@ final class Memberships {
 
   boolean hasBeliefs() {
     return believed != null;
+  }
+
+  boolean isSettled() {
+    return believed != null && unsettled.isEmpty();
   }
 
   /** Each room with its position at the join. It is the same object for as long as it holds. */
@@ -167,22 +176,46 @@ final class Memberships {
         .noneMatch(room -> unsettled.get(room) instanceof Unsettled it && it.isMissed);
   }
 
+  /** See {@link UserMessage.Relist}. {@code then} runs only if all goes well, and on any thread. */
+  void relist(Context<UserMessage> self, Set<String> rooms, Runnable then) {
+    var all = new ArrayList<CompletableFuture<Boolean>>();
+    for (String name : rooms.isEmpty() ? believed().keySet() : rooms) {
+      Unsettled room = unsettled(name);
+      room.relisted = room.relisted == null ? new CompletableFuture<>() : room.relisted;
+      room.changes++; // A read that is under way may be too old.
+      all.add(room.relisted);
+      reviewIn(self, name, Duration.ZERO);
+    }
+    var _ = CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new)).thenRun(then);
+  }
+
   void onStored(Context<UserMessage> self, Stored news) {
-    var rooms = new HashMap<>(heard);
-    rooms.keySet().removeAll(news.left());
-    rooms.putAll(news.joinedAt());
-    heard = Map.copyOf(rooms);
-    if (believed == null) {
-      Objects.requireNonNull(unheard).timer().cancel();
+    heard = news.applyTo(heard);
+    if (unheard != null) {
+      unheard.timer().cancel();
       unheard = null;
-      believed = heard;
-      notes.all().forEach((room, note) -> believe(room, note.start()));
-      notes.all().keySet().forEach(room -> reviewIn(self, room, Duration.ZERO));
-    } else {
+      load(self);
+    } else if (believed != null) {
       news.left().forEach(room -> onHeard(self, room));
       news.joinedAt().keySet().forEach(room -> onHeard(self, room));
+      listener.follow(self);
     }
-    listener.follow(self);
+  }
+
+  /** The first word may be from this node's copy for a forwarder, and so older than this run. */
+  void load(Context<UserMessage> self) {
+    self.onComplete(
+        joins.read(),
+        stored -> {
+          believed = Joins.firstByRoom(stored);
+          notes.all().forEach((room, note) -> believe(room, note.start()));
+          notes.all().keySet().forEach(room -> reviewIn(self, room, Duration.ZERO));
+          Stream.concat(believed().keySet().stream(), heard.keySet().stream())
+              .filter(this::differs)
+              .forEach(room -> reviewIn(self, room, Duration.ZERO));
+          listener.follow(self);
+        },
+        _ -> self.sendAfter(WHILE_IN_DOUBT, new Load()));
   }
 
   private void onHeard(Context<UserMessage> self, String room) {
@@ -272,7 +305,7 @@ final class Memberships {
             end(self, save, new Notice.Unconfirmed(save.tag(), Reason.TIMEOUT));
           }
         };
-    edit(self, room, note, () -> self.onComplete(write(room, note), onWritten));
+    edit(self, room, note, () -> self.onComplete(write(self, room, note), onWritten));
   }
 
   private void end(Context<UserMessage> self, Save save, Answer answer) {
@@ -281,7 +314,7 @@ final class Memberships {
       believe(save.room(), note.start());
     }
     listener.follow(self);
-    listener.onSaved(self, save, answer);
+    save.reply().send(answer);
     takeNext(self, save.room());
   }
 
@@ -295,9 +328,26 @@ final class Memberships {
     notes.put(self, name, note, then);
   }
 
-  private CompletableFuture<WriteOutcome> write(String room, Note note) {
+  /** It is acknowledged once the room's list of members has it too. */
+  private CompletableFuture<WriteOutcome> write(Context<UserMessage> self, String room, Note note) {
     Position start = note.start();
-    return (start == null ? joins.remove(room) : joins.at(room).add(start)).outcome();
+    var both = new CompletableFuture<WriteOutcome>();
+    self.onComplete(
+        (start == null ? joins.remove(room) : joins.at(room).add(start)).outcome(),
+        first -> {
+          if (first instanceof WriteOutcome.Acknowledged) {
+            self.onComplete(
+                listing.write(self, room, start != null),
+                second ->
+                    both.complete(
+                        second instanceof WriteOutcome.Refused(var _, var detail)
+                            ? new WriteOutcome.Unknown(detail)
+                            : second));
+          } else {
+            both.complete(first);
+          }
+        });
+    return both;
   }
 
   /** Writes a note that is unwritten, or else reads the homes. */
@@ -308,7 +358,10 @@ final class Memberships {
       return;
     }
     Note note = notes.saved(name);
-    if (note == null && !differs(name) && (!room.isMissed || believed().containsKey(name))) {
+    if (note == null
+        && room.relisted == null
+        && !differs(name)
+        && (!room.isMissed || believed().containsKey(name))) {
       unsettled.remove(name);
       unsettled = unsettled.isEmpty() ? Map.of() : unsettled;
       listener.follow(self);
@@ -318,7 +371,7 @@ final class Memberships {
     int changes = room.changes;
     CompletableFuture<Runnable> result =
         note != null && note.isUnwritten()
-            ? write(name, note)
+            ? write(self, name, note)
                 .thenApply(outcome -> () -> onWrittenAgain(self, name, note, outcome))
             : joins.at(name).readAgreed().thenApply(agreed -> () -> onRead(self, name, agreed));
     self.onComplete(
@@ -361,6 +414,8 @@ final class Memberships {
         ? notes.all().size() < MOST_NOTES_WITH_OTHERS
         : !note.says(stored) && isOverruled(unsettled(name), note)) {
       settle(self, name, new Note(stored, false, chat.viewNumber()), stored);
+    } else if (note != null && note.says(stored) && unsettled(name).relisted != null) {
+      list(self, name, stored != null);
     }
   }
 
@@ -383,7 +438,13 @@ final class Memberships {
       Context<UserMessage> self, String room, @Nullable Note note, @Nullable Position start) {
     Runnable then =
         () -> {
-          unsettled(room).isMissed = false;
+          Unsettled state = unsettled(room);
+          if (state.isMissed
+              || state.relisted != null
+              || believed().containsKey(room) == (start == null)) {
+            list(self, room, start != null);
+          }
+          state.isMissed = false;
           believe(room, start);
           listener.follow(self);
           takeNext(self, room);
@@ -393,6 +454,19 @@ final class Memberships {
     } else {
       edit(self, room, note, then);
     }
+  }
+
+  /** Brings the room's list of members into line with what another writer has stored. */
+  private void list(Context<UserMessage> self, String name, boolean isMember) {
+    CompletableFuture<Boolean> relisted = unsettled(name).relisted;
+    unsettled(name).relisted = null;
+    self.onComplete(
+        listing.write(self, name, isMember),
+        outcome -> {
+          if (relisted != null && outcome instanceof WriteOutcome.Acknowledged) {
+            relisted.complete(true);
+          }
+        });
   }
 
   /** A room has at most one review, due or under way. Whatever keeps it busy ends with this. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +44,8 @@ final class Notebook {
   /** Has the edits saved. */
   record Flush() implements User.Local {}
 
-  private record Draft(Map<String, Note> byRoom, List<Runnable> whenSaved) {}
+  private record Draft(
+      Map<String, Note> byRoom, List<Runnable> whenSaved, CompletableFuture<Boolean> flushed) {}
 
   private final Saved<Notes> saved;
   private @Nullable Draft draft;
@@ -69,7 +71,8 @@ final class Notebook {
   /** Null withdraws the room's note. {@code then} runs once that is saved. */
   void put(Context<UserMessage> self, String room, @Nullable Note note, Runnable then) {
     if (draft == null) {
-      draft = new Draft(new HashMap<>(all()), new ArrayList<>());
+      draft = new Draft(new HashMap<>(all()), new ArrayList<>(), new CompletableFuture<>());
+      self.onComplete(draft.flushed(), _ -> {}); // A move waits for a callback, but not for mail.
       self.pid().send(new Flush());
     }
     draft.byRoom().compute(room, (_, _) -> note);
@@ -79,8 +82,17 @@ final class Notebook {
   void flush(Context<UserMessage> self) {
     Draft edits = Objects.requireNonNull(draft);
     draft = null;
+    edits.flushed().complete(true);
     self.onComplete(
-        edits.byRoom().isEmpty() ? saved.clear() : saved.save(new Notes(edits.byRoom())),
-        _ -> edits.whenSaved().forEach(Runnable::run));
+        saved.save(new Notes(edits.byRoom())), _ -> edits.whenSaved().forEach(Runnable::run));
+  }
+
+  /** Only from now on is there no saved state, though the last note may have gone long ago. */
+  void close(Context<UserMessage> self, Runnable then) {
+    if (saved.get() == Notes.NONE) {
+      then.run();
+    } else {
+      self.onComplete(saved.clear(), _ -> then.run());
+    }
   }
 }

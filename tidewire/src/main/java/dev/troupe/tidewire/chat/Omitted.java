@@ -47,7 +47,7 @@ final class Omitted {
       return;
     }
     self.onComplete(
-        WorkClass.RECOVERY.call(chat.roomsOf(client.user())::readAgreed),
+        WorkClass.RECOVERY.call(chat.storedRoomsOf(client.user())::readAgreed),
         agreed -> {
           for (String room : agreed.byAllHomes() ? List.copyOf(rooms) : List.<String>of()) {
             if (!agreed.value().containsKey(room)) {

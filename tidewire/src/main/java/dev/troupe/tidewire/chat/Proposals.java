@@ -8,7 +8,9 @@ import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.UserMessage.Propose;
 import dev.troupe.tidewire.chat.UserMessage.Save;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Puts the joins and leaves of a user's sessions in order. It runs inside the user.
@@ -26,26 +28,34 @@ final class Proposals {
   private final List<Propose> asked = new ArrayList<>();
 
   private final Rivalries rivalries = new Rivalries();
-  private final Audience sessions;
 
-  Proposals(Audience sessions) {
-    this.sessions = sessions;
-  }
+  /**
+   * Those that this run has challenged. For any other, an earlier run may have changed any room.
+   */
+  private final Set<Pid<?>> sessions = new HashSet<>();
 
-  /** The session has been away, or with an earlier run of the user. Any room may have changed. */
-  void onReturned(Pid<SessionMessage> session) {
-    rivalries.addEveryRoom(session);
-  }
+  /** Those whose clients may be far behind. A later run would challenge them anew at each try. */
+  private final Set<Pid<?>> late = new HashSet<>();
 
   void onDown(Pid<?> session) {
+    sessions.remove(session);
+    late.remove(session);
     rivalries.forget(session);
+  }
+
+  boolean isSettled() {
+    return asked.isEmpty() && late.isEmpty();
   }
 
   /** Has the user handle its {@link Save}, or refuses it. */
   void consider(Context<UserMessage> self, Propose proposal) {
     Save save = proposal.save();
-    boolean hasRival =
-        !sessions.all().contains(save.session()) || rivalries.contains(save.session(), save.room());
+    boolean isNew = sessions.add(save.session());
+    if (isNew) {
+      self.monitor(save.session());
+    }
+    late.remove(save.session());
+    boolean hasRival = isNew || rivalries.contains(save.session(), save.room());
     if (hasRival) {
       rivalries.forget(save.session()); // All its changes wait for this one challenge.
     }
@@ -57,12 +67,15 @@ final class Proposals {
         outcome -> {
           boolean wasOvertaken = !asked.remove(proposal);
           if (!(outcome instanceof Outcome.Replied<Boolean>(Boolean isOpen) && isOpen)) {
+            if (sessions.contains(save.session())) {
+              late.add(save.session());
+            }
             save.reply().send(new Refused(save.tag(), Refusal.UNAVAILABLE));
           } else if (wasOvertaken) {
             consider(self, proposal);
           } else {
             asked.removeIf(other -> other.save().undoes(save));
-            sessions.all().stream()
+            sessions.stream()
                 .filter(other -> !other.equals(save.session()))
                 .forEach(other -> rivalries.add(other, save.room()));
             self.continueWith(save);

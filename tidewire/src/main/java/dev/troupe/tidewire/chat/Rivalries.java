@@ -16,7 +16,7 @@ final class Rivalries {
 
   private static final Set<String> EVERY_ROOM = Set.of();
 
-  /** A user with one session that has not been moved needs none, and then it takes no memory. */
+  /** A user with one session needs none, and then it takes no memory. */
   private Map<Pid<?>, Set<String>> bySession = Map.of();
 
   void add(Pid<?> session, String room) {

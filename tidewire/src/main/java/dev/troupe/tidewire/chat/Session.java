@@ -3,7 +3,6 @@ package dev.troupe.tidewire.chat;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
-import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Timer;
@@ -34,40 +33,30 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("NullAway.Init") // The reader needs the pid, which comes with onStart.
 final class Session implements Behavior<SessionMessage>, Context.Callback<Event<Post>> {
   /**
-   * The client hears nothing of a move or a crash of its user that is over in this time, since
-   * nothing is lost. With the 3 s that it takes to notice a cut, it stays within P2's 5 s.
+   * The client hears nothing of a crash of its forwarder that is over in this time, since nothing
+   * is lost. With the 3 s that it takes to notice a room's loss, it stays within P2's 5 s.
    */
   private static final Duration GRACE = Duration.ofMillis(1500);
-
-  /**
-   * A node may stall for as long as the grace, which leaves a move no time for its own work. So the
-   * grace goes on for this long, unless a node has just fallen silent: then a cut may have used up
-   * P2's time. Even a cut that this node cannot see is told within 5 s.
-   */
-  private static final Duration AFTER_A_STALL = Duration.ofMillis(450);
 
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(4), Duration.ofMillis(300));
 
   /** Messages that never leave the node. */
   sealed interface Local extends SessionMessage {
-    record FindUser() implements Local {}
+    record FindForwarder() implements Local {}
 
-    record GraceOver(Reason reason, boolean isExtended) implements Local {}
+    record GraceOver(Reason reason) implements Local {}
 
     record Receipted(long tag, Receipt receipt) implements Local {}
 
     record Dismiss() implements Local {}
-
-    /** See {@link dev.troupe.cluster.Cluster#onOverdue}. */
-    record Overdue(NodeId node) implements Local {}
   }
 
   private enum Stage {
     NEW,
     SIGNED_IN,
-    /** It has lost its user, and the client has not been told. */
-    AWAITING_USER,
+    /** It has lost its forwarder, and the client has not been told. */
+    AWAITING_FORWARDER,
     INTERRUPTED
   }
 
@@ -76,8 +65,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private Reader<Post> reader;
   private LeftRooms left;
   private Stage stage = Stage.NEW;
-  private @Nullable Pid<UserMessage> user;
-  private int failuresToFindUser;
+  private @Nullable Pid<ForwarderMessage> forwarder;
+  private int lostForwarders;
   private @Nullable Submitter submitter;
   private @Nullable Timer grace;
   private @Nullable Watches watches;
@@ -86,7 +75,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private @Nullable Omitted omitted;
   private @Nullable Scrollback scrollback;
 
-  /** The user's last list. Null while the session waits for a whole one that it has asked for. */
+  /** The forwarder's last list. */
   private @Nullable Map<String, Position> listed;
 
   /** The receipts that it awaits, as long as it has no submitter to count them. */
@@ -102,12 +91,12 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   @Override
   public void onStart(Context<SessionMessage> self) {
-    reader = chat.rooms().reader(self.pid(), User.FORWARD);
+    reader = chat.rooms().reader(self.pid(), Forwarder.FORWARD);
     left = LeftRooms.of(client.left());
     chat.blockages().add(self.pid(), client.edges());
     signIn = new SignIn(self, chat, client);
     client.onStart(self.pid());
-    findUser(self);
+    findForwarder(self);
   }
 
   @Override
@@ -121,10 +110,10 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case Request.Say say -> say(self, say);
       case Local.Receipted mail -> onReceipt(mail);
       case Submitter.Look _ -> submitter(self).look();
-      // From a user that was cut off. Without a monitor, its next loss would go unnoticed.
-      case FromUser.Rooms _, FromUser.Changed _ when user == null -> {}
+      case FromUser.Interrupted(var reason) -> interrupt(reason);
       case FromUser.Rooms(var joinedAt) -> onRooms(self, joinedAt);
-      case FromUser.Changed change -> onRoomsChanged(self, change);
+      case FromUser.Changed change ->
+          onRooms(self, RoomList.apply(Objects.requireNonNull(listed), change));
       case FromUser.IsOpen question -> Change.tell(question, changes.get(question.room()), client);
       case FromUser.Saved(var answer, var reply) -> reply.send(answer);
       case FromUser.Mark(var reply) -> reply.send(!client.wasSlowLately(chat.nanoTime()));
@@ -134,6 +123,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
         change(self, tag, room, false);
       }
       case Change.Expired(var room) -> Objects.requireNonNull(changes.get(room)).expire();
+      case Change.Retry(var room) -> Objects.requireNonNull(changes.get(room)).propose();
       case Request.History request -> scrollBack(self, request);
       case Request.ListMembers(long tag, var room) -> listMembers(self, tag, room);
       case Request.Watch(var other) -> watches().add(self, other, client);
@@ -151,20 +141,14 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       }
       case Request.Unlisten(var room) -> unlisten(room);
       case Signals.Heard heard -> signals(self).onHeard(heard);
-      case Local.FindUser _ -> findUser(self);
-      case Local.GraceOver over -> onGraceOver(self, over);
+      case Local.FindForwarder _ -> findForwarder(self);
+      case Local.GraceOver(var reason) -> onGraceOver(reason);
       case SignIn.Look look -> {
         if (signIn != null) {
           signIn.look(self, look);
         }
       }
       case Omitted.Check _ -> Objects.requireNonNull(omitted).check(self);
-      case Local.Overdue(var node) -> {
-        if (user != null && user.node().equals(node)) {
-          interrupt(Reason.TIMEOUT);
-          open(self, user); // If that node is only slow, its answer signs the session in again.
-        }
-      }
       case Attendance _ -> Attendance.store(self, chat, client.user());
       case Local.Dismiss _ -> client.onDismissed();
       case Request.Close _ -> {
@@ -197,16 +181,14 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     }
   }
 
-  /** The user has ended, or is out of reach. */
+  /** The forwarder has ended. */
   @Override
   public void onDown(Context<SessionMessage> self, Down down) throws Exception {
-    setUser(null);
-    if (down.reason() == Reason.NO_CONNECTION || down.reason() == Reason.NAME_LOST) {
-      interrupt(down.reason()); // Noticing a cut has taken 3 of the promised 5 s.
-    } else if (isSignedIn()) {
+    setForwarder(null);
+    if (isSignedIn()) {
       beginGrace(self, down.reason());
     }
-    findUserAgain(self);
+    findForwarderAgain(self);
   }
 
   /** The news of a crash may wait for seconds behind a post whose room is being looked for. */
@@ -221,20 +203,18 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   /** A grace that is running begins anew only if the session had caught up in it. */
   private void beginGrace(Context<SessionMessage> self, Reason reason) {
     boolean hadCaughtUp = reader.awaitForwarder() && stage == Stage.SIGNED_IN;
-    stage = Stage.AWAITING_USER;
+    stage = Stage.AWAITING_FORWARDER;
     if (grace == null || (hadCaughtUp && grace.cancel())) {
-      grace = self.sendAfter(GRACE, new Local.GraceOver(reason, false));
+      grace = self.sendAfter(GRACE, new Local.GraceOver(reason));
     }
   }
 
-  private void onGraceOver(Context<SessionMessage> self, Local.GraceOver over) throws Exception {
+  private void onGraceOver(Reason reason) throws Exception {
     grace = null;
-    if (!over.isExtended() && !chat.hasJustLostANode()) {
-      grace = self.sendAfter(AFTER_A_STALL, new Local.GraceOver(over.reason(), true));
-    } else if (stage == Stage.AWAITING_USER) {
-      interrupt(over.reason());
+    if (stage == Stage.AWAITING_FORWARDER) {
+      interrupt(reason);
     } else {
-      reader.suspendBehind(over.reason(), this);
+      reader.suspendBehind(reason, this);
     }
   }
 
@@ -247,33 +227,26 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     }
   }
 
-  /** The monitor comes first, so the session learns of it if the user stops sending. */
-  private void findUser(Context<SessionMessage> self) {
-    self.onComplete(
-        urgency().call(chat.users().get(client.user())::reach),
-        found -> {
-          self.monitor(found);
-          setUser(found);
-          open(self, found);
-          if (!found.node().equals(self.pid().node())) {
-            chat.colocator().invite(client.user());
-          }
-        },
-        _ -> findUserAgain(self));
+  private void findForwarder(Context<SessionMessage> self) {
+    long since = signIn != null ? signIn.began() : chat.nanoTime();
+    var open = new ForwarderMessage.Open(self.pid(), Set.copyOf(reader.topics()), since);
+    urgency()
+        .run(
+            () -> {
+              Pid<ForwarderMessage> found = chat.forwarders().start(client.user());
+              self.monitor(found);
+              found.send(open);
+              setForwarder(found);
+            });
   }
 
-  private void findUserAgain(Context<SessionMessage> self) {
-    if (failuresToFindUser++ == 0) {
-      findUser(self);
+  private void findForwarderAgain(Context<SessionMessage> self) {
+    if (lostForwarders++ == 0) {
+      findForwarder(self);
     } else {
       self.sendAfter(
-          RETRIES.delay(failuresToFindUser, ThreadLocalRandom.current()), new Local.FindUser());
+          RETRIES.delay(lostForwarders, ThreadLocalRandom.current()), new Local.FindForwarder());
     }
-  }
-
-  private void open(Context<SessionMessage> self, Pid<UserMessage> present) {
-    var open = new UserMessage.Open(self.pid(), Set.copyOf(reader.topics()), stage != Stage.NEW);
-    urgency().run(() -> present.send(open));
   }
 
   /** Sign-ins come in crowds, and give way to posts. But a client that is signed in is waiting. */
@@ -281,29 +254,14 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     return isSignedIn() ? WorkClass.LIVE : WorkClass.RECOVERY;
   }
 
-  private void setUser(@Nullable Pid<UserMessage> present) {
-    user = present;
-    changes.values().forEach(change -> change.onUser(present));
+  private void setForwarder(@Nullable Pid<ForwarderMessage> present) {
+    forwarder = present;
+    changes.values().forEach(change -> change.onForwarder(present));
   }
 
-  private void onRooms(Context<SessionMessage> self, Map<String, Position> all) throws Exception {
-    listed = all;
-    take(self, all);
-  }
-
-  private void onRoomsChanged(Context<SessionMessage> self, FromUser.Changed change)
+  private void onRooms(Context<SessionMessage> self, Map<String, Position> joinedAt)
       throws Exception {
-    if (listed != null) {
-      listed = RoomList.apply(listed, change).orElse(null);
-      if (listed != null) {
-        onRooms(self, listed);
-      } else {
-        open(self, Objects.requireNonNull(user));
-      }
-    }
-  }
-
-  private void take(Context<SessionMessage> self, Map<String, Position> joinedAt) throws Exception {
+    listed = joinedAt;
     Optional<Map<String, Position>> brought = client.positions();
     boolean fromNow = stage == Stage.NEW && brought.isEmpty();
     Map<String, Position> known = brought.orElse(Map.of());
@@ -325,7 +283,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       client.onNotice(new Notice.SignedIn(List.copyOf(joinedAt.keySet())));
     }
     stage = Stage.SIGNED_IN;
-    failuresToFindUser = 0;
+    lostForwarders = 0;
     self.become(this); // Takes up the pages that have come meanwhile.
     for (Change change : List.copyOf(changes.values())) {
       change.review();
@@ -345,7 +303,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   /** As far as the client knows. */
   private boolean isSignedIn() {
-    return stage == Stage.SIGNED_IN || stage == Stage.AWAITING_USER;
+    return stage == Stage.SIGNED_IN || stage == Stage.AWAITING_FORWARDER;
   }
 
   private void say(Context<SessionMessage> self, Request.Say say) throws Exception {
@@ -407,12 +365,13 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     if (changes.containsKey(room)) {
       self.postpone();
     } else if (admits(tag, room)) {
-      var change = new Change(self, tag, room, reader, it -> onChanged(self, room, it));
+      var change =
+          new Change(self, chat, client.user(), tag, room, reader, it -> onChanged(self, room, it));
       changes = changes.isEmpty() ? new HashMap<>() : changes;
       changes.put(room, change);
-      change.onUser(user);
+      change.onForwarder(forwarder);
       if (join) {
-        change.join(chat, client.user());
+        change.join();
       } else {
         change.leave();
       }
@@ -438,8 +397,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
         allowed -> {
           if (allowed) {
             self.onComplete(
-                chat.members(room),
-                found -> client.onNotice(Chat.toNotice(tag, found)),
+                chat.memberLists().list(room),
+                found -> client.onNotice(found.toNotice(tag)),
                 unavailable);
           } else if (isMember) {
             refuse(tag, Refusal.FORBIDDEN);
@@ -466,7 +425,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   /** A join may be stored that has yet to get here. */
   private void refuseAStranger(Context<SessionMessage> self, long tag, String room) {
     self.onComplete(
-        chat.roomsOf(client.user()).at(room).readAgreed(),
+        chat.storedRoomsOf(client.user()).at(room).readAgreed(),
         joins ->
             refuse(
                 tag,

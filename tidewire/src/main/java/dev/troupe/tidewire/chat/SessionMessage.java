@@ -7,6 +7,7 @@ public sealed interface SessionMessage
         Session.Local,
         Watches.Changed,
         Change.Expired,
+        Change.Retry,
         Attendance,
         Omitted.Check,
         SignIn.Look,

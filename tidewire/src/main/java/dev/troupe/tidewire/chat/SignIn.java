@@ -33,6 +33,7 @@ final class SignIn {
 
   private final Chat chat;
   private final Client client;
+  private final long began;
   private Timer timer;
   private boolean isOver;
   private Probe probe = Probe.NONE;
@@ -40,7 +41,12 @@ final class SignIn {
   SignIn(Context<SessionMessage> self, Chat chat, Client client) {
     this.chat = chat;
     this.client = client;
+    began = chat.nanoTime();
     timer = self.sendAfter(FIRST_LOOK, new Look(FIRST_LOOK));
+  }
+
+  long began() {
+    return began;
   }
 
   void look(Context<SessionMessage> self, Look look) {
@@ -63,7 +69,7 @@ final class SignIn {
     return chat.user(client.user())
         .whereIs()
         .thenCombine(
-            chat.roomsOf(client.user()).keys(1),
+            chat.storedRoomsOf(client.user()).keys(1),
             (user, _) -> user.isEmpty() || chat.reaches(user.get().node()));
   }
 

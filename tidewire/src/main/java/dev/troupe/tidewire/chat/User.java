@@ -4,153 +4,142 @@ import dev.troupe.log.Saved;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
-import dev.troupe.process.Outcome;
-import dev.troupe.process.Pid;
-import dev.troupe.tidewire.chat.FromUser.Forwarded;
-import dev.troupe.tidewire.chat.FromUser.Rooms;
-import dev.troupe.tidewire.chat.UserMessage.BelongsHere;
-import dev.troupe.tidewire.chat.UserMessage.Open;
+import dev.troupe.process.Timer;
+import dev.troupe.tidewire.chat.UserMessage.ListRooms;
 import dev.troupe.tidewire.chat.UserMessage.Propose;
+import dev.troupe.tidewire.chat.UserMessage.Relist;
 import dev.troupe.tidewire.chat.UserMessage.Save;
-import dev.troupe.tidewire.chat.UserMessage.Stored;
-import dev.troupe.topics.Feeds;
 import dev.troupe.topics.Position;
-import dev.troupe.topics.Subscription;
-import dev.troupe.topics.Update;
+import java.time.Duration;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a feed of each of a user's rooms, and passes their updates to its sessions. It holds no
- * position, so it may crash or move at any time. Shared state and its notes say which rooms those
- * are.
+ * Puts a user's joins and leaves in order, and writes them. It runs once in the cluster, and only
+ * while there is something to settle. Posts go by the user's {@linkplain Forwarder forwarders}.
  *
- * <p>Invariant: a session can believe every list of rooms that it gets; see {@link Memberships}.
+ * <p>Invariant: its saved state is empty only if all homes have had all its changes for {@link
+ * #LINGER}. That lets a forwarder do without it; see {@link KnownRooms}.
  */
 final class User implements Behavior<UserMessage>, Memberships.Listener {
-  /** One object, so that all of a room's users on a node share each message. */
-  static final Function<Update<Post>, Forwarded> FORWARD = Forwarded::new;
+  /** It stops when it has been settled and idle for so long. */
+  static final Duration LINGER = Duration.ofSeconds(5);
+
+  /** In calm a note has gone by then. */
+  private static final Duration BEFORE_ANNOUNCING = Duration.ofMillis(500);
 
   /** Messages that never leave the node. */
   sealed interface Local extends UserMessage
-      permits Local.Admit,
-          Local.Marked,
-          Local.TellHeads,
+      permits Local.Answer,
+          Local.Look,
+          Local.Announce,
           Memberships.Review,
           Memberships.NoWord,
-          Notebook.Flush {
-    record Admit(Open open) implements Local {}
+          Memberships.Load,
+          Notebook.Flush,
+          Listing.Retry {
+    record Answer(ListRooms question) implements Local {}
 
-    /** What has become of a mark on the line with that number; see {@link Audience}. */
-    record Marked(Pid<SessionMessage> session, int line, Outcome<Boolean> outcome)
-        implements Local {}
+    /** The timer for stopping. */
+    record Look() implements Local {}
 
-    /** See {@link Abridgement}. */
-    record TellHeads() implements Local {}
+    record Announce(Duration waited) implements Local {}
   }
 
   private final Chat chat;
   private final Notebook notes;
+  private final Listing listing;
   private final Memberships memberships;
-  private final Feeds<Post, UserMessage> feeds;
-  private final Proposals proposals;
-  private final Audience sessions;
+  private final Proposals proposals = new Proposals();
 
-  /** Until it knows its rooms, any list of members may lack it. */
-  private @Nullable Subscription expectation;
+  private @Nullable Map<String, Position> lastBelieved;
+  private @Nullable Timer repeat;
+  private boolean hasNews;
+  private long usedAt;
 
   User(Chat chat, Saved<Notebook.Notes> saved) {
     this.chat = chat;
     notes = new Notebook(saved);
-    memberships = new Memberships(chat, saved.id(), notes, this);
-    sessions = new Audience(chat.blockages(), chat.congestion(), chat.exemptions());
-    proposals = new Proposals(sessions);
-    feeds = new Feeds<>(chat.rooms(), FORWARD);
+    listing = new Listing(chat, saved.id());
+    memberships = new Memberships(chat, notes, listing, this);
   }
 
   @Override
   public void onStart(Context<UserMessage> self) {
-    expectation = chat.rooms().expect(self.pid());
     memberships.subscribe(self);
+    usedAt = chat.nanoTime();
+    self.sendAfter(LINGER, new Local.Look());
   }
 
   @Override
   public void onMessage(Context<UserMessage> self, UserMessage message) {
+    usedAt = message instanceof Local.Look ? usedAt : chat.nanoTime();
     switch (message) {
-      case Forwarded update -> sessions.sendAll(self, update);
-      case Open _, Propose _, Save _ when !memberships.hasBeliefs() -> self.postpone();
-      case Open open -> open(self, open);
-      case Local.Admit(var open) when !memberships.accountsFor(open.reading()) -> self.postpone();
-      case Local.Admit(var open) -> admit(self, open);
+      case ListRooms _, Relist _, Propose _, Save _ when !memberships.hasBeliefs() ->
+          self.postpone();
+      case ListRooms question -> {
+        memberships.expect(self, question.reading());
+        self.continueWith(new Local.Answer(question));
+      }
+      case Local.Answer(var question) when !memberships.accountsFor(question.reading()) ->
+          self.postpone();
+      case Local.Answer(var question) ->
+          question.reply().send(new FromUser.Rooms(memberships.believed()));
+      case Relist(var rooms, var reply) -> memberships.relist(self, rooms, () -> reply.send(true));
       case Propose proposal -> proposals.consider(self, proposal);
       case Save save -> memberships.save(self, save);
-      case UserMessage.Blocked(var session) -> sessions.stopPacing(self, session);
-      case Local.Marked answer -> sessions.onAnswer(self, answer);
-      case Local.TellHeads _ -> sessions.tellHeads();
       case Stored news -> memberships.onStored(self, news);
       case Memberships.Review(var room) -> memberships.review(self, room);
       case Memberships.NoWord _ -> memberships.onNoWord(self);
+      case Memberships.Load _ -> memberships.load(self);
       case Notebook.Flush _ -> notes.flush(self);
-      case UserMessage.Follows(var room, var reply) -> tellWhetherItFollows(self, room, reply);
-      case BelongsHere(var reply) ->
-          reply.send(
-              !sessions.all().isEmpty()
-                  && sessions.all().stream().allMatch(each -> each.node().equals(reply.node())));
+      case Listing.Retry _ -> listing.retry(self);
+      case Local.Look _ -> look(self);
+      case Local.Announce(var waited) -> announce(self, waited);
     }
   }
 
   @Override
   public void onDown(Context<UserMessage> self, Down down) {
-    sessions.remove(down.pid());
     proposals.onDown(down.pid());
   }
 
-  private void open(Context<UserMessage> self, Open open) {
-    memberships.expect(self, open.reading());
-    self.continueWith(new Local.Admit(open));
-  }
-
-  private void admit(Context<UserMessage> self, Open open) {
-    Pid<SessionMessage> session = open.session();
-    if (sessions.add(session)) {
-      self.monitor(session);
-      if (open.returns()) {
-        proposals.onReturned(session);
-      }
-    }
-    sessions.send(self, session, new Rooms(feeds.limits()));
-    feeds.repeatHeads();
-  }
-
-  /** The head comes by way of this node's attachment to the room. */
-  private void tellWhetherItFollows(Context<UserMessage> self, String room, Pid<Boolean> reply) {
-    if (feeds.limits().containsKey(room)) {
-      self.onComplete(chat.rooms().get(room).head(), _ -> reply.send(true), _ -> reply.send(false));
-    } else {
-      reply.send(false);
-    }
-  }
-
   @Override
-  public void onSaved(Context<UserMessage> self, Save save, Notice.Answer answer) {
-    sessions.answer(self, save, answer);
+  public void onIdle(Context<UserMessage> self) {
+    notes.close(self, self::stop);
   }
 
   @Override
   public void follow(Context<UserMessage> self) {
-    Map<String, Position> rooms = memberships.believed();
-    if (!rooms.equals(feeds.limits())) {
-      Map<String, Position> before = feeds.limits();
-      feeds.follow(self.pid(), rooms);
-      if (!sessions.all().isEmpty()) {
-        sessions.sendAll(self, RoomList.difference(before, rooms));
+    if (lastBelieved != memberships.believed() && !hasNews) {
+      hasNews = true;
+      if (repeat != null) {
+        repeat.cancel();
       }
+      self.sendAfter(BEFORE_ANNOUNCING, new Local.Announce(BEFORE_ANNOUNCING));
     }
-    if (expectation != null) {
-      expectation.cancel();
-      expectation = null;
-    }
+    lastBelieved = memberships.believed();
     self.become(this); // Takes up what has waited for the first word, or for the end of a doubt.
+  }
+
+  private void look(Context<UserMessage> self) {
+    Duration left = LINGER.minusNanos(chat.nanoTime() - usedAt);
+    self.sendAfter(left.isPositive() ? left : LINGER, new Local.Look());
+    if (!left.isPositive()
+        && memberships.isSettled()
+        && listing.isSettled()
+        && proposals.isSettled()) {
+      self.idleTimeout(Duration.ZERO); // Only a stop in onIdle loses no message.
+    }
+  }
+
+  /** An announcement may be lost with its stream, so it is repeated, ever more seldom. */
+  private void announce(Context<UserMessage> self, Duration waited) {
+    hasNews = false;
+    if (!notes.all().isEmpty()) {
+      chat.announcements().announce(notes.user());
+      Duration wait = waited.multipliedBy(8);
+      repeat = self.sendAfter(wait, new Local.Announce(wait));
+    }
   }
 }

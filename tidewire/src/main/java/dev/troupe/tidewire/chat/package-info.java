@@ -1,13 +1,13 @@
 /**
  * The chat service: one process for each session, user and room. A post travels {@code session ->
- * room -> each member's user -> each of that user's sessions}.
+ * room -> each member's forwarder -> each of that member's sessions}.
  *
  * <p>Invariant: a client gets every post of its rooms once and in order, or a {@link
  * dev.troupe.topics.Event.Gap} before the hole, and none from before its user joined. {@link
- * dev.troupe.topics} sees to that. A room is an entity with a topic, a user forwards feeds, and a
- * session is a reader, which holds the positions and fetches what it has missed.
+ * dev.troupe.topics} sees to that. A room is an entity with a topic, a forwarder passes feeds on,
+ * and a session is a reader, which holds the positions and fetches what it has missed.
  *
- * <p>Start at {@link dev.troupe.tidewire.chat.Chat}; then read {@code Room}, {@code User} and
- * {@code Session}.
+ * <p>Start at {@link dev.troupe.tidewire.chat.Chat}; then read {@code Room}, {@code Forwarder} and
+ * {@code Session}. {@code User} writes joins and leaves.
  */
 package dev.troupe.tidewire.chat;

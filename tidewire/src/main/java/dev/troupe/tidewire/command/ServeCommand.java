@@ -90,7 +90,7 @@ final class ServeCommand implements Callable<Integer> {
             tokens.tokens(),
             socket(listen),
             Limits.DEFAULT.withFramesPerSecond(framesPerSecond),
-            node -> withApi(new Chat(node, Server.RESTARTS, hooks, Chat.BEFORE_A_MOVE, keepPosts)));
+            node -> withApi(new Chat(node, Server.RESTARTS, keepPosts, hooks)));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> closeGatewayLast(server)));
     CompletableFuture<Integer> status =
         server.node().whenStopped().handle((_, failure) -> failure == null ? 0 : NODE_FAILED);

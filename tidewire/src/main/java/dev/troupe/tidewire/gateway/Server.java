@@ -22,7 +22,7 @@ public record Server(Node node, Chat chat, Gateway gateway) implements AutoClose
         tokens,
         address,
         limits,
-        node -> new Chat(node, RESTARTS, Hooks.none(), Chat.BEFORE_A_MOVE, Chat.KEEP_POSTS));
+        node -> new Chat(node, RESTARTS, Chat.KEEP_POSTS, Hooks.none()));
   }
 
   /** The same, around a chat service that the caller makes. */

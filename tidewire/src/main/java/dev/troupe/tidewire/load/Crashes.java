@@ -5,6 +5,7 @@ import dev.troupe.process.Recipient;
 import dev.troupe.tidewire.workload.Event;
 import dev.troupe.tidewire.workload.Workload;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes random processes throw, by sending them a message of the wrong type. The service needs no
@@ -26,14 +27,16 @@ record Crashes(Crowd crowd, Event.Role role, RandomGenerator random) {
       poison(
           switch (role) {
             case SESSION -> any.session();
-            case USER -> stage.chat().user(any.user());
+            case USER -> stage.chat().forwarder(any.user()).orElse(null);
             case ROOM -> stage.chat().room(Ids.room(room + stage.world().home(any.userNumber())));
           });
     }
   }
 
   @SuppressWarnings("unchecked") // That is the point.
-  private static void poison(Recipient<?> victim) {
-    ((Recipient<Object>) victim).offer(new Poison());
+  private static void poison(@Nullable Recipient<?> victim) {
+    if (victim != null) {
+      ((Recipient<Object>) victim).offer(new Poison());
+    }
   }
 }

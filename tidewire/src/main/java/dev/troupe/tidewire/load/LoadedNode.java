@@ -58,9 +58,8 @@ public final class LoadedNode {
         new Chat(
             node,
             new RestartLimit(limit.max(), duration(limit.within())),
-            Hooks.none(),
-            Chat.BEFORE_A_MOVE,
-            workload.hasDurablePosts() ? Chat.KEEP_POSTS : Duration.ZERO);
+            workload.hasDurablePosts() ? Chat.KEEP_POSTS : Duration.ZERO,
+            Hooks.none());
     Witness witness =
         new Witness(world, plan.index(), !plan.oneClock(), clock::micros, files.ledger());
     // On separate machines each node has its own, so that merging their folders overwrites nothing.

@@ -19,15 +19,15 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
 
   private static final int LULL = 20_000;
 
-  /** Returns when the memberships are saved, and this node's rooms and users run. */
+  /** Returns when the memberships are saved, and this node's rooms run. */
   void buildWorld() throws InterruptedException {
+    await(stage, "lists of members", stage.chat().whenMembersAreListed()::isDone);
     barrier.pass("joined");
     saveMemberships();
     barrier.pass("memberships");
     startRooms();
     // A room that a user asks for first would start beside that user.
     barrier.pass("rooms");
-    startUsers();
   }
 
   /** Returns when every session here is live in all its rooms. */
@@ -78,15 +78,6 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
     }
     window.finish();
     LOG.info("Rooms are running");
-  }
-
-  private void startUsers() throws InterruptedException {
-    Window window = new Window("Starting users");
-    for (int user : traffic.residents().users()) {
-      window.run(() -> stage.chat().user(Ids.user(user)).start(Placement.NEAR_CALLER));
-    }
-    window.finish();
-    LOG.info("Users are running");
   }
 
   static void await(Stage stage, String what, BooleanSupplier condition)

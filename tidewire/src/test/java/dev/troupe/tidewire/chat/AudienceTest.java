@@ -42,25 +42,24 @@ class AudienceTest {
     var ofQuick = new ConcurrentLinkedQueue<SessionMessage>();
     var ofMute = new ConcurrentLinkedQueue<SessionMessage>();
     var blockages = new Blockages(node);
-    blockages.serve();
+
     Pid<SessionMessage> mute = session(ofMute, false);
     blockages.add(mute, new AtomicInteger(1));
-    var audience = new Audience(blockages, node.cluster()::isCongested, new Exemptions());
+    var audience = new Audience(blockages);
     audience.add(session(ofQuick, true));
     audience.add(mute);
-    Pid<UserMessage> user =
+    Pid<ForwarderMessage> user =
         node.spawn(
             (self, request) -> {
-              if (request instanceof UserMessage.Blocked(var session)) {
-                audience.stopPacing(self, session);
-              } else if (request instanceof User.Local.Marked answer) {
-                audience.onAnswer(self, answer);
+              if (request instanceof ForwarderMessage.Blocked(var session)) {
+                audience.stopPacing(session);
+
               } else {
                 messages.forEach(message -> audience.sendAll(self, message));
               }
             });
 
-    user.send(new Notebook.Flush());
+    user.send(new ForwarderMessage.Retire());
 
     await().atMost(PATIENCE).until(() -> ofQuick.size() + ofMute.size() >= 2 * messages.size());
     assertThat(List.copyOf(ofQuick)).isEqualTo(messages);
@@ -73,18 +72,18 @@ class AudienceTest {
     var got = new ConcurrentLinkedQueue<SessionMessage>();
     var end = new Request.Close();
     Pid<SessionMessage> mute = session(got, false);
-    var audience = new Audience(new Blockages(node), _ -> false, new Exemptions());
+    var audience = new Audience(new Blockages(node));
     audience.add(mute);
-    Pid<UserMessage> user =
+    Pid<ForwarderMessage> user =
         node.spawn(
             (self, _) -> {
               messages.subList(0, 2000).forEach(message -> audience.sendAll(self, message));
-              audience.stopPacing(self, mute);
+              audience.stopPacing(mute);
               messages.subList(2000, 6000).forEach(message -> audience.sendAll(self, message));
               mute.send(end);
             });
 
-    user.send(new Notebook.Flush());
+    user.send(new ForwarderMessage.Retire());
 
     await().atMost(PATIENCE).until(() -> got.contains(end));
     assertThat(got.stream().takeWhile(message -> !message.equals(end)).count()).isEqualTo(6000);

@@ -30,12 +30,12 @@ class BlockagesTest {
             .start()
             .awaitReady(PATIENCE)) {
       var blockages = new Blockages(node);
-      blockages.serve();
+
       Pid<SessionMessage> session = node.spawn((_, _) -> {});
       var edges = new AtomicInteger(1);
       blockages.add(session, edges);
-      var blamed = new CompletableFuture<UserMessage>();
-      Pid<UserMessage> user = node.spawn((_, message) -> blamed.complete(message));
+      var blamed = new CompletableFuture<ForwarderMessage>();
+      Pid<ForwarderMessage> user = node.spawn((_, message) -> blamed.complete(message));
 
       blockages.inquire(session, user);
       for (int step = 0; step < 60 && !blamed.isDone(); step++) {

@@ -115,10 +115,12 @@ class ChatTest {
     Pid<UserMessage> user = chat.users().get("rae").reach().join();
     Map<String, Position> stay = Map.of("stay", Objects.requireNonNull(both.get("stay")));
     Map<String, Position> gone = Map.of("gone", Objects.requireNonNull(both.get("gone")));
-    user.send(new UserMessage.Stored(gone, Set.of("stay")));
+    user.send(new Stored(gone, Set.of("stay")));
+    chat.forwarders().start("rae").send(new Stored(gone, Set.of("stay")));
     host.say("stay", "second");
     await().during(Duration.ofMillis(300)).until(rae.notices::isEmpty);
-    user.send(new UserMessage.Stored(stay, Set.of("gone")));
+    user.send(new Stored(stay, Set.of("gone")));
+    chat.forwarders().start("rae").send(new Stored(stay, Set.of("gone")));
     host.say("stay", "third");
 
     assertThat(rae.hearUpTo("third")).containsExactly("second", "third");
@@ -160,6 +162,7 @@ class ChatTest {
     Person flo = person("flo", "garden");
     Person fay = person("fay", "garden");
     node.kill(chat.user("flo").start().join());
+    node.kill(chat.forwarder("flo").orElseThrow());
     fay.say("garden", "meanwhile");
     flo.send(new Request.Join(1, "shed"));
 
@@ -169,8 +172,8 @@ class ChatTest {
   }
 
   @Test
-  void aUserThatStaysAwayInterruptsItsSessionsWhichThenCatchUp() {
-    // A user that has crashed twice is given up, and rests for longer than its sessions wait.
+  void aForwarderThatStaysAwayInterruptsItsSessionsWhichThenCatchUp() {
+    // A forwarder that has crashed twice is given up, and rests for longer than its sessions wait.
     try (Node other = startNode()) {
       var service = new Chat(other, new RestartLimit(1, Duration.ofMillis(4500)));
       Person max = new Person(service, "max", "loft");
@@ -178,7 +181,7 @@ class ChatTest {
       for (int crash = 0; crash < 2; crash++) {
         max.send(new Request.Join(1, "loft"));
         max.next(Done.class);
-        other.kill(service.user("max").reach().join());
+        other.kill(service.forwarder("max").orElseThrow());
       }
       mo.say("loft", "meanwhile");
 

@@ -123,7 +123,7 @@ class LateJoinTest {
     ada.send(new Request.Join(1, "attic"));
     assertThat(firstJoin).succeedsWithin(PATIENCE);
     Position joinedAt = chat.rooms().get("attic").head().join();
-    chat.users().get("ada").send(new UserMessage.Stored(Map.of("attic", joinedAt), Set.of()));
+    chat.users().get("ada").send(new Stored(Map.of("attic", joinedAt), Set.of()));
     await().atMost(PATIENCE).until(() -> ada.positions.containsKey("attic"));
     outcome.complete(UNKNOWN);
     assertThat(ada.next(Notice.Answer.class)).isInstanceOf(Notice.Unconfirmed.class);

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
  */
 class LateLeaveTest {
   private static final String ROOM = "attic";
-  private static final UserMessage LEFT = new UserMessage.Stored(Map.of(), Set.of(ROOM));
+  private static final UserMessage LEFT = new Stored(Map.of(), Set.of(ROOM));
 
   private volatile CompletableFuture<Boolean> joinsMayStart = open();
   private volatile CompletableFuture<Boolean> readsMayEnd = open();
@@ -100,8 +100,7 @@ class LateLeaveTest {
     user.send(LEFT); // Its replica has yet to show the join.
     readsMayEnd.complete(true);
     await().until(() -> readsAnswered.tryAcquire() || !ada.notices.isEmpty());
-    user.send(
-        new UserMessage.Stored(Joins.firstByRoom(chat.roomsOf("ada").read().join()), Set.of()));
+    user.send(new Stored(Joins.firstByRoom(chat.roomsOf("ada").read().join()), Set.of()));
 
     assertThatNothingComesAgain();
   }

@@ -149,28 +149,12 @@ class MovingTest {
             nodes.add(
                 Node.fromFile(cluster.configuration(plan.name())).messages(messages).start()));
     nodes.forEach(node -> node.awaitReady(PATIENCE));
-    // Only node 2 invites by itself.
-    for (int node = 0; node < nodes.size(); node++) {
-      chats.add(
-          new Chat(
-              nodes.get(node),
-              LIMIT,
-              Hooks.none(),
-              node == 2 ? Duration.ZERO : Duration.ofHours(1)));
-    }
+    nodes.forEach(node -> chats.add(new Chat(node, LIMIT)));
   }
 
   @AfterAll
   void stop() {
     nodes.forEach(Node::close);
-  }
-
-  @Test
-  void aUserFollowsItsSessionUnasked() {
-    var ada = new Listener(2, "ada", List.of("attic"));
-    SOON.until(() -> nodeOf("ada").equals("n2"));
-    ada.request(new Request.Join(0, "annexe"));
-    assertThat(ada.upsets).isEmpty();
   }
 
   @Test
@@ -224,14 +208,6 @@ class MovingTest {
     assertThat(fay.upsets).containsOnly(new Notice.Left("fen"));
     SOON.untilAsserted(
         () -> assertThat(chats.getFirst().roomsOf("fay").read().join()).containsOnlyKeys("field"));
-  }
-
-  @Test
-  void aUserWithSessionsOnTwoNodesStays() {
-    new Listener(0, "cy", List.of());
-    new Listener(1, "cy", List.of());
-    assertThat(invite("cy").join()).isFalse();
-    assertThat(nodeOf("cy")).isEqualTo("n1");
   }
 
   @Test
@@ -298,12 +274,7 @@ class MovingTest {
     assertThat(down.join()).isEqualTo(Kept.MOVED);
   }
 
-  /** Does what node 0 would, if it moved users by itself. */
   private CompletableFuture<Boolean> invite(String user) {
-    return chats.getFirst().colocator().moveHere(user);
-  }
-
-  private String nodeOf(String user) {
-    return chats.getFirst().user(user).whereIs().join().map(it -> it.node().name()).orElse("");
+    return chats.getFirst().user(user).moveTo("n0");
   }
 }

@@ -94,10 +94,12 @@ class NotesTest {
     nodesAway = 0;
     awaitSavesToEnd();
     nodesAway = 3;
-    Pid<SessionMessage> session = node.spawn((_, _) -> {});
+
     long saves = saves();
 
-    chat.users().get("ada").send(new UserMessage.Open(session, Set.of("hall"), true));
+    chat.users()
+        .get("ada")
+        .send(new UserMessage.ListRooms(Set.of("hall"), node.spawn((_, _) -> {})));
 
     await().atMost(PATIENCE).until(() -> saves() > saves);
     assertThatHomesWhichLackTheLeaveDoNotBringHerBack();
@@ -180,7 +182,9 @@ class NotesTest {
                 self.stop();
               }
             });
-    chat.users().get("ada").reach().join().send(new UserMessage.Open(session, Set.of(), false));
+    chat.forwarders()
+        .start("ada")
+        .send(new ForwarderMessage.Open(session, Set.of(), node.nanoTime()));
     assertThat(rooms).succeedsWithin(PATIENCE);
     return rooms.join();
   }

@@ -4,7 +4,6 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.cluster.Cluster;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.topics.Event;
@@ -25,7 +24,6 @@ class SlowClientThatRecoversTest {
   /** After so long, she counts as slow for as long as any client does. */
   private static final Duration BLOCKED_FOR = Duration.ofMillis(1250);
 
-  private volatile boolean isCongested;
   private final CompletableFuture<Boolean> roomMayGoOn = new CompletableFuture<>();
   private final Hooks hooks =
       new Hooks() {
@@ -42,10 +40,8 @@ class SlowClientThatRecoversTest {
           .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
           .start()
           .awaitReady(PATIENCE);
-  private final Cluster cluster =
-      Detour.of(Cluster.class, node.cluster(), "isCongested", _ -> isCongested);
-  private final Chat chat =
-      new Chat(Detour.of(Node.class, node, "cluster", _ -> cluster), RestartLimit.DEFAULT, hooks);
+
+  private final Chat chat = new Chat(node, RestartLimit.DEFAULT, hooks);
   private final Person host = new Person(chat, "host", ROOM);
   private final Person ada = new Person(chat, "ada", ROOM);
 
@@ -59,12 +55,7 @@ class SlowClientThatRecoversTest {
 
   @Test
   void sheGetsWhatHerUserHasHeldBackThoughTheRoomHasEvictedIt() {
-    catchUp(false);
-  }
-
-  @Test
-  void alsoIfTheWayToHerIsCongested() {
-    catchUp(true);
+    catchUp();
   }
 
   @Test
@@ -155,7 +146,7 @@ class SlowClientThatRecoversTest {
     return IntStream.rangeClosed(1, posts).mapToObj(String::valueOf).toList();
   }
 
-  private void catchUp(boolean beyondCongestion) {
+  private void catchUp() {
     blockAda();
     String text = "x".repeat(2000);
     for (int post = 1; post < POSTS; post++) {
@@ -163,7 +154,6 @@ class SlowClientThatRecoversTest {
     }
     host.say(ROOM, "last");
 
-    isCongested = beyondCongestion;
     ada.reading.complete(null);
 
     assertThat(ada.hearUpTo("last").stream().filter(heard -> !heard.equals(text)))

@@ -49,7 +49,11 @@ class ChallengeTest {
   }
 
   @Test
-  void aChangeOfARoomThatNobodyElseHasChangedNeedsNoPong() throws IOException {
+  void aChangeOfARoomThatNobodyElseHasChangedNeedsNoSecondPong() throws IOException {
+    request("join");
+    RawClient.pong(phone, hear("(?s)\\x89\\x08(.{8})").getBytes(ISO_8859_1));
+    assertThat(answer()).isEqualTo("done");
+
     assertThat(type(laptop.ask("join", "attic"))).isEqualTo("done");
 
     assertThat(ask("leave")).isEqualTo("done");

@@ -65,12 +65,18 @@ class CutOffNodeTest {
   @Test
   void soDoesOneThatReachesAllButTheNodeOfItsUser(@TempDir Path folder) throws Exception {
     try (var servers = new StallingServers(folder, 5, Hooks.none())) {
-      servers.signIn(1, "ada", "hall");
+      Talker laptop = servers.signIn(1, "ada", "hall");
       servers.stall(PATIENCE, 0, 1);
 
       Talker ada = Talker.connect(servers.server(0).gateway().uri()).offer(servers.token("ada"));
 
-      await("a close").atMost(Duration.ofSeconds(20)).until(() -> !ada.isOpen());
+      await("a close")
+          .atMost(Duration.ofSeconds(20))
+          .until(
+              () -> {
+                laptop.ask("join", "hall"); // So her user goes on running there.
+                return !ada.isOpen();
+              });
       assertThat(ada.closeCode()).isEqualTo(1013);
     }
   }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** A user that has crashed too often rests for 10 s. */
+/** A user or a forwarder that has crashed too often rests for 10 s. */
 class GivenUpUserTest {
   /** L8. Nothing but its own node knew of it. */
   @Test
@@ -45,8 +45,7 @@ class GivenUpUserTest {
   @Test
   void roomsBeyondACutKeepNoOtherFromCatchingUpAfterTheRest(@TempDir Path folder) throws Exception {
     try (var servers = new StallingServers(folder, 5, Hooks.none())) {
-      Server home = servers.server(3);
-      home.chat().user("ada").start(Placement.NEAR_CALLER).join();
+
       String[] far = IntStream.range(0, 8).mapToObj(it -> "far " + it).toArray(String[]::new);
       Talker host = servers.signIn(4, "host", "hall");
       Talker stranger = servers.signIn(2, "stranger", far);
@@ -57,7 +56,7 @@ class GivenUpUserTest {
       Talker ada = servers.resume(1, "ada", Map.of());
       ada.first("live");
 
-      giveUpAda(home);
+      giveUpHerForwarder(servers.server(1));
       ada.first("interrupted");
       host.say("hall", "meanwhile");
 
@@ -70,8 +69,7 @@ class GivenUpUserTest {
   void aRoomBeyondACutStaysInterruptedUntilTheHealAndLosesNothing(@TempDir Path folder)
       throws Exception {
     try (var servers = new StallingServers(folder, 5, Hooks.none())) {
-      Server home = servers.server(3);
-      home.chat().user("ada").start(Placement.NEAR_CALLER).join();
+
       servers.server(2).chat().room("far").start(Placement.NEAR_CALLER).join();
       Talker stranger = servers.signIn(2, "stranger", "far");
       servers.signIn(3, "ada", "far");
@@ -79,7 +77,7 @@ class GivenUpUserTest {
       servers.stall(PATIENCE.multipliedBy(2), 1, 2);
       Talker ada = servers.resume(1, "ada", Map.of());
 
-      giveUpAda(home);
+      giveUpHerForwarder(servers.server(1));
       ada.first("interrupted");
       await().atMost(PATIENCE).until(() -> ada.heard("signed_in").size() >= 2);
       stranger.say("far", "meanwhile");
@@ -92,6 +90,18 @@ class GivenUpUserTest {
           .extracting(post -> post.path("text").asString())
           .containsExactly("missed", "meanwhile");
       assertThat(ada.heard("gap")).noneMatch(gap -> gap.path("lost").asBoolean());
+    }
+  }
+
+  private static void giveUpHerForwarder(Server server) {
+    for (int crash = 0; crash <= Server.RESTARTS.restarts(); crash++) {
+      Pid<?> forwarder =
+          await()
+              .atMost(PATIENCE)
+              .pollInterval(Duration.ofMillis(2))
+              .until(() -> server.chat().forwarder("ada").orElseThrow(), server.node()::isAlive);
+      server.node().kill(forwarder);
+      server.node().whenDown(forwarder).join();
     }
   }
 

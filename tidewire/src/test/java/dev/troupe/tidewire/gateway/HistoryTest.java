@@ -144,7 +144,7 @@ class HistoryTest implements Hooks {
             tokens,
             new InetSocketAddress("127.0.0.1", 0),
             Limits.DEFAULT.withFramesPerSecond(100_000),
-            node -> new Chat(node, Server.RESTARTS, this, Chat.BEFORE_A_MOVE, Chat.KEEP_POSTS));
+            node -> new Chat(node, Server.RESTARTS, Chat.KEEP_POSTS, this));
     server.node().awaitReady(Talker.PATIENCE);
     return new LoneServer(server, tokens);
   }

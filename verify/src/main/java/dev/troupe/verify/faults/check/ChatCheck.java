@@ -57,7 +57,7 @@ final class ChatCheck {
         .collect(groupingBy(entry -> entry.fact().connection()))
         .values()
         .forEach(entries -> new Connection().check(entries));
-    verdict.count("users moved", history.all(Fact.UserMoved.class).size());
+
     return verdict;
   }
 

@@ -280,9 +280,6 @@ public sealed interface Fact {
   /** Its process has ended. */
   record Unsubscribed(long subscriber, String reason) implements Subscription {}
 
-  /** A user of the chat was handed from this node to another. */
-  record UserMoved() implements Fact {}
-
   /** What happened on one WebSocket connection. */
   sealed interface Chat extends Fact {
     /** Unique in the run. */

@@ -65,9 +65,7 @@ public final class LoadedNode {
                 tokens,
                 listen,
                 Limits.DEFAULT,
-                on ->
-                    new Chat(
-                        on, Server.RESTARTS, Hooks.none(), Moves.BEFORE_A_MOVE, Chat.KEEP_POSTS));
+                on -> new Chat(on, Server.RESTARTS, Chat.KEEP_POSTS, Hooks.none()));
     Node node = server.node();
     var recorder = new Recorder(histories, node.id().toString(), clock);
     recording.complete(recorder);
@@ -97,7 +95,6 @@ public final class LoadedNode {
       new Jobs(node, recorder).start(working);
       new EntityWrites(node, recorder).start(working, watching);
       new Broadcasts(node, recorder).start(working);
-      Moves.watch(node, server.chat(), recorder, watching);
     }
     if (!load.mild()) {
       // These are light, and what they look for is rare, so a small machine does not divide them.

@@ -1,0 +1,119 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.tidewire.chat.ForwarderMessage.Open;
+import dev.troupe.tidewire.chat.FromUser.Forwarded;
+import dev.troupe.topics.Feeds;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Update;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Has a feed of each of a user's rooms, and passes their updates to that user's sessions on this
+ * node. It holds no name and no position, so it costs little to start and may crash at any time.
+ *
+ * <p>Invariant: a session can believe every list of rooms that it gets; see {@link KnownRooms}.
+ */
+@SuppressWarnings("NullAway.Init") // The context comes with onStart.
+final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener {
+  /** One object, so that all of a room's forwarders on a node share each message. */
+  static final Function<Update<Post>, Forwarded> FORWARD = Forwarded::new;
+
+  /** A client that connects again at once finds the feeds in place. */
+  private static final Duration LINGER = Duration.ofSeconds(2);
+
+  private final Chat chat;
+  private final String user;
+  private final Feeds<Post, ForwarderMessage> feeds;
+  private final Audience sessions;
+  private KnownRooms rooms;
+
+  /** The sessions that it monitors, with those that wait for their first list. */
+  private int opened;
+
+  private boolean isInterrupted;
+
+  Forwarder(Chat chat, String user) {
+    this.chat = chat;
+    this.user = user;
+    sessions = new Audience(chat.blockages());
+    feeds = new Feeds<>(chat.rooms(), FORWARD);
+  }
+
+  @Override
+  public void onStart(Context<ForwarderMessage> self) {
+    rooms = new KnownRooms(self, chat, user, this);
+    rooms.subscribe();
+  }
+
+  @Override
+  public void onMessage(Context<ForwarderMessage> self, ForwarderMessage message) {
+    switch (message) {
+      case Forwarded update -> {
+        if (!isInterrupted) {
+          sessions.sendAll(self, update);
+        }
+      }
+      case Open open -> {
+        opened++;
+        self.monitor(open.session());
+        rooms.check(open.since(), open.reading(), () -> admit(self, open.session()));
+      }
+      case ForwarderMessage.Confirm change -> rooms.askUser(() -> sessions.answer(self, change));
+      case KnownRooms.Prompt prompt -> rooms.onPrompt(prompt);
+      case ForwarderMessage.Blocked(var session) -> sessions.stopPacing(session);
+      case ForwarderMessage.Retire _ -> {
+        if (opened == 0) {
+          chat.forwarders().forget(user);
+          self.stop();
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onDown(Context<ForwarderMessage> self, Down down) {
+    sessions.remove(down.pid());
+    if (--opened == 0) {
+      self.sendAfter(LINGER, new ForwarderMessage.Retire());
+    }
+  }
+
+  @Override
+  public void onKnown(Context<ForwarderMessage> self, Map<String, Position> latest) {
+    Map<String, Position> before = feeds.limits();
+    boolean hasChanged = !latest.equals(before);
+    if (hasChanged) {
+      feeds.follow(self.pid(), latest);
+    }
+    if (isInterrupted) {
+      isInterrupted = false;
+      sessions.sendAll(self, new FromUser.Rooms(latest));
+      feeds.repeatHeads();
+    } else if (hasChanged && !sessions.all().isEmpty()) {
+      sessions.sendAll(self, RoomList.difference(before, latest));
+    }
+  }
+
+  @Override
+  public void onUnknown(Context<ForwarderMessage> self, Reason reason) {
+    if (!isInterrupted) {
+      isInterrupted = true;
+      sessions.sendAll(self, new FromUser.Interrupted(reason));
+    }
+  }
+
+  private void admit(Context<ForwarderMessage> self, Pid<SessionMessage> session) {
+    if (self.processes().isAlive(session)) { // Otherwise its monitor may have fired already.
+      sessions.add(session);
+      sessions.send(self, session, new FromUser.Rooms(feeds.limits()));
+      feeds.repeatHeads();
+    }
+  }
+}

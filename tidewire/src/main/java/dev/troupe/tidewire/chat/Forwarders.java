@@ -1,0 +1,140 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.cluster.NodeEvent;
+import dev.troupe.cluster.view.View;
+import dev.troupe.node.Node;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
+import dev.troupe.process.WorkClass;
+import dev.troupe.process.supervision.RestartLimit;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link Forwarder} of each user who has sessions on this node. Those start it, and start it
+ * again, within its restart limit. Thread-safe.
+ */
+final class Forwarders {
+  private static final Logger LOG = LoggerFactory.getLogger(Forwarders.class);
+
+  /** A new view can move seats with no node coming or going. */
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+
+  /** {@code crashes} are the times of its predecessors' last ones. */
+  private record Run(Pid<ForwarderMessage> pid, List<Long> crashes) {}
+
+  private final Node node;
+  private final Chat chat;
+  private final RestartLimit limit;
+  private final Map<String, Run> byUser = new ConcurrentHashMap<>();
+  private volatile Reach reach = Reach.ALL;
+
+  Forwarders(Node node, Chat chat, RestartLimit limit) {
+    this.node = node;
+    this.chat = chat;
+    this.limit = limit;
+  }
+
+  void watchNodes() {
+    node.spawn(new Watcher());
+  }
+
+  /** Starts it if need be. Monitor it: it may be about to end, and is dead while it rests. */
+  Pid<ForwarderMessage> start(String user) {
+    return byUser.compute(user, this::running).pid();
+  }
+
+  Optional<Pid<ForwarderMessage>> find(String user) {
+    return Optional.ofNullable(byUser.get(user)).map(Run::pid);
+  }
+
+  /** Its forwarder is about to end in an orderly way. */
+  void forget(String user) {
+    byUser.remove(user);
+  }
+
+  int count() {
+    return byUser.size();
+  }
+
+  Reach reach() {
+    return reach;
+  }
+
+  private Run running(String user, @Nullable Run last) {
+    if (last == null) {
+      return spawn(user, List.of());
+    }
+    if (node.isAlive(last.pid())) {
+      return last;
+    }
+    long now = node.nanoTime();
+    long period = limit.period().toNanos();
+    if (last.crashes().size() > limit.restarts()) {
+      return now - last.crashes().getLast() < period ? last : spawn(user, List.of());
+    }
+    List<Long> crashes =
+        Stream.concat(last.crashes().stream().filter(at -> now - at < period), Stream.of(now))
+            .toList();
+    if (crashes.size() <= limit.restarts()) {
+      return spawn(user, crashes);
+    }
+    LOG.error(
+        "The forwarder of '{}' has crashed too often, and rests for {}", user, limit.period());
+    return new Run(last.pid(), crashes);
+  }
+
+  private Run spawn(String user, List<Long> crashes) {
+    return new Run(node.spawn(new Forwarder(chat, user)), crashes);
+  }
+
+  /** Keeps the {@link Reach}, and tells the forwarders for which it has changed. */
+  private final class Watcher implements Behavior<Optional<NodeEvent>> {
+    private Set<String> lastNodes = Set.of();
+    private long lastView;
+
+    @Override
+    public void onStart(Context<Optional<NodeEvent>> self) {
+      node.cluster().subscribe(self.pid(), Optional::of);
+      self.sendEvery(BETWEEN_LOOKS, Optional.empty());
+    }
+
+    @Override
+    public void onMessage(Context<Optional<NodeEvent>> self, Optional<NodeEvent> event) {
+      var nodes = new HashSet<>(Set.of(node.id().name()));
+      node.cluster().reachable().forEach(member -> nodes.add(member.name()));
+      if (node.cluster().view().orElse(null) instanceof View view
+          && (view.number() != lastView || !nodes.equals(lastNodes))) {
+        lastView = view.number();
+        lastNodes = nodes;
+        Reach before = reach;
+        Reach after = Reach.of(view, nodes);
+        reach = after;
+        if (!after.isLike(before)) {
+          byUser.forEach((user, run) -> tell(user, run.pid(), before, after));
+        }
+      }
+    }
+
+    private static void tell(String user, Pid<ForwarderMessage> pid, Reach before, Reach after) {
+      if (!after.includesNameOf(user)) {
+        if (before.includesNameOf(user)) {
+          WorkClass.SIGNAL.run(() -> pid.send(new KnownRooms.CutOff()));
+        }
+      } else if (!before.includesNameOf(user)
+          || before.includesRoomsOf(user) != after.includesRoomsOf(user)) {
+        WorkClass.RECOVERY.run(() -> pid.send(new KnownRooms.ReachChanged()));
+      }
+    }
+  }
+}

@@ -1,0 +1,303 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.process.Context;
+import dev.troupe.process.Outcome;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Timer;
+import dev.troupe.process.supervision.Backoff;
+import dev.troupe.topics.Position;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a forwarder knows of its user's rooms. It runs inside the forwarder.
+ *
+ * <p><b>Invariant: it believes only what the {@link User} does, or would if it were started.</b> A
+ * user without notes would believe any one home. So a <em>check</em> reads a home and looks for
+ * notes, both at once, and asks the user only if there are notes or the list has changed.
+ *
+ * <p>Every change prompts a check: through the subscription if all homes have it, and else by one
+ * of the {@link Announcements}. Where neither can be counted on, or the user does not answer, the
+ * rooms are <em>unknown</em> until a check succeeds.
+ */
+final class KnownRooms {
+  /** A user clears its notes only {@link User#LINGER} after all homes have its last change. */
+  private static final long A_READ_HOLDS = User.LINGER.minusSeconds(1).toNanos();
+
+  /** A user whose node has died runs again within this, and P2 allows 5 s. */
+  private static final Duration PATIENCE = Duration.ofSeconds(4);
+
+  /** Noticing a cut has taken 3 s. */
+  private static final Duration PATIENCE_IN_A_CUT = Duration.ofMillis(1500);
+
+  private static final Backoff RETRIES =
+      Backoff.between(Duration.ofMillis(10), Duration.ofSeconds(1));
+
+  /** What the forwarder does with it. */
+  interface Listener {
+    void onKnown(Context<ForwarderMessage> self, Map<String, Position> rooms);
+
+    void onUnknown(Context<ForwarderMessage> self, Reason reason);
+  }
+
+  /** A reason to think again. */
+  sealed interface Prompt extends ForwarderMessage
+      permits Stored, Announced, CutOff, ReachChanged, Retry, Overdue {}
+
+  record Announced() implements Prompt {}
+
+  /** The user could now run beyond a cut. */
+  record CutOff() implements Prompt {}
+
+  record ReachChanged() implements Prompt {}
+
+  record Retry() implements Prompt {}
+
+  record Overdue() implements Prompt {}
+
+  private static final class Check {
+    final List<Runnable> then = new ArrayList<>(2);
+
+    /** Rooms that sessions read. The user must account for those that it does not list. */
+    Set<String> reading = Set.of();
+
+    boolean asksUser;
+    long began;
+
+    void add(Set<String> rooms) {
+      if (!rooms.isEmpty()) {
+        reading = new HashSet<>(reading);
+        reading.addAll(rooms);
+      }
+    }
+  }
+
+  private final Context<ForwarderMessage> self;
+  private final Chat chat;
+  private final String user;
+  private final Listener listener;
+
+  private @Nullable Map<String, Position> believed;
+
+  /** As the subscription has them. That may be behind by any time, so it is only a hint. */
+  private @Nullable Map<String, Position> heard;
+
+  /** When the last check that has succeeded began. */
+  private long checkedAt;
+
+  private @Nullable Check open;
+  private @Nullable Check next;
+  private @Nullable Timer retry;
+
+  /** It runs while there may be a change that the sessions lack. */
+  private @Nullable Timer deadline;
+
+  private int retries;
+
+  KnownRooms(Context<ForwarderMessage> self, Chat chat, String user, Listener listener) {
+    this.self = self;
+    this.chat = chat;
+    this.user = user;
+    this.listener = listener;
+  }
+
+  void subscribe() {
+    chat.storedRoomsOf(user).subscribe(self.pid(), Stored::of);
+  }
+
+  /** Runs {@code then} once the listener has every change that was done before {@code since}. */
+  void check(long since, Set<String> reading, Runnable then) {
+    if (reading.isEmpty() && open != null && open.began - since > 0) {
+      open.then.add(then);
+    } else if (reading.isEmpty() && isAtRest() && checkedAt - since > 0) {
+      then.run();
+    } else {
+      next().add(reading);
+      next().then.add(then);
+      beginNext();
+    }
+  }
+
+  /** Runs {@code then} once the listener has all that the user believes now. */
+  void askUser(Runnable then) {
+    next().then.add(then);
+    doubt(PATIENCE);
+  }
+
+  void onPrompt(Prompt prompt) {
+    switch (prompt) {
+      case Stored news -> {
+        heard = news.applyTo(heard == null ? Map.of() : heard);
+        if (isContradicted()) {
+          doubt(PATIENCE);
+        }
+      }
+      case Announced _ -> doubt(PATIENCE);
+      case CutOff _ -> {
+        abandonOpen();
+        next();
+        listener.onUnknown(self, Reason.NO_CONNECTION);
+        beginNext();
+      }
+      case ReachChanged _ -> resume();
+      case Retry _ -> {
+        retry = null;
+        resume();
+      }
+      case Overdue _ -> {
+        deadline = null;
+        listener.onUnknown(self, Reason.TIMEOUT);
+      }
+    }
+  }
+
+  private void resume() {
+    if (!chat.forwarders().reach().includesNameOf(user)) {
+      return;
+    }
+    if (!chat.forwarders().reach().includesRoomsOf(user)) {
+      doubt(PATIENCE_IN_A_CUT);
+    } else if (isContradicted()) {
+      doubt(PATIENCE);
+    } else {
+      beginNext();
+    }
+  }
+
+  private void doubt(Duration patience) {
+    if (deadline == null && believed != null) {
+      deadline = self.sendAfter(patience, new Overdue());
+    }
+    if (open != null && !open.asksUser) {
+      abandonOpen(); // It may stand in line behind a crowd's.
+    }
+    next().asksUser = true;
+    beginNext();
+  }
+
+  private void beginNext() {
+    if (open != null || next == null || !chat.forwarders().reach().includesNameOf(user)) {
+      return;
+    }
+    Check check = next;
+    next = null;
+    open = check;
+    check.began = chat.nanoTime();
+    if (check.asksUser) {
+      ask(check);
+    } else {
+      read(check, chat.hasNoNotes(user));
+    }
+  }
+
+  private void read(Check check, CompletableFuture<Boolean> hasNoNotes) {
+    long began = check.began;
+    var early = chat.storedRoomsOf(user).read();
+    CompletableFuture<Optional<Map<String, Position>>> stored =
+        hasNoNotes.thenCompose(
+            hasNone ->
+                hasNone
+                    ? (chat.nanoTime() - began < A_READ_HOLDS
+                            ? early
+                            : chat.storedRoomsOf(user).read())
+                        .thenApply(rows -> Optional.of(Joins.firstByRoom(rows)))
+                    : CompletableFuture.completedFuture(Optional.empty()));
+    self.onComplete(stored.exceptionally(_ -> Optional.empty()), rooms -> onRead(check, rooms));
+  }
+
+  private void onRead(Check check, Optional<Map<String, Position>> stored) {
+    if (open != check) {
+      return;
+    }
+    if (stored.orElse(null) instanceof Map<String, Position> rooms
+        && (believed == null || believed.equals(rooms))
+        && rooms.keySet().containsAll(check.reading)) {
+      believe(check, rooms);
+    } else {
+      ask(check);
+    }
+  }
+
+  private void ask(Check check) {
+    check.add(believed == null ? Set.of() : believed.keySet());
+    Set<String> reading = Set.copyOf(check.reading);
+    self.<UserMessage, FromUser.Rooms>ask(
+        chat.users().get(user),
+        reply -> new UserMessage.ListRooms(reading, reply),
+        PATIENCE,
+        outcome -> {
+          if (open != check) {
+            return;
+          }
+          if (outcome instanceof Outcome.Replied<FromUser.Rooms>(var rooms)) {
+            believe(check, Joins.shared(rooms.joinedAt()));
+          } else {
+            abandonOpen();
+            retryLater();
+          }
+        });
+  }
+
+  private void believe(Check check, Map<String, Position> rooms) {
+    open = null;
+    checkedAt = check.began;
+    Map<String, Position> known = believed != null && believed.equals(rooms) ? believed : rooms;
+    believed = known;
+    if (deadline != null) {
+      deadline.cancel();
+      deadline = null;
+    }
+    listener.onKnown(self, known);
+    check.then.forEach(Runnable::run);
+    if (next != null && next.asksUser) {
+      doubt(PATIENCE);
+    } else if (next != null) {
+      beginNext();
+    } else if (isContradicted() || !chat.forwarders().reach().includesRoomsOf(user)) {
+      retryLater(); // The user may yet change its mind, and the subscription would not say so.
+    } else {
+      retries = 0;
+    }
+  }
+
+  private boolean isContradicted() {
+    if (heard == null || believed == null) {
+      return false;
+    }
+    heard = heard.equals(believed) ? believed : heard; // One copy serves as both.
+    return heard != believed;
+  }
+
+  private boolean isAtRest() {
+    return believed != null && open == null && next == null;
+  }
+
+  /** Those who wait for it are served by the next, in their order. */
+  private void abandonOpen() {
+    if (open instanceof Check check) {
+      open = null;
+      next().then.addAll(0, check.then);
+      next().add(check.reading);
+      next().asksUser |= check.asksUser;
+    }
+  }
+
+  private void retryLater() {
+    if (retry == null) {
+      retry = self.sendAfter(RETRIES.delay(++retries, ThreadLocalRandom.current()), new Retry());
+    }
+  }
+
+  private Check next() {
+    next = next == null ? new Check() : next;
+    return next;
+  }
+}

@@ -1,0 +1,95 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.state.Agreed;
+import dev.troupe.state.SharedSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Each room's members, in the shared set {@code members/ROOM}. That is an index of the users'
+ * rooms, which each user keeps for itself; see {@link Listing}. Thread-safe.
+ */
+final class MemberLists {
+  /** The homes of a room that many are joining may never agree. One of them then has to do. */
+  private static final Duration FOR_AGREEMENT = Duration.ofSeconds(1);
+
+  /** Thousands of requests may share one list, so a session makes its copy only to pass it on. */
+  record Members(List<String> first, int total, boolean isComplete) {
+    Notice.Members toNotice(long tag) {
+      return new Notice.Members(tag, first, total, isComplete);
+    }
+  }
+
+  private final Chat chat;
+  private final CompletableFuture<Void> backfilled = new CompletableFuture<>();
+
+  /** For each room that is being read, the requests that have come since. They share the next. */
+  private final Map<String, List<CompletableFuture<Members>>> waiting = new HashMap<>();
+
+  MemberLists(Chat chat) {
+    this.chat = chat;
+  }
+
+  SharedSet<String> of(String room) {
+    return chat.state().set("members/" + room, String.class);
+  }
+
+  /** See {@link Backfill}. No list is complete before. */
+  CompletableFuture<Void> backfilled() {
+    return backfilled;
+  }
+
+  CompletableFuture<Members> list(String room) {
+    var request = new CompletableFuture<Members>();
+    synchronized (waiting) {
+      if (waiting.putIfAbsent(room, new ArrayList<>())
+          instanceof List<CompletableFuture<Members>> others) {
+        others.add(request);
+        return request;
+      }
+    }
+    read(room, List.of(request));
+    return request;
+  }
+
+  private void read(String room, List<CompletableFuture<Members>> requests) {
+    boolean isWhole = backfilled.isDone();
+    var _ =
+        of(room)
+            .readAgreed()
+            .orTimeout(FOR_AGREEMENT.toMillis(), TimeUnit.MILLISECONDS)
+            .exceptionallyCompose(_ -> of(room).read().thenApply(all -> new Agreed<>(all, false)))
+            .thenApply(
+                all ->
+                    new Members(
+                        all.value().stream().limit(Chat.MAX_LISTED).toList(),
+                        all.value().size(),
+                        isWhole && all.byAllHomes()))
+            .whenComplete(
+                (members, failure) -> {
+                  requests.forEach(
+                      failure == null
+                          ? request -> request.complete(members)
+                          : request -> request.completeExceptionally(failure));
+                  readNext(room);
+                });
+  }
+
+  private void readNext(String room) {
+    List<CompletableFuture<Members>> requests;
+    synchronized (waiting) {
+      requests = Objects.requireNonNull(waiting.remove(room));
+      if (requests.isEmpty()) {
+        return;
+      }
+      waiting.put(room, new ArrayList<>());
+    }
+    read(room, requests);
+  }
+}

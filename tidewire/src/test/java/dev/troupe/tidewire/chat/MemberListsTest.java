@@ -1,0 +1,69 @@
+package dev.troupe.tidewire.chat;
+
+import static dev.troupe.tidewire.chat.Person.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.node.Node;
+import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.state.Write;
+import dev.troupe.topics.Position;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Members are listed though they have no session, and their users do not run. */
+class MemberListsTest {
+  private final Node node =
+      Node.builder()
+          .unsafeSingleCopy()
+          .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
+          .start()
+          .awaitReady(PATIENCE);
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void theFirstCompleteListHasAllThatEarlierReleasesHaveStored() {
+    List<String> users = IntStream.range(0, 700).mapToObj(it -> "user " + it).toList();
+    node.state().set("rooms/" + users.getFirst(), String.class).add("hall").join(); // Format 2.
+    users.stream()
+        .skip(1)
+        .map(user -> node.state().map("rooms/" + user, String.class, Joins.KIND))
+        .map(rooms -> rooms.at("hall").add(new Position(1, 1)).retrying(PATIENCE))
+        .toList()
+        .forEach(Write::join);
+
+    var chat = new Chat(node, RestartLimit.DEFAULT);
+
+    assertThat(membersOf(chat, "hall")).containsExactlyInAnyOrderElementsOf(users);
+  }
+
+  @Test
+  void theListsFollowWhatOthersWriteToAUsersRooms() {
+    var chat = new Chat(node, RestartLimit.DEFAULT);
+    chat.whenMembersAreListed().join();
+    chat.preload("ada", "hall").join();
+    chat.preload("bob", "hall").join();
+    assertThat(membersOf(chat, "hall")).containsExactlyInAnyOrder("ada", "bob");
+
+    chat.roomsOf("ada").remove("hall").join();
+    chat.roomsOf("bob").clear().join();
+    chat.roomsOf("cy").at("hall").add(Joins.LONG_AGO).join();
+
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> assertThat(membersOf(chat, "hall")).containsExactly("cy"));
+  }
+
+  private static List<String> membersOf(Chat chat, String room) {
+    return await()
+        .atMost(PATIENCE.multipliedBy(2))
+        .until(() -> chat.backend().listMembers(room).join(), Notice.Members::complete)
+        .users();
+  }
+}
