@@ -49,7 +49,6 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
   @Override
   public void onStart(Context<ForwarderMessage> self) {
     rooms = new KnownRooms(self, chat, user, this);
-    rooms.subscribe();
   }
 
   @Override

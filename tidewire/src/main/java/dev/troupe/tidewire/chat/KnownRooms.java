@@ -2,16 +2,17 @@ package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Outcome;
+import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Timer;
 import dev.troupe.process.supervision.Backoff;
+import dev.troupe.state.Subscription;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -50,7 +51,10 @@ final class KnownRooms {
 
   /** A reason to think again. */
   sealed interface Prompt extends ForwarderMessage
-      permits Stored, Announced, CutOff, ReachChanged, Retry, Overdue {}
+      permits Stored, Read, Announced, CutOff, ReachChanged, Retry, Overdue {}
+
+  /** It comes behind the subscription's news. If it {@code holds}, those need no user. */
+  record Read(long began, boolean holds) implements Prompt {}
 
   record Announced() implements Prompt {}
 
@@ -84,10 +88,11 @@ final class KnownRooms {
   private final Chat chat;
   private final String user;
   private final Listener listener;
+  private final Subscription subscription;
 
   private @Nullable Map<String, Position> believed;
 
-  /** As the subscription has them. That may be behind by any time, so it is only a hint. */
+  /** As the subscription has them. Unless that has just caught up, it is only a hint. */
   private @Nullable Map<String, Position> heard;
 
   /** When the last check that has succeeded began. */
@@ -107,10 +112,7 @@ final class KnownRooms {
     this.chat = chat;
     this.user = user;
     this.listener = listener;
-  }
-
-  void subscribe() {
-    chat.storedRoomsOf(user).subscribe(self.pid(), Stored::of);
+    subscription = chat.storedRoomsOf(user).subscribe(self.pid(), Stored::of);
   }
 
   /** Runs {@code then} once the listener has every change that was done before {@code since}. */
@@ -140,6 +142,7 @@ final class KnownRooms {
           doubt(PATIENCE);
         }
       }
+      case Read read -> onRead(read);
       case Announced _ -> doubt(PATIENCE);
       case CutOff _ -> {
         abandonOpen();
@@ -194,35 +197,35 @@ final class KnownRooms {
     if (check.asksUser) {
       ask(check);
     } else {
-      read(check, chat.hasNoNotes(user));
+      read(check.began);
     }
   }
 
-  private void read(Check check, CompletableFuture<Boolean> hasNoNotes) {
-    long began = check.began;
-    var early = chat.storedRoomsOf(user).read();
-    CompletableFuture<Optional<Map<String, Position>>> stored =
-        hasNoNotes.thenCompose(
-            hasNone ->
-                hasNone
-                    ? (chat.nanoTime() - began < A_READ_HOLDS
-                            ? early
-                            : chat.storedRoomsOf(user).read())
-                        .thenApply(rows -> Optional.of(Joins.firstByRoom(rows)))
-                    : CompletableFuture.completedFuture(Optional.empty()));
-    self.onComplete(stored.exceptionally(_ -> Optional.empty()), rooms -> onRead(check, rooms));
+  private void read(long began) {
+    Pid<ForwarderMessage> forwarder = self.pid();
+    CompletableFuture<?> early = subscription.catchUp();
+    var _ =
+        chat.hasNoNotes(user)
+            .thenCompose(
+                hasNone ->
+                    hasNone
+                        ? (chat.nanoTime() - began < A_READ_HOLDS ? early : subscription.catchUp())
+                            .thenApply(_ -> true)
+                        : CompletableFuture.completedFuture(false))
+            .whenComplete(
+                (holds, failure) -> forwarder.send(new Read(began, failure == null && holds)));
   }
 
-  private void onRead(Check check, Optional<Map<String, Position>> stored) {
-    if (open != check) {
-      return;
-    }
-    if (stored.orElse(null) instanceof Map<String, Position> rooms
-        && (believed == null || believed.equals(rooms))
-        && rooms.keySet().containsAll(check.reading)) {
-      believe(check, rooms);
-    } else {
-      ask(check);
+  private void onRead(Read read) {
+    if (open instanceof Check check && check.began == read.began() && !check.asksUser) {
+      if (read.holds()
+          && heard instanceof Map<String, Position> rooms
+          && (believed == null || believed.equals(rooms))
+          && rooms.keySet().containsAll(check.reading)) {
+        believe(check, rooms);
+      } else {
+        ask(check);
+      }
     }
   }
 

@@ -113,7 +113,11 @@ class ForwarderTest {
     Detour.Change subscribe =
         real ->
             isNextMute.getAndSet(false)
-                ? Detour.of(Subscription.class, this, "close", _ -> true)
+                ? Detour.of(
+                    Subscription.class,
+                    this,
+                    "catchUp",
+                    _ -> CompletableFuture.failedFuture(new IllegalStateException("mute")))
                 : real.call();
     Detour.Change read =
         real ->

@@ -112,7 +112,11 @@ class SlowRestartTest {
     Detour.Change later =
         subscribe -> {
           var started = stateMayAnswer.thenApply(_ -> subscribe.call());
-          return Detour.of(Subscription.class, started, "close", _ -> started.cancel(false));
+          return Detour.of(
+              Subscription.class,
+              started,
+              "catchUp",
+              _ -> started.thenCompose(it -> ((Subscription) it).catchUp()));
         };
     Detour.Change map = real -> Detour.of(SharedMap.class, real.call(), "subscribe", later);
     State state = Detour.of(State.class, node.state(), "map", map);
