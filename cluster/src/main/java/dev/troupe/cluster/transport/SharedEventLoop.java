@@ -35,23 +35,17 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
   /** Busy senders never stop asking for flushes; after this long the sockets get their turn. */
   private static final int TASK_QUANTUM_MILLIS = 1;
 
-  private static final IoHandlerContext WITHOUT_WAITING =
-      new IoHandlerContext() {
-        @Override
-        public boolean canBlock() {
-          return false;
-        }
+  private record NoWait(boolean canBlock) implements IoHandlerContext {
+    @Override
+    public long delayNanos(long now) {
+      return 0;
+    }
 
-        @Override
-        public long delayNanos(long now) {
-          return 0;
-        }
-
-        @Override
-        public long deadlineNanos() {
-          return -1;
-        }
-      };
+    @Override
+    public long deadlineNanos() {
+      return -1;
+    }
+  }
 
   /** Netty's handler, except that a new task wakes whoever serves the loop at present. */
   private record Redirected(IoHandler handler, SharedEventLoop loop) implements IoHandler {
@@ -98,7 +92,7 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
     @Override
     public long runRound() {
       runAllTasks(MILLISECONDS.toNanos(TASK_QUANTUM_MILLIS));
-      boolean mayHaveMore = ioHandler().run(WITHOUT_WAITING) > 0;
+      boolean mayHaveMore = serveReadySockets() > 0;
       return mayHaveMore || hasTasks() ? 0 : delayNanos(System.nanoTime());
     }
 
@@ -184,7 +178,16 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
       loop.lend();
     }
     // A worker may have taken the task by which Netty keeps an ending loop from waiting.
-    return isShuttingDown() ? ioHandler().run(WITHOUT_WAITING) : super.runIo();
+    return isShuttingDown() ? serveReadySockets() : super.runIo();
+  }
+
+  /**
+   * NIO's handler is told to block for no time. Otherwise it would repeat its last wake-up after
+   * each round, and so ask for another for ever.
+   */
+  private int serveReadySockets() {
+    IoHandler handler = ((Redirected) ioHandler()).handler();
+    return handler.run(new NoWait(handler instanceof NioIoHandler));
   }
 
   private static Executor threadsCalled(String name) {

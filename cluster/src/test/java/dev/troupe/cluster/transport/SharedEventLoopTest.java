@@ -86,6 +86,16 @@ class SharedEventLoopTest {
   }
 
   @Test
+  void idleLoopsLetTheWorkersSleep() {
+    until(
+        () -> {
+          long steps = workers.steps();
+          Thread.sleep(200);
+          return workers.steps() == steps;
+        });
+  }
+
+  @Test
   void socketsAndTimersAreServedWhileATaskBlocks() throws IOException {
     workers.submit(_ -> end.join());
     assertServed(loop);
