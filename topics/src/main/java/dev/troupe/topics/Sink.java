@@ -20,9 +20,9 @@ public interface Sink<E> {
   void onPublished(Event.Published<E> published) throws Exception;
 
   /**
-   * The objects that {@link #onPublished} will read, apart from this one. The first two are brought
-   * into the processor's cache together with those of the topic's other readers. It is only a hint,
-   * and is seldom asked for.
+   * The objects that {@link #onPublished} will read, apart from this one. The first three are
+   * brought into the processor's cache together with those of the topic's other readers. It is only
+   * a hint, and is seldom asked for.
    */
   default List<?> readAhead() {
     return List.of();

@@ -43,7 +43,7 @@ final class Pass implements Task {
       rowOf = Arrays.copyOf(rowOf, MOST);
     }
     receivers[size] = rowsOrProcess;
-    rowOf[size++] = (byte) row;
+    rowOf[size++] = (byte) (row / Rows.WIDTH);
   }
 
   @Override
@@ -62,7 +62,7 @@ final class Pass implements Task {
     for (boolean isMine = true; isMine; ) {
       Object receiver = Objects.requireNonNull(receivers[next]);
       receivers[next] = null; // A busy run queue does not clear its slots.
-      int row = rowOf[next++];
+      int row = Rows.WIDTH * rowOf[next++];
       @Nullable Object[] rows = receiver instanceof Object[] lent ? lent : null;
       var process = (Process<?>) Objects.requireNonNull(rows != null ? rows[row] : receiver);
       isMine = next < size;
@@ -79,7 +79,8 @@ final class Pass implements Task {
     int sum = 0;
     for (int index = next; index < size; index++) {
       if (receivers[index] instanceof Object[] rows) {
-        sum += Rows.readAhead(rows[rowOf[index]]) + Rows.readBehindProcess(rows, rowOf[index]);
+        int row = Rows.WIDTH * rowOf[index];
+        sum += Rows.readAhead(rows[row]) + (shortcut != null ? shortcut.readAhead(rows, row) : 0);
       } else if (receivers[index] instanceof Process<?> process) {
         sum += process.readAhead() + Rows.touch(process.behavior());
       }

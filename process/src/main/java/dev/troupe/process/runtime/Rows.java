@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rows {
   /** The slots of one row. */
-  public static final int WIDTH = 5;
+  public static final int WIDTH = 6;
 
   /** The most rows of one array. Among more receivers, a turn of the forwarder costs little. */
   public static final int MOST = 24;
@@ -27,6 +27,9 @@ public final class Rows {
      * @return false to have {@code onMessage} called after all
      */
     boolean take(@Nullable Object[] rows, int row, Behavior<?> behavior) throws Exception;
+
+    /** Brings the rest of a row into the cache, outside any turn; see {@link Rows#readAhead}. */
+    int readAhead(@Nullable Object[] rows, int row);
   }
 
   private Rows() {}
@@ -49,31 +52,15 @@ public final class Rows {
   }
 
   /**
-   * Brings the processes into the cache, and if {@code whole} the rest of their rows. Java has no
-   * prefetch, so these are reads, and the caller must keep the result or they are compiled away.
+   * Brings a process into the cache. Java has no prefetch, so this reads it, and the caller must
+   * keep the result or the reads are compiled away.
    */
-  public static int readAhead(@Nullable Object[] rows, boolean whole) {
-    int sum = 0;
-    for (int row = 0; row < rows.length; row += WIDTH) {
-      sum += readAhead(rows[row]) + (whole ? readBehindProcess(rows, row) : 0);
-    }
-    return sum;
-  }
-
-  /** The same for one process. */
   public static int readAhead(@Nullable Object pid) {
     return pid instanceof Process<?> process ? process.readAhead() : 0;
   }
 
-  static int readBehindProcess(@Nullable Object[] rows, int row) {
-    return touch(rows[row + 1])
-        + touch(rows[row + 2])
-        + touch(rows[row + 3])
-        + touch(rows[row + 4]);
-  }
-
-  /** A test for a final class reads the object's header, and nothing else. */
-  static int touch(@Nullable Object any) {
+  /** The same for any object. A test for a final class reads its header, and nothing else. */
+  public static int touch(@Nullable Object any) {
     return any instanceof Process ? 1 : 0;
   }
 }

@@ -62,7 +62,13 @@ final class FeedSubscriber extends Subscriber implements Feed {
 
   @Override
   int readRowsAhead(boolean whole) {
-    return rows instanceof Object[] lent ? Rows.readAhead(lent, whole) : 0;
+    int sum = 0;
+    if (rows instanceof Object[] lent) {
+      for (int row = 0; row < lent.length; row += Rows.WIDTH) {
+        sum += Rows.readAhead(lent[row]) + (whole ? Opening.readRestOfRow(lent, row) : 0);
+      }
+    }
+    return sum;
   }
 
   @Override

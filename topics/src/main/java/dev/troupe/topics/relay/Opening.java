@@ -51,6 +51,19 @@ record Opening(RelayKind kind, String topic, Entry entry, Function<?, ?> toMessa
     return isTaken;
   }
 
+  @Override
+  public int readAhead(@Nullable Object[] rows, int row) {
+    return readRestOfRow(rows, row);
+  }
+
+  static int readRestOfRow(@Nullable Object[] rows, int row) {
+    int sum = rows[row + CURSOR] instanceof Cursor cursor && cursor.isLive() ? 1 : 0;
+    for (int slot = SINK; slot < Rows.WIDTH; slot++) {
+      sum += Rows.touch(rows[row + slot]);
+    }
+    return sum;
+  }
+
   /** Brings a row up to date, and returns its cursor. */
   private @Nullable Cursor fill(@Nullable Object[] rows, int row, Behavior<?> behavior) {
     if (!(behavior instanceof Sink<?> sink && sink.reader() instanceof ProcessReader reader)) {
