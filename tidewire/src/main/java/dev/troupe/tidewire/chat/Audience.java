@@ -92,6 +92,11 @@ final class Audience {
     return all;
   }
 
+  /** Whether the next message would have to wait for some session. */
+  boolean holdsBack() {
+    return prompt != all;
+  }
+
   void add(Pid<SessionMessage> session) {
     all = List.copyOf(Stream.concat(all.stream(), Stream.of(session)).toList());
     findPrompt();

@@ -41,6 +41,13 @@ public interface Client {
   /** A post, or a change in whether posts arrive. The event's topic is the room's name. */
   void onEvent(Event<Post> event) throws Exception;
 
+  /**
+   * The object that {@link #onEvent} mostly works on. It is only a hint for the processor's cache.
+   */
+  default Object eventTarget() {
+    return this;
+  }
+
   /** Anything else that the session has to say. */
   void onNotice(Notice notice) throws Exception;
 

@@ -11,6 +11,7 @@ import dev.troupe.topics.Feeds;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -74,11 +75,13 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
         }
       }
     }
+    lendSessions();
   }
 
   @Override
   public void onDown(Context<ForwarderMessage> self, Down down) {
     sessions.remove(down.pid());
+    lendSessions();
     if (--opened == 0) {
       self.sendAfter(LINGER, new ForwarderMessage.Retire());
     }
@@ -98,6 +101,7 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
     } else if (hasChanged && !sessions.all().isEmpty()) {
       sessions.sendAll(self, RoomList.difference(before, latest));
     }
+    lendSessions();
   }
 
   @Override
@@ -105,6 +109,7 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
     if (!isInterrupted) {
       isInterrupted = true;
       sessions.sendAll(self, new FromUser.Interrupted(reason));
+      lendSessions();
     }
   }
 
@@ -112,7 +117,13 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
     if (self.processes().isAlive(session)) { // Otherwise its monitor may have fired already.
       sessions.add(session);
       sessions.send(self, session, new FromUser.Rooms(feeds.limits()));
+      lendSessions();
       feeds.repeatHeads();
     }
+  }
+
+  /** Posts pass it by while it would only send them on. Call this after whatever may end that. */
+  private void lendSessions() {
+    feeds.lend(isInterrupted || sessions.holdsBack() ? List.of() : sessions.all(), FORWARD);
   }
 }

@@ -17,6 +17,7 @@ import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Sink;
 import dev.troupe.topics.Update;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection of one user: reads its rooms, and carries out its client's requests. */
 @SuppressWarnings("NullAway.Init") // The reader needs the pid, which comes with onStart.
-final class Session implements Behavior<SessionMessage>, Context.Callback<Event<Post>> {
+final class Session implements Behavior<SessionMessage>, Context.Callback<Event<Post>>, Sink<Post> {
   /**
    * The client hears nothing of a crash of its forwarder that is over in this time, since nothing
    * is lost. With the 3 s that it takes to notice a room's loss, it stays within P2's 5 s.
@@ -166,6 +167,22 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     if (!changes.isEmpty() && changes.get(update.topic()) instanceof Change change) {
       change.review();
     }
+  }
+
+  @Override
+  public Reader<Post> reader() {
+    return reader;
+  }
+
+  /** No room is live unless the session is signed in, and a post changes no {@link Change}. */
+  @Override
+  public void onPublished(Event.Published<Post> post) throws Exception {
+    accept(post);
+  }
+
+  @Override
+  public List<?> readAhead() {
+    return client.readAhead();
   }
 
   private void replay(Event<Post> event) throws Exception {

@@ -5,16 +5,19 @@ import dev.troupe.process.Reason;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client that shows to the {@link Blockages} whether its session is waiting for it, and to the
- * session whether it has been.
+ * session whether it has been. It is its own count of {@linkplain #edges edges}, which spares each
+ * delivery an object.
  */
-final class WatchedClient implements Client {
+final class WatchedClient extends AtomicInteger implements Client {
   /** A call that is this long has held up the client's requests. */
   private static final long HELD_UP = Duration.ofMillis(1).toNanos();
 
@@ -27,33 +30,46 @@ final class WatchedClient implements Client {
   /** It takes 5 s to be forgiven, in which a client can send its refused posts again. */
   private static final long LARGEST_DEBT = Duration.ofMillis(1250).toNanos();
 
+  /** What is known of a client's long calls. */
+  private static final class Delays {
+    /** When the session last had to wait for the client's capacity. */
+    long heldUpUntil;
+
+    long debtForgivenAt;
+    long slowUntil;
+    boolean wasEverSlow;
+
+    Delays(long now) {
+      heldUpUntil = now - Long.MAX_VALUE / 2;
+      debtForgivenAt = heldUpUntil;
+      slowUntil = heldUpUntil;
+    }
+  }
+
   private final Client client;
   private final Chat chat;
-  private final AtomicInteger edges = new AtomicInteger();
 
-  /** When the session last had to wait for the client's capacity. */
-  private long heldUpUntil;
-
-  private long debtForgivenAt;
-  private long slowUntil;
-  private boolean wasEverSlow;
+  /** Most clients never have one. */
+  private @Nullable Delays delays;
 
   WatchedClient(Client client, Chat chat) {
     this.client = client;
     this.chat = chat;
-    heldUpUntil = chat.nanoTime() - Long.MAX_VALUE / 2;
-    debtForgivenAt = heldUpUntil;
-    slowUntil = heldUpUntil;
+  }
+
+  /** The objects that a delivery reads. */
+  List<?> readAhead() {
+    return List.of(this, client, client.eventTarget());
   }
 
   /** How often a call has begun or ended, so it is odd during one. */
   AtomicInteger edges() {
-    return edges;
+    return this;
   }
 
   /** The time from which a wait counts. What has waited for the client is no sign of load. */
   long notHeldUpSince(long began) {
-    return began - heldUpUntil < 0 ? heldUpUntil : began;
+    return delays != null && began - delays.heldUpUntil < 0 ? delays.heldUpUntil : began;
   }
 
   /** Whether its posts may have piled up, here or in the client. */
@@ -63,12 +79,12 @@ final class WatchedClient implements Client {
 
   /** If not, none of its posts has been paced. */
   boolean wasEverSlow() {
-    return wasEverSlow;
+    return delays != null && delays.wasEverSlow;
   }
 
   /** In nanoseconds. */
   long countsAsSlowFor(long now) {
-    return slowUntil - now;
+    return delays == null ? 0 : delays.slowUntil - now;
   }
 
   @Override
@@ -90,7 +106,9 @@ final class WatchedClient implements Client {
     long began = beginCall();
     client.awaitCapacity();
     long now = endCall(began);
-    heldUpUntil = now - began >= HELD_UP ? now : heldUpUntil;
+    if (delays != null && now - began >= HELD_UP) {
+      delays.heldUpUntil = now;
+    }
   }
 
   @Override
@@ -153,16 +171,19 @@ final class WatchedClient implements Client {
     countEdge();
     long now = chat.nanoTime();
     if (now - began >= HELD_UP) {
-      long debt = Math.max(0, debtForgivenAt - now) / 4 + (now - began);
-      debtForgivenAt = now + 4 * Math.min(debt, LARGEST_DEBT);
-      slowUntil = debt >= DEBT_OF_THE_SLOW ? debtForgivenAt : slowUntil;
-      wasEverSlow |= debt >= DEBT_OF_THE_SLOW;
+      delays = delays != null ? delays : new Delays(now);
+      long debt = Math.max(0, delays.debtForgivenAt - now) / 4 + (now - began);
+      delays.debtForgivenAt = now + 4 * Math.min(debt, LARGEST_DEBT);
+      if (debt >= DEBT_OF_THE_SLOW) {
+        delays.slowUntil = delays.debtForgivenAt;
+        delays.wasEverSlow = true;
+      }
     }
     return now;
   }
 
   /** Only the session writes it. */
   private void countEdge() {
-    edges.setRelease(edges.getPlain() + 1);
+    setRelease(getPlain() + 1);
   }
 }

@@ -78,6 +78,11 @@ final class SocketClient implements Client {
   }
 
   @Override
+  public Object eventTarget() {
+    return outbox;
+  }
+
+  @Override
   public void onNotice(Notice notice) {
     if (notice instanceof Notice.SignedIn(var rooms)) {
       forget(rooms);

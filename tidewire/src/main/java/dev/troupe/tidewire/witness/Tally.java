@@ -136,6 +136,11 @@ public class Tally {
     review();
   }
 
+  /** What {@link #said} reads, so that it can be brought into the cache beforehand. */
+  public final synchronized Object eventTarget() {
+    return slots;
+  }
+
   /** A post has arrived. */
   public final synchronized void said(
       int room, Position position, String author, String text, long tag) {

@@ -41,9 +41,9 @@ final class Paging {
   }
 
   /**
-   * Returns the budget of the page. While stuck readers keep all pages small, a quick one could fall
-   * behind a busy topic for good. So it may have larger ones. It may yet get stuck too, so they have
-   * a budget of their own.
+   * Returns the budget of the page. While stuck readers keep all pages small, a quick one could
+   * fall behind a busy topic for good. So it may have larger ones. It may yet get stuck too, so
+   * they have a budget of their own.
    */
   PageBudget beginFetch(RelayTable table) {
     openFetches++;
