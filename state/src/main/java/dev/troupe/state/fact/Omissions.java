@@ -19,15 +19,31 @@ public final class Omissions {
 
   /** The leaf within which a place lies. */
   public static Bytes leafOf(Bytes place) {
-    String type = Places.type(place);
-    int end = Places.rootLength(place);
+    return Places.first(leafLength(place), place);
+  }
+
+  /** The length of that leaf. */
+  public static int leafLength(Bytes place) {
+    int typeLength = Places.rootLength(place) - 1;
+    int end = typeLength + 1;
     // Each map in the type adds one segment, and so does a set, which can only come last.
-    for (int at = 0; type.startsWith("map<", at) || type.startsWith("set<", at); ) {
-      end = Places.childToward(place, end).length();
-      int comma = type.indexOf(',', at);
-      at = comma < 0 ? type.length() : comma + 1;
+    for (int at = 0; has(place, at, "map<") || has(place, at, "set<"); ) {
+      end = Places.childLength(place, end);
+      do {
+        at++;
+      } while (at < typeLength && place.get(at - 1) != ',');
     }
-    return end == place.length() ? place : Bytes.copyOf(place.toArray(), 0, end);
+    return end;
+  }
+
+  /** The NUL that ends the type is in no word. */
+  private static boolean has(Bytes place, int at, String word) {
+    for (int i = 0; i < word.length(); i++) {
+      if (place.get(at + i) != word.charAt(i)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** What the elements and keys above a row have left out. */
@@ -40,7 +56,7 @@ public final class Omissions {
 
   /** The same for a place that {@link #below} has made. */
   public static OmittedFields at(Bytes place) {
-    int leafLength = leafOf(place).length();
+    int leafLength = leafLength(place);
     return leafLength == place.length()
         ? OmittedFields.NONE
         : new OmittedFields(Bytes.copyOf(Places.segment(place, leafLength)));

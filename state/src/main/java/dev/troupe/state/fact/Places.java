@@ -51,9 +51,17 @@ public final class Places {
 
   /** The child, of a parent of the given length, within which {@code place} lies. */
   public static Bytes childToward(Bytes place, int parentLength) {
+    return first(childLength(place, parentLength), place);
+  }
+
+  /** The length of that child. */
+  public static int childLength(Bytes place, int parentLength) {
     ByteBuffer in = place.asBuffer().position(parentLength);
-    int end = Varints.read(in) + in.position();
-    return end == place.length() ? place : Bytes.copyOf(place.toArray(), 0, end);
+    return Varints.read(in) + in.position();
+  }
+
+  static Bytes first(int length, Bytes place) {
+    return length == place.length() ? place : Bytes.copyOf(place.toArray(), 0, length);
   }
 
   /** The root of a leaf's type, and each place on the way down from there, but not the leaf. */

@@ -5,8 +5,6 @@ import dev.troupe.cluster.protocol.Intake;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
 import dev.troupe.process.WorkClass;
-import dev.troupe.process.index.Index;
-import dev.troupe.process.schedule.GatedLock;
 import dev.troupe.state.Page;
 import dev.troupe.state.State;
 import dev.troupe.state.StateMetrics;
@@ -61,11 +59,6 @@ public final class Gateway {
   private static final long MAX_UNDECODED_BYTES = 256 << 20;
 
   private static final int LARGE_READ_BYTES = 1 << 10;
-
-  /** One for each 2 KiB of the heap, of which they then take about a quarter. */
-  private static final long MAX_FOLLOWERS =
-      Math.max(1_000_000, Runtime.getRuntime().maxMemory() / 2048);
-
   private static final Duration BETWEEN_RETRIES = Duration.ofNanos(25_000);
   private static final String STOPPED = "this node has stopped";
 
@@ -84,9 +77,7 @@ public final class Gateway {
   private final AtomicInteger reads = new AtomicInteger();
   private final AtomicLong undecodedBytes = new AtomicLong();
 
-  private final GatedLock followersLock = new GatedLock();
-  private final Index<Follower, Follower> followers = new Index<>(each -> each);
-
+  private final Followers followers = new Followers();
   private final LongAdder acknowledged = new LongAdder();
   private final LongAdder refused = new LongAdder();
   private final LongAdder unknown = new LongAdder();
@@ -355,14 +346,7 @@ public final class Gateway {
 
   /** Has a follower told about its subject, until {@link #unfollow}. */
   public void follow(Follower follower) {
-    followersLock.runInTurn(
-        () -> {
-          if (followers.size() >= MAX_FOLLOWERS) {
-            throw new IllegalStateException(
-                "This node has %d subscriptions already. Close some".formatted(MAX_FOLLOWERS));
-          }
-          followers.put(follower);
-        });
+    followers.add(follower);
     if (closed) {
       follower.onStopped();
     } else {
@@ -388,7 +372,7 @@ public final class Gateway {
 
   /** Undoes {@link #follow}, if that is still to be done. */
   public void unfollow(Follower follower) {
-    if (followersLock.getInTurn(() -> followers.remove(follower) != null)) {
+    if (followers.remove(follower)) {
       intake.add(() -> protocol.mirrors().unfollow(follower));
     }
   }
@@ -459,7 +443,7 @@ public final class Gateway {
     onClose.forEach(this::abort);
     forPresence.overloaded.drain();
     forOthers.overloaded.drain();
-    followersLock.get(() -> followers.values().toList()).forEach(Follower::onStopped);
+    followers.all().forEach(Follower::onStopped);
   }
 
   private void enter(Runnable abort, Runnable step) {

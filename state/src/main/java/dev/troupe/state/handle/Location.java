@@ -97,17 +97,22 @@ record Location(
 
   /** Some rows without those under an element or key that has a constant of another version. */
   List<Row> shown(List<Row> rows) {
-    return rows.stream().allMatch(this::shows) ? rows : rows.stream().filter(this::shows).toList();
+    for (Row row : rows) {
+      if (!shows(row)) {
+        return rows.stream().filter(this::shows).toList();
+      }
+    }
+    return rows;
   }
 
   private boolean shows(Row row) {
     Bytes below = row.place();
-    int leafLength = Row.isEphemeral(row.writer()) ? 0 : Omissions.leafOf(below).length();
+    int leafLength = Row.isEphemeral(row.writer()) ? 0 : Omissions.leafLength(below);
     for (int end = Places.rootLength(below); end < leafLength; ) {
       if (codec.hasUnknownConstant(Places.segment(below, end))) {
         return false;
       }
-      end = Places.childToward(below, end).length();
+      end = Places.childLength(below, end);
     }
     return true;
   }

@@ -34,6 +34,7 @@ public final class Attendance {
   /** More are removed in several deltas, so that no replica stalls on them. */
   private static final int DOTS_PER_REMOVAL = 4096;
 
+  private static final int TABLES = 61;
   private static final int SERIAL_BITS = 48;
   private static final long VACANT = -1;
 
@@ -57,8 +58,11 @@ public final class Attendance {
   private final SecretHash topics;
   private final Consumer<Pid<?>> watch;
 
-  /** The first entry of each process that is watched. */
-  private final Index<Pid<?>, Entry> entries = new Index<>(entry -> entry.process);
+  /** The first entry of each process that is watched. One table would take 0.2 s to grow. */
+  private final List<Index<Pid<?>, Entry>> tables =
+      Stream.generate(() -> new Index<Pid<?>, Entry>(entry -> entry.process))
+          .limit(TABLES)
+          .toList();
 
   private final Map<Integer, Dots> toRemove = new HashMap<>();
   private final Map<Integer, Dots> removing = new HashMap<>();
@@ -81,7 +85,7 @@ public final class Attendance {
 
   /** Removes the entries of a process. */
   public void onDeath(Pid<?> process) {
-    for (Entry entry = entries.remove(process); entry != null; entry = entry.next) {
+    for (Entry entry = tableOf(process).remove(process); entry != null; entry = entry.next) {
       if (entry.shardAndSerial != VACANT) {
         ensureRemoved((int) (entry.shardAndSerial >>> SERIAL_BITS), dot(entry.shardAndSerial));
       }
@@ -93,12 +97,12 @@ public final class Attendance {
     long topic = topics.of(track.key(), track.root());
     Bytes replaced = dots(process, shard, topic).encode();
     long serial = mint.next(shard);
-    Entry first = entries.get(process);
+    Entry first = tableOf(process).get(process);
     Entry entry =
         first != null && first.shardAndSerial == VACANT ? first : new Entry(process, first);
     entry.topic = topic;
     entry.shardAndSerial = (long) shard << SERIAL_BITS | serial;
-    entries.put(entry);
+    tableOf(process).put(entry);
     if (first == null) {
       watch.accept(process);
     }
@@ -131,9 +135,13 @@ public final class Attendance {
     }
   }
 
+  private Index<Pid<?>, Entry> tableOf(Pid<?> process) {
+    return tables.get(Math.floorMod(process.number(), TABLES));
+  }
+
   private Dots dots(Pid<?> process, int shard, long topic) {
     var dots = new Dots();
-    for (Entry entry = entries.get(process); entry != null; entry = entry.next) {
+    for (Entry entry = tableOf(process).get(process); entry != null; entry = entry.next) {
       if (entry.topic == topic && entry.shardAndSerial >>> SERIAL_BITS == shard) {
         dots.addAll(dot(entry.shardAndSerial));
       }
@@ -144,7 +152,7 @@ public final class Attendance {
   /** Takes some of a process's entries out of the table. */
   private void drop(Pid<?> process, int shard, Dots dots) {
     Entry before = null;
-    for (Entry entry = entries.get(process); entry != null; entry = entry.next) {
+    for (Entry entry = tableOf(process).get(process); entry != null; entry = entry.next) {
       // The shard of a vacant one is none.
       if (entry.shardAndSerial >>> SERIAL_BITS == shard
           && dots.containsAll(dot(entry.shardAndSerial))) {
