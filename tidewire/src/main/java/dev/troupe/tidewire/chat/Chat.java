@@ -103,6 +103,7 @@ public final class Chat {
   private final Forwarders forwarders;
   private final Announcements announcements;
   private final MemberLists memberLists;
+  private final Attendance attendance;
   private final DynamicSupervisor<Client, SessionMessage> sessions;
   private volatile boolean isDraining;
 
@@ -137,6 +138,7 @@ public final class Chat {
     signals = node.topics("signals", Signals.Signal.class);
     backend = new Backend(node, this);
     memberLists = new MemberLists(this);
+    attendance = new Attendance(node, this::presenceOf);
     forwarders = new Forwarders(node, this, limit);
     announcements = new Announcements(node.cluster(), forwarders);
     users =
@@ -276,6 +278,11 @@ public final class Chat {
     return state().presence("online/" + user, Boolean.class);
   }
 
+  /** How many of this node's sessions have signed in, and have yet to be counted as present. */
+  public int sessionsNotYetPresent() {
+    return attendance.unwritten();
+  }
+
   /** How many users' forwarders and rooms run on this node. */
   public int usersAndRooms() {
     return forwarders.count() + rooms.entities().localCount();
@@ -298,6 +305,10 @@ public final class Chat {
 
   SharedMap<String, SharedSet<Position>, Set<Position>> storedRoomsOf(String user) {
     return state().map(ROOMS_OF + user, String.class, Joins.KIND);
+  }
+
+  Attendance attendance() {
+    return attendance;
   }
 
   CompletableFuture<Boolean> hasNoNotes(String user) {

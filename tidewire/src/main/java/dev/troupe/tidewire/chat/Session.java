@@ -150,7 +150,6 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
         }
       }
       case Omitted.Check _ -> Objects.requireNonNull(omitted).check(self);
-      case Attendance _ -> Attendance.store(self, chat, client.user());
       case Local.Dismiss _ -> client.onDismissed();
       case Request.Close _ -> {
         flushPosts();
@@ -310,7 +309,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private void onFirstRooms(Context<SessionMessage> self, Set<String> rooms, Set<String> brought) {
     Objects.requireNonNull(signIn).end();
     signIn = null;
-    Attendance.store(self, chat, client.user());
+    chat.attendance().add(client.user(), self.pid());
     if (!rooms.containsAll(brought)) {
       omitted = new Omitted(chat, client, left, new HashSet<>(brought));
       omitted.forget(rooms);

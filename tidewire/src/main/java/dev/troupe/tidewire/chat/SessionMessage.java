@@ -8,7 +8,6 @@ public sealed interface SessionMessage
         Watches.Changed,
         Change.Expired,
         Change.Retry,
-        Attendance,
         Omitted.Check,
         SignIn.Look,
         Signals.Heard,

@@ -52,7 +52,7 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
   }
 
   private long writesInFlight() {
-    return stage.node().state().metrics().writesInFlight();
+    return stage.node().state().metrics().writesInFlight() + stage.chat().sessionsNotYetPresent();
   }
 
   private void saveMemberships() throws InterruptedException {
