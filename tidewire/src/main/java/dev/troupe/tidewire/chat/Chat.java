@@ -30,6 +30,7 @@ import dev.troupe.topics.History;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Topics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -341,6 +342,14 @@ public final class Chat {
   boolean mayMissWritesSince(long view) {
     Horizon horizon = node.cluster().view().map(View::horizon).orElse(Horizon.NONE);
     return nodes() - nodesInReach() >= 3 || (!horizon.isCurrent() && horizon.due() > view);
+  }
+
+  /** Whether the homes of a user's rooms are all in reach, and this node is not catching up. */
+  boolean mayAllHomesAgreeOn(String user) {
+    var away = new ArrayList<>(state().homes(ROOMS_OF + user));
+    away.remove(node.id().name());
+    node.cluster().reachable().forEach(member -> away.remove(member.name()));
+    return away.isEmpty() && !state().isRepairing();
   }
 
   long viewNumber() {

@@ -367,6 +367,10 @@ final class Memberships {
       listener.follow(self);
       return;
     }
+    if (awaitsOnlyAllHomes(name) && !chat.mayAllHomesAgreeOn(notes.user())) {
+      reviewIn(self, name, REVIEWS.delay(++room.reviews, ThreadLocalRandom.current()));
+      return;
+    }
     room.isUnderReview = true;
     int changes = room.changes;
     CompletableFuture<Runnable> result =
@@ -390,6 +394,17 @@ final class Memberships {
                   ? WHILE_IN_DOUBT
                   : REVIEWS.delay(++room.reviews, ThreadLocalRandom.current()));
         });
+  }
+
+  /** Whether a read could change nothing, unless all three homes agree. */
+  private boolean awaitsOnlyAllHomes(String name) {
+    Unsettled room = unsettled(name);
+    return notes.saved(name) instanceof Note note
+        && !note.isUnwritten()
+        && note.says(heard.get(name))
+        && !room.isMissed
+        && room.relisted == null
+        && room.contradictedAt == null;
   }
 
   private void onWrittenAgain(
