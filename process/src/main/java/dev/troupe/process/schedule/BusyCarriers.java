@@ -96,6 +96,9 @@ final class BusyCarriers {
   /** It has no locks, for the reason that {@link SlowTasks} gives. */
   private final Map<Integer, Carrier> carriers = new ConcurrentSkipListMap<>();
 
+  /** Spares most look-ups in that map. */
+  private final @Nullable Carrier[] recent = new Carrier[256];
+
   private final Set<Integer> otherThreads = new HashSet<>();
 
   /** The oldest first. */
@@ -105,6 +108,7 @@ final class BusyCarriers {
   private final Allocators allocators = new Allocators();
   private volatile Set<Class<?>> crowds = Set.of();
   private volatile long pause;
+  private volatile boolean hasSeenBusy;
 
   /** A rehearsal moves no thread. */
   private final boolean rehearsal;
@@ -147,13 +151,18 @@ final class BusyCarriers {
     return watching != null;
   }
 
+  /** Whether this watch has found more busy carriers than cores, which a false alarm does not. */
+  static boolean mayConfine() {
+    return watching instanceof BusyCarriers known && known.hasSeenBusy;
+  }
+
   /**
    * Returns whether the caller is sure not to be confined until it calls {@link #allowSplit}, which
    * it must do in any case.
    */
   static boolean forbidSplit() {
     SERVING.incrementAndGet();
-    return watching == null;
+    return !mayConfine();
   }
 
   static void allowSplit() {
@@ -168,15 +177,25 @@ final class BusyCarriers {
     return known != null && known.crowds.contains(kind) ? known.pause : 0;
   }
 
-  /** A worker calls this around a task. It costs nothing unless there is a crowd. */
+  /** A worker calls this around a task. It costs nothing unless there are signs of a crowd. */
   static void onTaskChange(Task task) {
-    BusyCarriers known = watching;
-    if (known != null) {
-      Carrier carrier = known.carriers.get(LinuxThreads.idOfCaller());
+    if (isWatching()) {
+      onTaskChange(task, LinuxThreads.idOfCaller());
+    }
+  }
+
+  /** The same for a caller that knows its carrier. A node that is short of CPU gets here too. */
+  static void onTaskChange(Task task, int id) {
+    if (watching instanceof BusyCarriers known) {
+      Carrier carrier = known.recent[id % known.recent.length];
+      if (carrier == null || carrier.id != id) {
+        carrier = known.carriers.get(id);
+        known.recent[id % known.recent.length] = carrier;
+      }
       if (carrier == null) {
         // It is new, so all its CPU time belongs to this task.
-        carrier = known.carriers.computeIfAbsent(LinuxThreads.idOfCaller(), Carrier::new);
-      } else {
+        carrier = known.carriers.computeIfAbsent(id, Carrier::new);
+      } else if (!carrier.changedTask) {
         carrier.changedTask = true;
       }
       carrier.kind = task.kind();
@@ -270,6 +289,7 @@ final class BusyCarriers {
       held += carrier.held ? 1 : 0;
     }
     busy.removeIf(carrier -> !carrier.busy);
+    hasSeenBusy = hasSeenBusy || busy.size() > cores;
     if (isSplit ? busy.size() <= cores / 2 : busy.size() > 2 * cores && SERVING.get() == 0) {
       isSplit = !isSplit;
       threads.ids().stream().filter(id -> !carriers.containsKey(id)).forEach(this::moveAside);

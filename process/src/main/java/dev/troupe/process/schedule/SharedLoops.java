@@ -69,7 +69,7 @@ final class SharedLoops {
 
   /** Beside a crowd of busy handlers, only a platform thread is sure to get a core. */
   boolean areWelcome() {
-    return !scheduler.isClosed() && !BusyCarriers.isWatching() && scheduler.failure() == null;
+    return !scheduler.isClosed() && !BusyCarriers.mayConfine() && scheduler.failure() == null;
   }
 
   /**

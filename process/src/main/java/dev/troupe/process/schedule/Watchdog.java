@@ -3,8 +3,9 @@ package dev.troupe.process.schedule;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Looks at the workers every millisecond while any is awake. It detaches those stuck in one task,
- * wakes help for those with a queue, and sees to it that there are carrier threads for all.
+ * Looks at the workers while any is awake: every millisecond, or every fourth while nothing is
+ * amiss. It detaches those stuck in one task, wakes help for those with a queue, and sees to it
+ * that there are carrier threads for all.
  */
 final class Watchdog {
   private static final long TICK_NANOS = 1_000_000;
@@ -12,6 +13,10 @@ final class Watchdog {
   /** With only detached workers left there is less to watch: just that they get carriers. */
   private static final long DOZE_NANOS = 20_000_000;
 
+  /** A look costs a wake-up, which at every tick comes to 3% of a core. */
+  private static final int TICKS_BETWEEN_CALM_LOOKS = 4;
+
+  private static final int LOOKS_UNTIL_CALM = 8;
   private static final int QUIET_TICKS_BEFORE_REST = 16;
 
   /**
@@ -71,19 +76,24 @@ final class Watchdog {
     long[] steps = new long[scheduler.seatCount()];
     int[] stuckTicks = new int[steps.length];
     int quietTicks = 0;
+    int looksUntilCalm = 0;
     while (!scheduler.isClosed()) {
-      LockSupport.parkNanos(this, TICK_NANOS);
+      int ticks = looksUntilCalm > 0 ? 1 : TICKS_BETWEEN_CALM_LOOKS;
+      LockSupport.parkNanos(this, ticks * TICK_NANOS);
       refillSeats();
       boolean worked = scheduler.awake() > 0;
       boolean heldUp = false;
+      boolean amiss = false;
       for (int seat = 0; seat < steps.length; seat++) {
         Worker worker = scheduler.workerAt(seat);
         long step = worker.step();
         worked |= step != steps[seat];
         stuckTicks[seat] = step == steps[seat] && step % 2 == 1 ? stuckTicks[seat] + 1 : 0;
-        boolean crawls = step - steps[seat] <= STEPS_OF_A_SLOW_TICK;
+        boolean crawls = step - steps[seat] <= (long) ticks * STEPS_OF_A_SLOW_TICK;
         steps[seat] = step;
         heldUp |= stuckTicks[seat] > 0 && worker.queue.size() > 0;
+        boolean isAwaited = worker.queue.size() > 0 || scheduler.hasUnclaimedLiveTasks();
+        amiss |= stuckTicks[seat] > 0 || (crawls && step % 2 == 1 && isAwaited);
         if (inspect(worker, step, stuckTicks[seat], crawls, carriers)) {
           steps[seat] = 0;
         }
@@ -104,11 +114,19 @@ final class Watchdog {
       }
       int seated = scheduler.awake() + scheduler.loops.keptCarriers();
       boolean starved = carriers.adjust(scheduler.progress(), scheduler.unaccounted(), seated);
-      quietTicks = worked || starved ? 0 : quietTicks + 1;
+      quietTicks = worked || starved ? 0 : quietTicks + ticks;
+      looksUntilCalm =
+          amiss || starved || hasUnusualWork() ? LOOKS_UNTIL_CALM : Math.max(0, looksUntilCalm - 1);
       if (quietTicks >= QUIET_TICKS_BEFORE_REST) {
         quietTicks = rest() ? 0 : QUIET_TICKS_BEFORE_REST;
       }
     }
+  }
+
+  private boolean hasUnusualWork() {
+    return scheduler.unaccounted() > 0
+        || !scheduler.suspects.isEmpty()
+        || !scheduler.deferred.isEmpty();
   }
 
   /** A full heap can leave a seat empty. It would count as awake, so nobody else would be woken. */

@@ -1,6 +1,7 @@
 package dev.troupe.process.schedule;
 
-import dev.troupe.process.schedule.Shares.Source;
+import static dev.troupe.process.schedule.TaskPicker.WORTH_SHARING;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.ThreadLocalRandom;
@@ -22,10 +23,6 @@ public final class Worker extends TaskThread {
   private static final VarHandle ASLEEP =
       Fields.handle(MethodHandles.lookup(), "asleep", boolean.class);
 
-  /** Waking a thread costs as much as dozens of tasks, so a shorter queue is not shared. */
-  private static final int WORTH_SHARING = 64;
-
-  private static final int ARRIVALS_WHEN_FREE = 12;
   private static final long SLOW_NANOS = 1_000_000;
 
   final Scheduler scheduler;
@@ -34,6 +31,7 @@ public final class Worker extends TaskThread {
 
   private final Thread thread;
   private final Shares shares;
+  private final TaskPicker picker;
 
   /** Odd inside a task and even between tasks, until it becomes {@link #DETACHED}. */
   private volatile long step;
@@ -52,9 +50,6 @@ public final class Worker extends TaskThread {
   /** See {@link BusyCarriers#carrierOfCaller}. It is noted between stints, so it is only a hint. */
   private int carrier;
 
-  /** Whether the task in hand is a batch whose turns are left with the {@link FanOuts}. */
-  private boolean inBatch;
-
   /** Whether the task in hand lost its seat while it queued at a {@link GatedLock}. */
   private boolean detachedAtGate;
 
@@ -70,6 +65,7 @@ public final class Worker extends TaskThread {
     this.seat = seat;
     this.queue = new RunQueue();
     this.shares = new Shares(System.nanoTime());
+    this.picker = new TaskPicker(this, shares);
     this.thread = newServingThread(null);
   }
 
@@ -82,6 +78,7 @@ public final class Worker extends TaskThread {
     boolean willing = detached.isCurrent();
     this.queue = willing ? detached.queue : new RunQueue();
     RunQueue inherited = willing ? null : detached.queue;
+    this.picker = new TaskPicker(this, shares);
     this.thread = newServingThread(inherited);
   }
 
@@ -93,6 +90,7 @@ public final class Worker extends TaskThread {
     this.shares = scheduler.workerAt(seat).shares;
     this.task = only;
     this.step = DETACHED;
+    this.picker = new TaskPicker(this, shares);
     this.thread = newThread(() -> runAlone(only));
   }
 
@@ -168,7 +166,7 @@ public final class Worker extends TaskThread {
     task = part;
     setAside(rest);
     STEP.setRelease(this, inside + 2);
-    BusyCarriers.onTaskChange(part);
+    onTaskBegins(part);
     return true;
   }
 
@@ -189,6 +187,10 @@ public final class Worker extends TaskThread {
 
   long step() {
     return step;
+  }
+
+  void noteCarrier() {
+    carrier = BusyCarriers.carrierOfCaller();
   }
 
   boolean isAsleep() {
@@ -283,7 +285,7 @@ public final class Worker extends TaskThread {
       scheduler.submitFromOutside(next);
       return;
     }
-    if (inBatch) {
+    if (picker.isInBatch()) {
       scheduler.fanOuts.addTurn(next);
       if (step == DETACHED) {
         scheduler.wakeOne(); // The successor may have gone to sleep just before.
@@ -344,7 +346,7 @@ public final class Worker extends TaskThread {
 
   private void serve(@Nullable RunQueue inherited) {
     while (inherited != null && queue.stealFrom(inherited)) {
-      shareIfWorthIt();
+      picker.shareIfWorthIt();
     }
     while (!scheduler.isClosed()) {
       if (step == DETACHED) { // That was in a round.
@@ -356,7 +358,7 @@ public final class Worker extends TaskThread {
       if (now - nextLookAt >= 0 && lookAtLoops(now)) {
         continue;
       }
-      Task next = next(now);
+      Task next = picker.next(now);
       if (next == null) {
         sleep();
         shares.startOver(System.nanoTime());
@@ -418,7 +420,7 @@ public final class Worker extends TaskThread {
   }
 
   private void run(Task next) {
-    BusyCarriers.onTaskChange(next);
+    onTaskBegins(next);
     try {
       setRank(Rank.LIVE);
       next.run(this);
@@ -428,6 +430,13 @@ public final class Worker extends TaskThread {
       LOG.error("The runtime failed in {}; please report this", next, bug);
     }
     queueWhatIsAside(); // There is something only if the task has thrown.
+  }
+
+  private void onTaskBegins(Task next) {
+    if (BusyCarriers.isWatching()) {
+      carrier = carrier != 0 ? carrier : LinuxThreads.idOfCaller();
+      BusyCarriers.onTaskChange(next, carrier);
+    }
   }
 
   /** Returns whether it has served them. */
@@ -441,7 +450,7 @@ public final class Worker extends TaskThread {
     nextLookAt = now + 2 * took;
     if (step != DETACHED) {
       shares.leaveOut(took);
-      shareIfWorthIt();
+      picker.shareIfWorthIt();
     }
     return true;
   }
@@ -461,102 +470,6 @@ public final class Worker extends TaskThread {
     setCurrent(this);
     STEP.compareAndSet(this, between + 1, between + 2);
     inRound = false;
-  }
-
-  private @Nullable Task next(long now) {
-    inBatch = false;
-    if (shares.isStintOver(now)) {
-      carrier = BusyCarriers.carrierOfCaller();
-      scheduler.evenOut(this);
-      if (scheduler.heldUp && queue.size() == 0) {
-        steal();
-      }
-      turn(now);
-    }
-    Task next = take(shares.serving());
-    if (next == null && shares.serving() != Source.OWN) {
-      turn(now);
-      next = take(shares.serving());
-    }
-    return next != null ? next : takeAny();
-  }
-
-  private void turn(long now) {
-    int waiting =
-        (queue.size() > 0 ? Source.OWN.bit : 0)
-            | (scheduler.arrivals.isEmpty() ? 0 : Source.ARRIVALS.bit)
-            | (scheduler.fanOuts.isEmpty() ? 0 : Source.FAN_OUTS.bit)
-            | (scheduler.deferred.hasTaskFor(seat) ? Source.DEFERRED.bit : 0);
-    shares.turn(now, waiting, scheduler.deferred.isOverdue());
-    if (shares.serving() == Source.ARRIVALS) {
-      shareIfWorthIt();
-    }
-  }
-
-  private @Nullable Task take(Source source) {
-    return switch (source) {
-      case OWN -> queue.poll();
-      case ARRIVALS -> scheduler.arrivals.poll(queue);
-      case FAN_OUTS -> takeTurnOrBatch();
-      case DEFERRED -> scheduler.deferred.poll(seat);
-    };
-  }
-
-  private @Nullable Task takeTurnOrBatch() {
-    Task next = scheduler.fanOuts.pollTurn();
-    if (next == null) {
-      next = scheduler.fanOuts.pollBatch();
-      inBatch = next != null && queue.size() > 0;
-    }
-    return next;
-  }
-
-  /** The source whose stint it is has run dry, so the rest of that goes to whoever has tasks. */
-  private @Nullable Task takeAny() {
-    do {
-      Task next = queue.poll();
-      while (next == null && findLiveTasks()) {
-        shareIfWorthIt();
-        next = queue.poll();
-      }
-      if (next == null && scheduler.deferred.hasTaskFor(seat)) {
-        turn(System.nanoTime()); // So that the time is not held against live work.
-        next = scheduler.deferred.poll(seat);
-      }
-      if (next != null) {
-        return next;
-      }
-    } while (steal());
-    return scheduler.deferred.pollInsteadOfSleeping();
-  }
-
-  private boolean findLiveTasks() {
-    return scheduler.arrivals.moveTo(queue, ARRIVALS_WHEN_FREE)
-        || (scheduler.heldUp && scheduler.stealFor(this))
-        || takeFanOut();
-  }
-
-  private boolean steal() {
-    boolean stole = scheduler.stealFor(this);
-    if (stole) {
-      shareIfWorthIt();
-    }
-    return stole;
-  }
-
-  private boolean takeFanOut() {
-    Task next = scheduler.fanOuts.pollTurn();
-    next = next != null ? next : scheduler.fanOuts.pollBatch();
-    if (next != null) {
-      queue.add(next);
-    }
-    return next != null;
-  }
-
-  private void shareIfWorthIt() {
-    if (queue.size() + scheduler.arrivals.size() >= WORTH_SHARING) {
-      scheduler.wakeOne();
-    }
   }
 
   private boolean endSleep() {
@@ -580,8 +493,8 @@ public final class Worker extends TaskThread {
       if (scheduler.hasUnclaimedLiveTasks() || scheduler.deferred.hasTaskFor(seat)) {
         endSleep();
       } else if (scheduler.loops.awaitRound()) {
-        var _ =
-            scheduler.loops.look(this, System.nanoTime()); // One busy loop must not hide others.
+        // Or one loop that always wants a round would hide the others' sockets.
+        var _ = scheduler.loops.look(this, System.nanoTime());
         serveLoops();
       } else if (!scheduler.loops.await(this)) {
         LockSupport.park(this);

@@ -180,7 +180,7 @@ public record Bench(
     arguments.add("--out=" + folder.resolve("results"));
     sockets.ifPresent(it -> arguments.addAll(it.nodeArguments(node, folder)));
     arguments.addAll(more);
-    List<String> options = new ArrayList<>(machine.heapOptions(workload));
+    List<String> options = new ArrayList<>(machine.heapOptions(workload, sockets.isPresent()));
     if (jvmOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(collectorOptions());
     }

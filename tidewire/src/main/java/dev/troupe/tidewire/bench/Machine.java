@@ -24,6 +24,7 @@ public record Machine(List<Integer> cpus) {
   private static final long DEFAULT_HEAP_MIB = 4096;
 
   private static final int LARGE_USERS_PER_NODE = 20_000;
+  private static final int LARGE_WITH_SOCKETS = 5_000;
 
   /** The cores that this process may use. */
   public static Machine available() throws IOException {
@@ -84,10 +85,10 @@ public record Machine(List<Integer> cpus) {
   }
 
   /** A heap that grows during a run stalls it, but a small run is a test and should start fast. */
-  List<String> heapOptions(Workload workload) {
+  List<String> heapOptions(Workload workload, boolean hasSockets) {
     String size = heapMib(workload) + "m";
     List<String> options = new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError", "-Xmx" + size));
-    if (workload.usersPerNode() >= LARGE_USERS_PER_NODE) {
+    if (workload.usersPerNode() >= (hasSockets ? LARGE_WITH_SOCKETS : LARGE_USERS_PER_NODE)) {
       options.addAll(List.of("-Xms" + size, "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"));
     }
     return options;
