@@ -29,6 +29,7 @@ public final class Holder {
 
   private final Site site;
   private final Leases leases;
+  private final Chores chores;
   private final Map<Integer, Shard> shards = new LinkedHashMap<>();
 
   /** Those that have been won or released since the last tick are still here. */
@@ -46,6 +47,7 @@ public final class Holder {
   public Holder(Site site) {
     this.site = site;
     tickedAt = site.now();
+    chores = new Chores(site);
     leases = new Leases(site, this::reseatSoon);
   }
 
@@ -210,7 +212,7 @@ public final class Holder {
   }
 
   private Shard newShard(int number) {
-    var shard = new Shard(site, number, this::review);
+    var shard = new Shard(site, chores, number, this::review);
     shard.reseat(leases);
     return shard;
   }

@@ -13,10 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * This node's holds in one shard, and their grants from the shard's seats. What must be done for
- * every hold is a task of its own, since the other shards usually need the same at once.
- */
+/** This node's holds in one shard, and their grants from the shard's seats. */
 final class Shard {
   /** Hears that a hold's grants or refusals have changed. */
   interface Listener {
@@ -24,6 +21,7 @@ final class Shard {
   }
 
   private final Site site;
+  private final Chores chores;
   private final int number;
   private final Listener listener;
   private final List<Hold> holds = new ArrayList<>();
@@ -32,8 +30,9 @@ final class Shard {
   private Bench bench;
   private boolean hasFormerSeats;
 
-  Shard(Site site, int number, Listener listener) {
+  Shard(Site site, Chores chores, int number, Listener listener) {
     this.site = site;
+    this.chores = chores;
     this.number = number;
     this.listener = listener;
     bench = new Bench(site.view(), site.view().group(number));
@@ -65,14 +64,14 @@ final class Shard {
     long now = site.now();
     for (Seat seat : seats) {
       if (seat.follow(bench, now) && !holds.isEmpty()) {
-        site.soon(() -> claimAllFrom(seat));
+        chores.add(holds.size(), () -> claimAllFrom(seat));
       }
     }
     hasFormerSeats = !seats.stream().allMatch(Seat::votes);
     if (since != bench.since()) {
       // What the replicas were sure of under the last group no longer counts.
-      site.soon(() -> holds.forEach(hold -> affirm(hold, 0)));
-      site.soon(() -> holds.forEach(this::sign));
+      chores.add(holds.size(), () -> holds.forEach(hold -> affirm(hold, 0)));
+      chores.add(holds.size(), () -> holds.forEach(this::sign));
     }
   }
 
@@ -168,7 +167,7 @@ final class Shard {
   long recount(long now) {
     if (hasFormerSeats && seats.stream().anyMatch(seat -> seat.isDueToLeave(now))) {
       hasFormerSeats = false;
-      site.soon(this::vacateFormerSeats);
+      chores.add(holds.size(), this::vacateFormerSeats);
     }
     return backings.recount(bench, now);
   }
