@@ -28,15 +28,26 @@ def nft(script):
     subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
 
-def cut(table, others):
+def drop(table, others, conditions):
     """Dropping only what arrives keeps it silent: a sender would notice a drop on its own machine."""
+    rules = "".join(f"ip saddr {hosts[other]} {condition} drop\n" for other in others for condition in conditions)
     sources = ", ".join(hosts[other] for other in others)
-    rules = "".join(f"ip saddr {{ {sources} }} tcp {end} {port} drop\n" for end in ("sport", "dport"))
-    nft(f"table ip {table} {{ chain cut {{ type filter hook input priority 0\n{rules}}}\n}}\n")
+    jumps = "".join(f"ip saddr {{ {sources} }} tcp {end} {port} jump harm\n" for end in ("sport", "dport"))
+    nft(f"table ip {table} {{\nchain harm {{\n{rules or 'drop'}\n}}\n"
+        f"chain arriving {{ type filter hook input priority 0\n{jumps}}}\n}}\n")
+
+
+def harms(event):
+    """Which of a degraded node's packets are lost. Each receiver takes an even share of its rate."""
+    loss = [f"numgen random mod 100 < {event['loss_percent']}"] if "loss_percent" in event else []
+    rate = max(1, round(event.get("mbit_s", 0) * 1e6 / 8 / max(1, len(hosts) - 1)))
+    return loss + ([f"limit rate over {rate} bytes/second burst 64 kbytes"] if "mbit_s" in event else [])
 
 
 def unheard(event):
-    """The nodes whose packets no longer reach this one."""
+    """The nodes whose packets no longer reach this one, or not all of them."""
+    if event["kind"] == "degrade":
+        return [node for node in event["nodes"] if node != index and harms(event)]
     if event["kind"] == "kill":
         if not event.get("silent"):
             return []
@@ -60,13 +71,27 @@ def sleep_until(second):
     time.sleep(max(0, origin + second - time.time()))
 
 
+def pinning():
+    cores = sorted(os.sched_getaffinity(0))[:workload.get("cores_per_node")]
+    return ["taskset", "--cpu-list", ",".join(map(str, cores))]
+
+
+def java_options():
+    """The heap is as `bin/tidewire bench` would set it, unless JAVA_OPTS says otherwise."""
+    heap = round(0.6 * workload["memory_mib_per_node"]) if "memory_mib_per_node" in workload else 4096
+    is_large = workload.get("users_per_node", 66_667) >= 20_000
+    fixed = f"-Xms{heap}m -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages" if is_large else ""
+    given = os.environ.get("JAVA_OPTS", "")
+    return f"-XX:+ExitOnOutOfMemoryError {'' if '-Xmx' in given else f'-Xmx{heap}m {fixed}'} {given}"
+
+
 def launch():
     """Starts the node. Once the start of the run is known, it is told, and so joins in mid-run."""
     global node
     when = [] if start is None or option("--start") else [f"--start={start}"]
     node = subprocess.Popen(
-        [command, "node", path, f"--index={index}", f"--addresses={sys.argv[3]}", *options, *when],
-        stdout=subprocess.PIPE, text=True)
+        [*pinning(), command, "node", path, f"--index={index}", f"--addresses={sys.argv[3]}", *options, *when],
+        stdout=subprocess.PIPE, text=True, env={**os.environ, "JAVA_OPTS": java_options()})
     threading.Thread(target=echo, args=(node,), daemon=True).start()
 
 
@@ -101,9 +126,10 @@ def carry_out(table, event):
         sleep_until(min(0, event["at_s"] - 1))
         back_up_disk()
     sleep_until(event["at_s"])
-    is_cut = kind in ("kill", "partition") and unheard(event)
+    is_cut = kind in ("kill", "partition", "degrade") and unheard(event)
     if is_cut:
-        cut(table, unheard(event))
+        tables.add(table)
+        drop(table, unheard(event), harms(event))
     if mine and kind in ("kill", "pause"):
         node.send_signal(signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
     if mine and kind == "reset":
@@ -137,9 +163,12 @@ def joins_at():
 options = sys.argv[4:]
 events = sorted(workload.get("events", []), key=lambda event: event["at_s"])
 faults = {f"troupe{n}": event for n, event in enumerate(events)
-          if event["kind"] in ("kill", "partition", "pause", "reset", "drain")}
+          if event["kind"] in ("kill", "partition", "degrade", "pause", "reset", "drain")}
 command = os.path.join(os.path.dirname(__file__), "../../bin/tidewire")
-start, node = option("--start"), None
+start, node, tables = option("--start"), None, set()
+failures = []
+threading.excepthook = lambda failure: (failures.append(failure), threading.__excepthook__(failure))
+signal.signal(signal.SIGTERM, lambda *_: sys.exit("Stopped"))  # So that its cuts are undone.
 if joins_at() is not None and start is None:
     sys.exit("This node joins later, so it needs --start")
 try:
@@ -161,7 +190,7 @@ try:
 finally:
     if node:
         node.terminate()
-    for name, fault in faults.items():
-        if fault["kind"] == "partition" or fault.get("silent"):
-            nft(f"table ip {name}\ndelete table ip {name}\n")
-sys.exit(node.wait() != 0)
+    for name in list(tables):
+        nft(f"table ip {name}\ndelete table ip {name}\n")
+stays_dead = any(event["kind"] == "kill" and index in event["nodes"] and "restart_after_s" not in event for event in events)
+sys.exit(bool(failures) or node.wait() != (-signal.SIGKILL if stays_dead else 0))

@@ -17,6 +17,16 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Nodes can neither join nor be replaced. The log says what it waits for."}
+      - alert: TroupeNodeSick
+        expr: troupe_sick == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The node has a slow disk or a bad link. Run troupe status."}
+      - alert: TroupeLinkCut
+        expr: troupe_stream_detours > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The node reaches another only through a third. Run troupe status."}
       - alert: TroupeDiskFailing
         expr: troupe_disk_healthy == 0
         for: 1m

@@ -8,6 +8,7 @@ open module dev.troupe.cluster {
   requires io.netty.handler;
   requires io.netty.transport;
   requires io.netty.transport.classes.epoll;
+  requires io.netty.transport.unix.common;
   requires jdk.management;
   requires org.bouncycastle.pkix;
   requires org.bouncycastle.provider;

@@ -14,6 +14,8 @@ import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.admin.Commands;
 import dev.troupe.node.admin.Endpoint;
+import dev.troupe.node.health.Health;
+import dev.troupe.node.health.HealthMessage;
 import dev.troupe.node.inspect.Subject;
 import dev.troupe.node.metrics.ClusterEvents;
 import dev.troupe.node.metrics.Observers;
@@ -55,6 +57,7 @@ final class Assembly {
   final Departure departure;
   final Subject subject;
   private final @Nullable Transport transport;
+  private final Health health;
   private final StallWatch stalls;
 
   Assembly(
@@ -146,6 +149,14 @@ final class Assembly {
         new Admission(settings, hosts, folder, this::settledView, whenServing(), removal, lifetime);
     departure =
         new Departure(names, admission.membership, this::absentWhileInDoubt, engine, lifetime);
+    var machine =
+        new Machine(
+            Files.write(folder.resolve("probe"), new byte[0]), this::isCatchingUp, transport);
+    health =
+        hosts.install(
+            "health",
+            HealthMessage.class,
+            host -> new Health(host, machine, departure, settings.restsWhenSick()));
     stalls = new StallWatch(settings.name(), scheduler, new Abort(lifetime, transport));
     subject = subject(lifetime);
     remote.subscribe(engine.<NodeEvent>endpoint(ClusterEvents::record), event -> event);
@@ -173,6 +184,9 @@ final class Assembly {
                   });
       transport.whenTurnedAway(admission.membership::onTurnedAway);
       transport.shareWith(scheduler);
+      if (settings.takesDetours()) {
+        transport.takeDetours();
+      }
       transport.start();
       stalls.watch(transport.loop());
       stalls.watchMemory(transport::hasRunOutOfMemory);
@@ -210,6 +224,7 @@ final class Assembly {
         names,
         log,
         topics,
+        health,
         stalls::count,
         () -> phase(lifetime),
         Optional.ofNullable(transport).map(network -> network::statistics),
@@ -220,7 +235,16 @@ final class Assembly {
     if (departure.hasBegun() || lifetime.isEnding()) {
       return Subject.Phase.LEAVING;
     }
+    if (health.isResting()) {
+      return Subject.Phase.RESTING;
+    }
     return admission.isReady() ? Subject.Phase.UP : Subject.Phase.STARTING;
+  }
+
+  private boolean isCatchingUp() {
+    return !admission.isReady()
+        || state.state().metrics().shardsCatchingUp() > 0
+        || log.status().seatsMerging() > 0;
   }
 
   private CompletableFuture<?> whenServing() {

@@ -2,6 +2,8 @@ package dev.troupe.node;
 
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.names.runtime.NamesService;
+import dev.troupe.node.health.Ailment;
+import dev.troupe.node.health.Health;
 import dev.troupe.process.runtime.Outbox;
 import java.time.Duration;
 import java.util.List;
@@ -15,8 +17,8 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The ways in which a node prepares to go. Only a leave that fails is taken back. */
-final class Departure {
+/** The ways in which a node sheds its work. A rest is taken back, and so is a leave that fails. */
+final class Departure implements Health.Rest {
   private static final Logger LOG = LoggerFactory.getLogger(Departure.class);
 
   /** How long a close or an exit waits for a drain, from its beginning. */
@@ -52,12 +54,19 @@ final class Departure {
   private final Lifetime lifetime;
   private final List<Supplier<? extends CompletableFuture<?>>> tasks = new CopyOnWriteArrayList<>();
 
+  /** Those of them that can be undone. */
+  private final List<Supplier<? extends CompletableFuture<?>>> reversible =
+      new CopyOnWriteArrayList<>();
+
   private final List<Runnable> undoings = new CopyOnWriteArrayList<>();
 
   /** Those that have not been taken back. It changes only under this object's lock. */
   private final AtomicInteger drains = new AtomicInteger();
 
   private volatile boolean undoingHasFailed;
+
+  /** Whether one of the drains is a rest. */
+  private volatile boolean isResting;
 
   private volatile CompletableFuture<Void> drained = CompletableFuture.completedFuture(null);
 
@@ -79,15 +88,50 @@ final class Departure {
   }
 
   boolean hasBegun() {
-    return drains.get() > 0 || undoingHasFailed;
+    return drains.get() > (isResting ? 1 : 0) || undoingHasFailed;
   }
 
   void onDrain(Supplier<? extends CompletableFuture<?>> task, Runnable undo) {
     undoings.add(undo);
+    reversible.add(task);
     tasks.add(task);
   }
 
-  synchronized CompletableFuture<Void> drain() {
+  void onDrain(Supplier<? extends CompletableFuture<?>> task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public CompletableFuture<?> begin(Ailment ailment) {
+    isResting = true;
+    return CompletableFuture.completedFuture(ailment.inWords())
+        .thenComposeAsync(
+            words -> {
+              CompletableFuture<Void> drain = drain(reversible); // First, since the log may hang.
+              LOG.warn("This node has {}. It hands its work to the others, and rests", words);
+              return drain;
+            },
+            workers)
+        .orTimeout(TO_DRAIN.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  @Override
+  public CompletableFuture<?> end() {
+    return CompletableFuture.runAsync(
+        () -> {
+          callOffDrain();
+          isResting = false;
+          LOG.info("This node's rest has ended");
+        },
+        workers);
+  }
+
+  CompletableFuture<Void> drain() {
+    return drain(tasks);
+  }
+
+  private synchronized CompletableFuture<Void> drain(
+      List<Supplier<? extends CompletableFuture<?>>> tasks) {
     drains.incrementAndGet();
     var over = new CompletableFuture<Void>();
     drained =
@@ -95,7 +139,7 @@ final class Departure {
             drained, over.completeOnTimeout(null, TO_DRAIN.toSeconds(), TimeUnit.SECONDS));
     CompletableFuture<Void> drain =
         CompletableFuture.allOf(
-            Stream.concat(Stream.of(names.drain()), tasks.stream().map(Departure::begin))
+            Stream.concat(Stream.of(names.drain()), tasks.stream().map(Departure::start))
                 .toArray(CompletableFuture<?>[]::new));
     var _ = drain.whenComplete((_, _) -> over.complete(null));
     return drain;
@@ -107,7 +151,7 @@ final class Departure {
   }
 
   /** A task that throws fails the drain, but only once the rest of it is done. */
-  private static CompletableFuture<?> begin(Supplier<? extends CompletableFuture<?>> task) {
+  private static CompletableFuture<?> start(Supplier<? extends CompletableFuture<?>> task) {
     try {
       return task.get();
     } catch (RuntimeException failure) {
@@ -150,12 +194,18 @@ final class Departure {
             workers);
   }
 
-  /** The lock keeps the undoing from following the tasks of a later drain. */
   private synchronized void stay() {
+    if (!lifetime.isEnding()) {
+      membership.stay();
+    }
+    callOffDrain();
+  }
+
+  /** The lock keeps the undoing from following the tasks of a later drain. */
+  private synchronized void callOffDrain() {
     if (lifetime.isEnding()) {
       return;
     }
-    membership.stay();
     names.callOffDrain();
     if (drains.get() == 1) {
       undoingHasFailed = false;

@@ -110,17 +110,29 @@ public interface Node extends Processes, Names, Persistence, PubSub, AutoCloseab
    * Adds a task of the application's to every drain, such as sending its clients elsewhere. It is
    * begun at once, and must not block. Kept-alive processes are handed over meanwhile, and the
    * drain ends when both are done. {@link #isReady} stays true, since the node is still a replica,
-   * so it is the task that must turn new clients away.
+   * so it is the task that must turn new clients away. It also runs when the node begins to
+   * {@linkplain #isResting rest}.
    *
-   * @param undo runs if a {@link #leave} has failed and no other drain stands, before {@code
-   *     /ready} says yes again. It lets clients in again, and must not block. If it throws, the
-   *     node goes on showing as leaving.
+   * @param undo runs if a rest has ended or a {@link #leave} has failed, and no other drain stands,
+   *     before {@code /ready} says yes again. It lets clients in again, and must not block. If it
+   *     throws, the node goes on showing as leaving.
    */
   void onDrain(Supplier<? extends CompletableFuture<?>> task, Runnable undo);
 
-  /** The same, for a task that leaves nothing to undo, and so turns no client away for good. */
+  /**
+   * The same, for a task that leaves nothing to undo, and so turns no client away for good. A rest
+   * does not run it.
+   */
   default void onDrain(Supplier<? extends CompletableFuture<?>> task) {
     onDrain(task, () -> {});
+  }
+
+  /**
+   * Whether it has found its disk or link to be bad, and has drained for as long as that lasts. See
+   * {@code docs/sick-machines.md}.
+   */
+  default boolean isResting() {
+    return false;
   }
 
   /**

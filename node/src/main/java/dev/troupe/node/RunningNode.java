@@ -132,6 +132,16 @@ final class RunningNode implements Node {
   }
 
   @Override
+  public void onDrain(Supplier<? extends CompletableFuture<?>> task) {
+    parts.departure.onDrain(Objects.requireNonNull(task, "task"));
+  }
+
+  @Override
+  public boolean isResting() {
+    return parts.subject.health().isResting();
+  }
+
+  @Override
   public CompletableFuture<Void> leave() {
     return orders.track(parts.departure.leave());
   }

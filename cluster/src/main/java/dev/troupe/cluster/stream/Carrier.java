@@ -19,6 +19,9 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
     void onRefused(Carrier carrier, Control.Refuse refusal);
 
     void turnAway(Carrier carrier, String reason);
+
+    /** See {@link Connection#hasBeenPoor}. This one may carry a stream. */
+    default void onPoor(Carrier carrier) {}
   }
 
   private final Connection connection;
@@ -151,6 +154,7 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
   void close() {
     if (!closed) {
       closed = true;
+      checkQuality();
       connection.close();
     }
   }
@@ -167,6 +171,17 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
   /** See {@link Connection.Listener#onRefused}. */
   boolean wasRefused() {
     return refused;
+  }
+
+  /** A poor connection is soon replaced, so this is also asked of each as it closes. */
+  void checkQuality() {
+    if (connection.hasBeenPoor()) {
+      reception.onPoor(this);
+    }
+  }
+
+  Connection connection() {
+    return connection;
   }
 
   boolean isDialed() {

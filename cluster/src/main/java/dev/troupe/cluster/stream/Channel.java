@@ -7,5 +7,7 @@ public enum Channel {
   /** Messages between the nodes' protocols. */
   PROTOCOLS,
   /** Messages between the owners of topics and their relays. */
-  TOPICS
+  TOPICS,
+  /** The connections of other nodes, and those of this node that lead through another. */
+  DETOURS
 }

@@ -29,6 +29,16 @@ public interface Connection {
   /** Closes, after what was flushed if that can be sent at once. Later calls are ignored. */
   void close();
 
+  /** Whether it leads through another node. See {@link Detours}. */
+  default boolean isDetour() {
+    return false;
+  }
+
+  /** Whether some packets got through since the last call, but many were lost or held up. */
+  default boolean hasBeenPoor() {
+    return false;
+  }
+
   /** The other end's address, for the log. */
   String remote();
 

@@ -31,6 +31,9 @@ final class Handshakes implements Carrier.Reception {
 
     /** This node has no view yet, and a running member has its name. */
     void onTurnedAway(NodeId holder);
+
+    /** See {@link Connection#hasBeenPoor}. */
+    void onPoor(Carrier carrier);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Handshakes.class);
@@ -220,6 +223,7 @@ final class Handshakes implements Carrier.Reception {
     if (carrier.isDialed()
         && current != null
         && current.peer().id().equals(peer.id())
+        && (!current.isDetoured() || carrier.connection().isDetour())
         && current.isHealthy(network.nanoTime())) {
       carrier.close();
     }
@@ -268,6 +272,15 @@ final class Handshakes implements Carrier.Reception {
     if (roster.viewNumber() == 0 && refusal.namesakeView() > 0) {
       roster.onTurnedAway(new NodeId(settings.self().name(), refusal.namesake()));
     }
+  }
+
+  @Override
+  public void onPoor(Carrier carrier) {
+    roster.onPoor(carrier);
+  }
+
+  void checkQuality() {
+    pending.stream().filter(Carrier::isPending).forEach(Carrier::checkQuality);
   }
 
   void expire(long now) {

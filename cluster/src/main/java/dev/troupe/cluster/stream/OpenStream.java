@@ -446,6 +446,14 @@ final class OpenStream implements Stream {
     return carrier.peersFounding();
   }
 
+  boolean isDetoured() {
+    return carrier.connection().isDetour();
+  }
+
+  Carrier carrier() {
+    return carrier;
+  }
+
   boolean wasDialedFromHere() {
     return carrier.isDialed();
   }

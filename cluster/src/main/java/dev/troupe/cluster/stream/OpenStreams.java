@@ -143,6 +143,12 @@ final class OpenStreams implements OpenStream.Owner {
       backlog += stream.backlog();
     }
     return new StreamStatistics(
-        Map.copyOf(open), total, backlog, Map.copyOf(endings), resumptions, turnedAway);
+        Map.copyOf(open),
+        all().stream().filter(OpenStream::isDetoured).map(it -> it.peer().name()).toList(),
+        total,
+        backlog,
+        Map.copyOf(endings),
+        resumptions,
+        turnedAway);
   }
 }

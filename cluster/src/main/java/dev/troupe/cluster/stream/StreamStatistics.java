@@ -1,12 +1,14 @@
 package dev.troupe.cluster.stream;
 
 import dev.troupe.process.NodeId;
+import java.util.List;
 import java.util.Map;
 
 /**
  * A node's streams, counted since it started.
  *
  * @param open the traffic of each stream that is open
+ * @param detoured the names of the peers that are reached through another node
  * @param total the traffic of all streams, ended ones too
  * @param backlogBytes what waits to be acknowledged, over all streams
  * @param endings how many streams ended, for each cause that has occurred
@@ -15,6 +17,7 @@ import java.util.Map;
  */
 public record StreamStatistics(
     Map<NodeId, Traffic> open,
+    List<String> detoured,
     Traffic total,
     long backlogBytes,
     Map<Ending.Cause, Long> endings,

@@ -4,8 +4,10 @@ import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -32,6 +34,9 @@ public final class Switchboard implements Streams {
   private final CompletableFuture<String> replaced = new CompletableFuture<>();
   private volatile Consumer<NodeId> turnedAwayFor = _ -> {};
   private Map<String, Kept> kept = new TreeMap<>();
+  private final Detours detours;
+  private final Set<String> poorLinks = new HashSet<>();
+  private boolean takesDetours;
   private long viewNumber;
   private volatile boolean started;
   private boolean stopped;
@@ -46,6 +51,7 @@ public final class Switchboard implements Streams {
     warnings = new Warnings(network.nanoTime());
     handshakes = new Handshakes(settings, network, openStreams, new KeptMembers());
     dialer = new Dialer(network, connection -> begin(connection, true), this::isReached);
+    detours = new Detours(self().id(), network, openStreams, this::begin);
   }
 
   @Override
@@ -59,6 +65,20 @@ public final class Switchboard implements Streams {
       throw new IllegalStateException("channels are taken before the node goes on the network");
     }
     openStreams.serve(channel, opened);
+  }
+
+  /** Has it look for {@link Detours} of its own. Call it before {@link #start}. */
+  public void takeDetours() {
+    takesDetours = true;
+  }
+
+  /** The peers that answer, but to which packets were lost or held up since the last call. */
+  public Set<String> poorLinks() {
+    handshakes.checkQuality();
+    openStreams.all().forEach(stream -> stream.carrier().checkQuality());
+    Set<String> found = Set.copyOf(poorLinks);
+    poorLinks.clear();
+    return found;
   }
 
   /** Begins to dial and to keep time. Call it once, before {@link #accept}. */
@@ -102,6 +122,7 @@ public final class Switchboard implements Streams {
     return node.id().equals(self().id())
         || (openStreams.get(node.name()) instanceof OpenStream stream
             && stream.peer().id().equals(node.id())
+            && !stream.isDetoured()
             && stream.isHealthy(network.nanoTime()));
   }
 
@@ -143,6 +164,18 @@ public final class Switchboard implements Streams {
     public boolean holds(NodeId peer) {
       Kept entry = kept.get(peer.name());
       return entry != null && entry.member().id().equals(peer);
+    }
+
+    /** Before its hello, a connection is known only by the address that was dialed. */
+    @Override
+    public void onPoor(Carrier carrier) {
+      for (Kept each : kept.values()) {
+        Member member = each.member();
+        if (member.equals(carrier.peer())
+            || member.address().toString().equals(carrier.connection().remote())) {
+          poorLinks.add(member.name());
+        }
+      }
     }
 
     @Override
@@ -204,7 +237,9 @@ public final class Switchboard implements Streams {
     for (OpenStream stream : openStreams.all()) {
       stream.tick(now);
       Address address = stream.peer().address();
-      if (stream.isHealthy(now)) {
+      if (stream.isHealthy(now) && stream.isDetoured()) {
+        dialer.dial(address, Timing.DIAL, now);
+      } else if (stream.isHealthy(now)) {
         dialer.hangUp(address);
       } else if (!excusedSilence && hasStoppedListening(stream, now)) {
         stream.finish(
@@ -217,6 +252,9 @@ public final class Switchboard implements Streams {
       warnings.tick(openStreams.all(), now);
     }
     dialMissing(now);
+    if (takesDetours) {
+      detours.tick(kept.keySet(), now);
+    }
     handshakes.expire(now);
     dialer.forgetFinished(now);
   }

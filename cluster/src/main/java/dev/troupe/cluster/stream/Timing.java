@@ -34,6 +34,12 @@ final class Timing {
   /** Between attempts to reach a node to which there is no stream to save. */
   static final long DIAL = 500 * MILLISECOND;
 
+  /**
+   * A member that has had no stream for this long is sought through others. By then every signal of
+   * the cut is due, and the direct links have had their turn after a heal or a restart.
+   */
+  static final long DETOUR = 5_000 * MILLISECOND;
+
   /** For TCP's handshake. */
   static final long CONNECT = 2_000 * MILLISECOND;
 

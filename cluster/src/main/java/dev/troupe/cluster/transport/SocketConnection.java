@@ -36,6 +36,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
   private int unflushedBytes;
   private @Nullable Listener listener;
   private boolean closed;
+  private TcpCounts counts = TcpCounts.NONE;
 
   SocketConnection(SocketNetwork network, Channel channel, InetSocketAddress remote) {
     this.network = network;
@@ -85,6 +86,13 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
   public void close() {
     closed = true;
     channel.close();
+  }
+
+  @Override
+  public boolean hasBeenPoor() {
+    TcpCounts earlier = counts;
+    counts = TcpCounts.of(channel);
+    return counts.isPoorSince(earlier);
   }
 
   @Override

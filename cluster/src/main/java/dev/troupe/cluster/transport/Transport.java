@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -120,6 +121,16 @@ public final class Transport implements AutoCloseable {
    */
   public void shareWith(Scheduler workers) {
     network.shareWith(workers);
+  }
+
+  /** See {@link Switchboard#takeDetours}. */
+  public void takeDetours() {
+    switchboard.takeDetours();
+  }
+
+  /** See {@link Switchboard#poorLinks}. */
+  public CompletableFuture<Set<String>> poorLinks() {
+    return CompletableFuture.supplyAsync(switchboard::poorLinks, network::execute);
   }
 
   /** Goes on the network. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.troupe.node.health.Ailment;
 import dev.troupe.node.inspect.Refusal;
 import dev.troupe.node.inspect.Subject;
 import dev.troupe.node.metrics.Meters;
@@ -121,6 +122,9 @@ final class Routes implements AutoCloseable {
   private Reply ready() {
     Subject.Phase phase = subject.phase().get();
     String word = phase.name().toLowerCase(Locale.ROOT);
+    if (subject.health().ailment() instanceof Ailment ailment) {
+      word += ", with " + ailment.inWords();
+    }
     return Reply.text(phase == Subject.Phase.UP ? Reply.OK : 503, "text/plain", word + "\n");
   }
 

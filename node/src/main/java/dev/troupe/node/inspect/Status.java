@@ -26,7 +26,8 @@ public record Status(
   /**
    * A member, or a node in reach that is none yet.
    *
-   * @param state {@code starting}, {@code up}, {@code leaving}, {@code unreachable} or {@code down}
+   * @param state {@code starting}, {@code up}, {@code resting}, {@code leaving}, {@code
+   *     unreachable} or {@code down}
    * @param homes how many shards it stores
    * @param vitals null if it did not answer
    */

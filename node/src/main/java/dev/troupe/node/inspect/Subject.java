@@ -5,6 +5,7 @@ import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.stream.StreamStatistics;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.runtime.NamesService;
+import dev.troupe.node.health.Health;
 import dev.troupe.node.stall.Cause;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.service.StateService;
@@ -28,6 +29,7 @@ public record Subject(
     NamesService names,
     LogService log,
     TopicsService topics,
+    Health health,
     ToLongFunction<Cause> stalls,
     Supplier<Phase> phase,
     Optional<Supplier<StreamStatistics>> streams,
@@ -36,6 +38,8 @@ public record Subject(
   public enum Phase {
     STARTING,
     UP,
+    /** Sick, and so without entities and clients for a while. */
+    RESTING,
     /** Draining or stopping. */
     LEAVING
   }

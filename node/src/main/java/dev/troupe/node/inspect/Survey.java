@@ -6,6 +6,7 @@ import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.runtime.NamesService.GivenUp;
+import dev.troupe.node.health.Ailment;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,6 +32,7 @@ public final class Survey {
   private final String self;
   private final View view;
   private final MembershipStatus membership;
+  private final Map<String, Ailment> patients;
   private final Collection<Member> nodes;
   private final Map<String, Vitals> answers;
 
@@ -39,6 +41,7 @@ public final class Survey {
     self = subject.name();
     view = subject.cluster().view().orElse(NO_VIEW);
     membership = subject.membership().status();
+    patients = subject.health().patients();
     this.nodes = nodes;
     this.answers = new TreeMap<>(answers);
   }
@@ -198,6 +201,9 @@ public final class Survey {
       if (!row.state().equals("up")) {
         problems.add(row.name() + " is " + row.state());
       }
+      if (row.vitals() == null && patients.get(row.name()) instanceof Ailment ailment) {
+        problems.add(row.name() + " has " + ailment.inWords());
+      }
     }
     answers.forEach((name, vitals) -> ailments(vitals).forEach(it -> problems.add(name + it)));
     if (unreachable.stream().anyMatch(pair -> answers.containsKey(pair.to()))) {
@@ -246,6 +252,12 @@ public final class Survey {
     var ailments = new ArrayList<String>();
     if (vitals.waitingFor() != null) {
       ailments.add(" is waiting for " + vitals.waitingFor());
+    }
+    if (vitals.ailment() instanceof Ailment ailment) {
+      ailments.add(" has " + ailment.inWords());
+    }
+    if (!vitals.detoured().isEmpty()) {
+      ailments.add(" reaches " + vitals.detoured() + " only through other nodes");
     }
     if (!vitals.diskHealthy()) {
       ailments.add(" cannot use its disk");

@@ -4,6 +4,7 @@ import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.log.runtime.LogStatus;
 import dev.troupe.names.runtime.NamesService;
+import dev.troupe.node.health.Ailment;
 import dev.troupe.state.StateMetrics;
 import java.time.Instant;
 import java.util.List;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * What one node says of itself.
  *
  * @param view the number of the newest that it has heard of
+ * @param detoured the peers that it reaches only through another node
+ * @param ailment what is wrong with its machine, or what it rests from
  * @param waitingFor why it is no member, or has no leader
  * @param catchingUp shards that it is a home of, and cannot answer for yet
  * @param behind the numbers of those shards
@@ -36,6 +39,8 @@ public record Vitals(
     long mailboxBytes,
     long view,
     List<String> reaches,
+    List<String> detoured,
+    @Nullable Ailment ailment,
     @Nullable String waitingFor,
     int catchingUp,
     Set<Integer> behind,
@@ -53,6 +58,7 @@ public record Vitals(
   /** A node of an older version says nothing of what it has given up, or is behind on. */
   public Vitals {
     givenUp = Objects.requireNonNullElse(givenUp, List.of());
+    detoured = Objects.requireNonNullElse(detoured, List.of());
     behind = Objects.requireNonNullElse(behind, Set.of());
     lagging = Objects.requireNonNullElse(lagging, Set.of());
   }
@@ -69,6 +75,8 @@ public record Vitals(
         counts.mailboxBytes(),
         membership.view(),
         subject.cluster().reachable().stream().map(Member::name).toList(),
+        subject.streams().map(streams -> streams.get().detoured()).orElse(List.of()),
+        subject.health().ailment(),
         membership.waitingFor().orElse(null),
         state.shardsCatchingUp(),
         new TreeSet<>(subject.state().shardsBehind()),

@@ -6,6 +6,7 @@ import dev.troupe.cluster.stream.Ending;
 import dev.troupe.cluster.stream.StreamStatistics;
 import dev.troupe.log.runtime.LogStatus;
 import dev.troupe.names.runtime.NamesService;
+import dev.troupe.node.health.Ailment;
 import dev.troupe.node.inspect.Subject;
 import dev.troupe.node.stall.Cause;
 import dev.troupe.process.runtime.Engine;
@@ -67,6 +68,11 @@ public final class Meters implements MeterBinder {
   private void cluster(MeterRegistry registry) {
     var node = new Source<>(registry, () -> subject);
     node.gauge("ready", it -> it.phase().get() == Subject.Phase.UP ? 1 : 0);
+    node.gauge("resting", it -> it.health().isResting() ? 1 : 0);
+    for (Ailment ailment : Ailment.values()) {
+      node.gauge(
+          "sick", it -> it.health().ailment() == ailment ? 1 : 0, "cause", Words.of(ailment));
+    }
     node.gauge("members", it -> it.cluster().view().map(view -> view.members().size()).orElse(0));
     node.gauge("peers.reachable", it -> it.cluster().reachable().size());
     var expiry = subject.certificateExpiry();
@@ -80,6 +86,7 @@ public final class Meters implements MeterBinder {
 
   private static void streams(Source<StreamStatistics> streams) {
     streams.gauge("stream.backlog.bytes", StreamStatistics::backlogBytes);
+    streams.gauge("stream.detours", it -> it.detoured().size());
     streams.counter("stream.resumptions", StreamStatistics::resumptions);
     streams.counter("stream.turned.away", StreamStatistics::turnedAway);
     for (Ending.Cause cause : Ending.Cause.values()) {
@@ -152,8 +159,9 @@ public final class Meters implements MeterBinder {
       this.part = part;
     }
 
-    void gauge(String name, ToDoubleFunction<T> figure) {
+    void gauge(String name, ToDoubleFunction<T> figure, String... tags) {
       Gauge.builder("troupe." + name, reading(figure), DoubleSupplier::getAsDouble)
+          .tags(tags)
           .strongReference(true)
           .register(registry);
     }

@@ -32,6 +32,8 @@ public enum Setting {
   MACHINE("machine"),
   SHARDS("shards"),
   REPAIR_AFTER_S("repair-after-s"),
+  REST_WHEN_SICK("rest-when-sick"),
+  DETOURS("detours"),
   WORKERS("workers"),
   MAILBOX_BUDGET_MB("mailbox-budget-mb"),
   RETENTION_MB("retention-mb"),

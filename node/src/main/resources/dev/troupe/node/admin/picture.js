@@ -2,7 +2,7 @@
 //
 //   picture.show({nodes: [{
 //     name: "n1",
-//     state: "up" | "starting" | "leaving" | "unreachable" | "down",
+//     state: "up" | "starting" | "resting" | "leaving" | "unreachable" | "down",
 //     detail: "any text",           // this and all that follows may be left out
 //     badge: "you",
 //     processes: 1234,
@@ -16,7 +16,7 @@
 
 const MOST_IN_RING = 8;
 const MOST_DOTS = 10;
-const RUNNING = new Set(["up", "starting", "leaving"]);
+const RUNNING = new Set(["up", "starting", "resting", "leaving"]);
 const calm = matchMedia("(prefers-reduced-motion: reduce)");
 
 const styles = new CSSStyleSheet();

@@ -37,6 +37,8 @@ class SurveyAilmentsTest {
             0,
             1,
             List.of(),
+            List.of(),
+            null,
             null,
             0,
             Set.of(),

@@ -112,6 +112,32 @@ public final class LocalCluster implements AutoCloseable {
     return namespace().drop(matches);
   }
 
+  /**
+   * Drops a share of what each of these nodes sends to others, and all that is beyond a rate.
+   *
+   * @param lossPercent 0 for none
+   * @param bytesASecond 0 for no limit
+   */
+  public Damage degrade(List<LocalNode> senders, int lossPercent, long bytesASecond) {
+    if (lossPercent < 0 || lossPercent > 99 || bytesASecond < 0) {
+      throw new IllegalArgumentException(
+          "the loss must be from 0 to 99 percent, and the rate at least 0");
+    }
+    var matches = new ArrayList<String>();
+    for (LocalNode sender : senders) {
+      for (String sent : between(List.of(sender), allBut(List.of(sender)))) {
+        if (lossPercent > 0) {
+          matches.add(sent + " numgen random mod 100 < " + lossPercent);
+        }
+        if (bytesASecond > 0) {
+          // A packet on loopback may have 64 KiB, and must fit.
+          matches.add(sent + " limit rate over " + bytesASecond + " bytes/second burst 64 kbytes");
+        }
+      }
+    }
+    return namespace().drop(matches);
+  }
+
   /** Resets a node's TCP connections to other nodes, once, and returns how many there were. */
   public int resetConnections(LocalNode node) {
     List<String> others = allBut(List.of(node)).stream().map(LocalNode::host).toList();

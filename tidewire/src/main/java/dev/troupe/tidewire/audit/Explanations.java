@@ -205,8 +205,10 @@ public final class Explanations {
     return fault instanceof Event.Kill || isCut(fault);
   }
 
-  private static boolean isCut(Fault fault) {
-    return fault instanceof Event.Partition || fault instanceof Event.Pause;
+  static boolean isCut(Fault fault) {
+    return fault instanceof Event.Partition
+        || fault instanceof Event.Pause
+        || (fault instanceof Event.Degrade degrade && degrade.harmsLinks());
   }
 
   private boolean isCrashing(double time, Seat seat) {
@@ -249,7 +251,7 @@ public final class Explanations {
     return switch (fault) {
       case Event.Reset _ -> false;
       case Event.Pause _, Event.Partition _ -> fault.lasts() > HARMLESS_STALL;
-      case Event.Kill _, Event.Join _, Event.Drain _ -> true;
+      case Event.Kill _, Event.Join _, Event.Drain _, Event.Degrade _ -> true;
     };
   }
 }

@@ -32,7 +32,7 @@ record ProbeAudit(Workload workload, Circumstances circumstances, Findings findi
   }
 
   private void time(Fault fault, Probe write, int node, double seen) {
-    boolean cut = fault instanceof Event.Partition || fault instanceof Event.Pause;
+    boolean cut = Explanations.isCut(fault);
     double healed = cut ? fault.until() : fault.at();
     if (write.at() / 1e6 > healed
         || isAway(node, fault)

@@ -189,7 +189,9 @@ final class SignalAudit {
   }
 
   private static boolean isAbrupt(Fault fault, double time) {
-    return fault instanceof Event.Kill || (fault.covers(time) && !(fault instanceof Event.Drain));
+    return fault instanceof Event.Kill
+        || (fault.covers(time)
+            && !(fault instanceof Event.Drain || fault instanceof Event.Degrade));
   }
 
   /** When the client was live again, unless it left or lost its node before that. */

@@ -43,6 +43,7 @@ final class Faults {
             event ->
                 event instanceof Event.Partition
                     || event instanceof Event.Reset
+                    || (event instanceof Event.Degrade degrade && degrade.harmsLinks())
                     || (event instanceof Event.Kill kill && kill.silent()));
   }
 
@@ -70,6 +71,7 @@ final class Faults {
       case Event.Kill kill -> kill(kill, nodes);
       case Event.Pause pause -> pause(pause, nodes);
       case Event.Partition partition -> cut(partition);
+      case Event.Degrade degrade -> degrade(degrade, nodes);
       case Event.Reset _ -> {
         nodes.forEach(cluster::resetConnections);
         announce("reset the connections of " + nodes);
@@ -124,6 +126,19 @@ final class Faults {
       clock.sleepUntil(partition.until());
     }
     announce("healed " + sides);
+  }
+
+  /** A node slows its own disk. */
+  private void degrade(Event.Degrade degrade, List<LocalNode> nodes) throws InterruptedException {
+    long bytesASecond = (long) Math.ceil(degrade.megabits() * 1e6 / Byte.SIZE);
+    try (Damage _ =
+        degrade.harmsLinks()
+            ? cluster.degrade(nodes, degrade.lossPercent(), bytesASecond)
+            : () -> {}) {
+      announce("degraded " + nodes);
+      clock.sleepUntil(degrade.until());
+    }
+    announce("restored " + nodes);
   }
 
   private List<LocalNode> nodes(List<Integer> numbers) {

@@ -71,6 +71,9 @@ public final class Chat {
   /** How long a server keeps posts on disk, unless it is told otherwise. */
   public static final Duration KEEP_POSTS = Duration.ofHours(1);
 
+  /** Its clients are served badly for as long as they stay. */
+  private static final Duration TO_LEAVE_A_SICK_NODE = Duration.ofSeconds(5);
+
   /** About as fast as other nodes can sign clients in, beside their other work. */
   private static final Duration BETWEEN_DISMISSALS = Duration.ofMillis(1);
 
@@ -199,7 +202,10 @@ public final class Chat {
 
   private CompletableFuture<Void> drain() {
     isDraining = true;
-    return sessions.dismiss(new Session.Local.Dismiss(), BETWEEN_DISMISSALS, TO_DISMISS_ALL);
+    return sessions.dismiss(
+        new Session.Local.Dismiss(),
+        BETWEEN_DISMISSALS,
+        node.isResting() ? TO_LEAVE_A_SICK_NODE : TO_DISMISS_ALL);
   }
 
   /** The process of a room, for placing or inspecting it. */

@@ -86,7 +86,9 @@ final class Arrival {
     return stage.workload().events(Event.Kill.class).stream()
         .filter(kill -> kill.at() >= fault.at() && kill.nodes().containsAll(fault.nodes()))
         .mapToDouble(kill -> kill.at() + RECONNECT_AFTER)
-        .reduce(fault.at() + LONGEST_DRAIN, Math::min);
+        .reduce(
+            (fault instanceof Event.Degrade ? fault.until() : fault.at()) + LONGEST_DRAIN,
+            Math::min);
   }
 
   private Recorder takeIn(int user, int device) throws IOException {

@@ -6,6 +6,7 @@ import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
 import dev.troupe.process.Pid;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.testkit.cluster.SlowSyncs;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.gateway.Gateway;
@@ -88,12 +89,30 @@ public final class LoadedNode {
     }
     ResultFiles files = new ResultFiles(plan.results(), Ids.node(plan.index()), out);
     files.accept(new Result.Started(plan.index(), plan.file().text(), !plan.oneClock(), false));
+    degradeDisk(plan, clock);
     Node node = builder(plan).start();
     if (!late) {
       node.found(plan.file().workload().nodes());
     }
     node.awaitReady(SET_UP_PATIENCE);
     new LoadedNode(plan, node, clock, files, late).live(late);
+  }
+
+  private static void degradeDisk(NodePlan plan, RunClock clock) {
+    List<Event.Degrade> own =
+        plan.file().workload().events(Event.Degrade.class).stream()
+            .filter(it -> it.syncMillis() > 0 && it.nodes().contains(plan.index()))
+            .toList();
+    if (!own.isEmpty()) {
+      SlowSyncs.delayBy(
+          () ->
+              duration(
+                  own.stream()
+                      .filter(it -> it.covers(clock.seconds()))
+                      .mapToDouble(it -> it.syncMillis() / 1000)
+                      .max()
+                      .orElse(0)));
+    }
   }
 
   private static NodeBuilder builder(NodePlan plan) {

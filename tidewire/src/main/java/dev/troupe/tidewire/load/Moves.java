@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** This node's part in the kills and drains of a run: clients come from others, and leave it. */
 final class Moves {
@@ -22,6 +23,8 @@ final class Moves {
 
   private static final Duration TO_SEND = Duration.ofSeconds(5);
 
+  private static final Duration FOR_EVER = Duration.ofDays(1);
+
   private final Crowd crowd;
   private final Stage stage;
   private final Hosting hosting;
@@ -32,7 +35,7 @@ final class Moves {
   /** The moves that bring clients to this start of the node are those from first up to own. */
   private final int first;
 
-  /** The move that ends this start of the node, or else the number of moves. */
+  /** The move that takes the clients of this start of the node, or else the number of moves. */
   private final int own;
 
   private volatile boolean draining;
@@ -72,7 +75,9 @@ final class Moves {
     if (!sharesFolder && first < own) {
       background.start("receiving clients", courier::receive);
     }
-    if (end().orElse(null) instanceof Event.Kill kill) {
+    if (ownMoves().findFirst().orElse(null) instanceof Event.Degrade degrade) {
+      background.start("leaving clients", () -> leaveSickNode(degrade));
+    } else if (end().orElse(null) instanceof Event.Kill kill) {
       background.start(
           "saving clients",
           () -> {
@@ -84,7 +89,25 @@ final class Moves {
 
   /** The kill or the drain that ends this start of the node. */
   Optional<Fault> end() {
-    return hosting.moves().stream().skip(own).findFirst().map(Hosting.Move::fault);
+    return ownMoves().filter(fault -> !(fault instanceof Event.Degrade)).findFirst();
+  }
+
+  private Stream<Fault> ownMoves() {
+    return hosting.moves().stream()
+        .skip(own)
+        .map(Hosting.Move::fault)
+        .filter(fault -> fault.nodes().contains(stage.index()));
+  }
+
+  /** Clients go as the node sends them away. If it never does, they go when the fault ends. */
+  private void leaveSickNode(Event.Degrade degrade) throws IOException, InterruptedException {
+    stage.clock().sleepUntil(savingBegins(degrade));
+    Departure departure = prepare();
+    RunClock.await(
+        () -> stage.node().isResting() || stage.clock().seconds() >= degrade.until(), FOR_EVER);
+    draining = true;
+    RunClock.await(() -> crowd.isEmpty() || !stage.node().isResting(), Chat.TO_DISMISS_ALL);
+    seeOff(departure);
   }
 
   boolean isDraining() {
@@ -95,10 +118,17 @@ final class Moves {
    * Begins the node's drain, in which the chat dismisses its clients. Returns when they are gone.
    */
   void dismissClients() throws IOException, InterruptedException {
+    if (draining) {
+      return;
+    }
     draining = true;
     Departure departure = prepare();
     CompletableFuture<Void> drained = stage.node().drain();
     RunClock.await(() -> drained.isDone() || crowd.isEmpty(), Chat.TO_DISMISS_ALL.plus(TO_SEND));
+    seeOff(departure);
+  }
+
+  private void seeOff(Departure departure) throws InterruptedException {
     // A client that is stuck, or was reconnecting, notices when its connection is closed.
     RunClock.await(crowd::isEmpty, Duration.ofSeconds(1));
     for (List<Recorder> left; !(left = crowd.all().toList()).isEmpty(); ) {
@@ -116,9 +146,9 @@ final class Moves {
   }
 
   /** A node saves nothing while it is paused, and little while it catches up afterwards. */
-  private double savingBegins(Event.Kill kill) {
+  private double savingBegins(Fault fault) {
     double lead = sharesFolder ? LEAD : LEAD_TO_SEND;
-    double begins = kill.at() - lead;
+    double begins = fault.at() - lead;
     for (Event.Pause pause : stage.workload().events(Event.Pause.class).reversed()) {
       if (pause.nodes().contains(stage.index()) && pause.until() >= begins) {
         begins = Math.min(begins, pause.at() - lead);

@@ -91,6 +91,21 @@ public sealed interface Event {
     }
   }
 
+  /** Each figure is 0 if that part of the machines stays well. */
+  record Degrade(
+      double at,
+      List<Integer> nodes,
+      double lasts,
+      int lossPercent,
+      double megabits,
+      double syncMillis)
+      implements Fault {
+    /** Whether packets are lost. */
+    public boolean harmsLinks() {
+      return lossPercent > 0 || megabits > 0;
+    }
+  }
+
   record Reset(double at, List<Integer> nodes) implements Fault {}
 
   /** The new nodes are numbered from {@code firstNode} on. */

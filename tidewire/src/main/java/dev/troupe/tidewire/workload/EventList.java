@@ -2,18 +2,21 @@ package dev.troupe.tidewire.workload;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /** Reads a file's events in order of time, since a node can be named only once it has joined. */
 final class EventList {
   private static final String KINDS =
-      "kill, pause, partition, reset, join, drain, slow_receivers, crash, surge, hot_room,"
+      "kill, pause, partition, degrade, reset, join, drain, slow_receivers, crash, surge, hot_room,"
           + " name_race";
 
   private final int users;
   private final double duration;
+  private final Set<Integer> degraded = new HashSet<>();
   private int nodes;
 
   EventList(int nodes, int users, double duration) {
@@ -45,6 +48,7 @@ final class EventList {
       case "pause" -> new Event.Pause(at, nodes(fields), fields.positive("for_s"));
       case "partition" ->
           new Event.Partition(at, sides(fields), fields.positive("for_s"), fields.flag("one_way"));
+      case "degrade" -> degrade(at, fields);
       case "reset" -> new Event.Reset(at, nodes(fields));
       case "join" -> join(at, fields);
       case "drain" -> new Event.Drain(at, nodes(fields), restartAfter(fields));
@@ -88,6 +92,23 @@ final class EventList {
         restartAfter(fields),
         fields.choice("disk", Event.Disk.KEPT),
         fields.flag("silent"));
+  }
+
+  private Event degrade(double at, Fields fields) {
+    var degrade =
+        new Event.Degrade(
+            at,
+            nodes(fields),
+            fields.positive("for_s"),
+            fields.has("loss_percent") ? fields.whole("loss_percent", 1, 99) : 0,
+            fields.has("mbit_s") ? fields.positive("mbit_s") : 0,
+            fields.has("sync_ms") ? fields.positive("sync_ms") : 0);
+    if (!degrade.harmsLinks() && degrade.syncMillis() == 0) {
+      throw new InvalidWorkloadException("A degrade needs loss_percent, mbit_s or sync_ms");
+    }
+    degraded.addAll(degrade.nodes());
+    fields.check(degraded.size() < nodes, "nodes", "such that some node is never degraded");
+    return degrade;
   }
 
   private Event join(double at, Fields fields) {

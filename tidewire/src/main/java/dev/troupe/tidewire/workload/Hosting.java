@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Which node each user's sessions are on. When a node is killed or drained its clients connect to
- * the survivors, evenly, and stay there.
+ * Which node each user's sessions are on. When a node is killed, drained or degraded its clients
+ * connect to the survivors, evenly, and stay there.
  */
 public final class Hosting {
   /**
@@ -35,6 +35,7 @@ public final class Hosting {
             move(kill, kill.at() + kill.restartAfter().orElse(NEVER), presentFrom);
         case Event.Drain drain ->
             move(drain, drain.at() + drain.restartAfter().orElse(NEVER), presentFrom);
+        case Event.Degrade degrade -> move(degrade, NEVER, presentFrom);
         default -> {}
       }
     }

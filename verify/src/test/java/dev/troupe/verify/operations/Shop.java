@@ -2,6 +2,7 @@ package dev.troupe.verify.operations;
 
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.node.Node;
+import dev.troupe.node.NodeBuilder;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.MailboxLimit;
@@ -36,6 +37,12 @@ final class Shop implements NodeProgram {
         default -> {}
       }
     }
+  }
+
+  /** A cut between two is to last while the operator looks at it. */
+  @Override
+  public void configure(NodeBuilder builder) {
+    builder.set("detours", "false");
   }
 
   @Override

@@ -29,6 +29,9 @@ final class Circumstances {
   /** For so long after a fault, streams may still end or be missing. */
   static final long AFTERMATH = 10 * SECOND;
 
+  /** A stream ends 3 s after its last answer, and a detour is sought 5 s later. */
+  private static final long UNTIL_A_DETOUR = 7 * SECOND;
+
   /** Some machines sent others nothing for a span. */
   record Cut(Set<String> from, Set<String> to, Span certain) {
     boolean separates(String one, String other) {
@@ -71,9 +74,30 @@ final class Circumstances {
     return cuts;
   }
 
-  /** The cuts between two machines, in either direction. */
-  Stream<Span> cutsBetween(String one, String other) {
-    return cuts.stream().filter(cut -> cut.separates(one, other)).map(Cut::certain);
+  /** When a cut, in either direction, certainly kept two nodes apart. */
+  Stream<Span> cutsBetween(Life one, Life other) {
+    return cuts.stream()
+        .filter(cut -> cut.separates(one.machine(), other.machine()))
+        .flatMap(cut -> beforeAnyDetour(one, other, cut.certain()));
+  }
+
+  /** Two that had no stream before the cut may take a detour at once. */
+  private Stream<Span> beforeAnyDetour(Life one, Life other, Span cut) {
+    if (history.nodes().stream()
+        .filter(life -> presence(life).meets(cut))
+        .map(Life::machine)
+        .allMatch(third -> isApart(third, one, cut) || isApart(third, other, cut))) {
+      return Stream.of(cut);
+    }
+    return Math.max(one.began(), other.began()) > cut.from() - AFTERMATH
+            || mayHaveParted(one, other, cut.from() - SECOND)
+        ? Stream.of()
+        : Stream.of(new Span(cut.from(), Math.min(cut.to(), cut.from() + UNTIL_A_DETOUR)));
+  }
+
+  private boolean isApart(String machine, Life node, Span span) {
+    return cuts.stream()
+        .anyMatch(cut -> cut.separates(machine, node.machine()) && cut.certain().covers(span));
   }
 
   /** The machines that a message from this one may have reached in a span, even through others. */

@@ -94,8 +94,7 @@ final class SignalCheck {
         death.stream()
             .map(ending -> Math.max(since, ending.time()))
             .map(time -> new Cause("a death", time, bothRan(watcher, target, time)));
-    Stream<Cause> cuts =
-        outages("a cut", circumstances.cutsBetween(watcher.machine(), target.machine()), watch);
+    Stream<Cause> cuts = outages("a cut", circumstances.cutsBetween(watcher, target), watch);
     Stream<Cause> pauses =
         outages("a pause", target == watcher ? Stream.of() : target.stalls().stream(), watch);
     return Stream.of(nodeDeath, processDeath, cuts, pauses)

@@ -216,7 +216,7 @@ final class SubscriberCheck {
       return;
     }
     Stream.of(
-            circumstances.cutsBetween(owner.machine(), life.machine()),
+            circumstances.cutsBetween(owner, life),
             owner.stalls().stream(),
             Stream.of(new Span(owner.ended(), Long.MAX_VALUE)))
         .flatMap(spans -> spans)

@@ -1,12 +1,14 @@
 package dev.troupe.verify.faults.command;
 
 import dev.troupe.cluster.view.Address;
+import dev.troupe.testkit.cluster.SlowSyncs;
 import dev.troupe.verify.faults.load.LoadedNode;
-import dev.troupe.verify.faults.load.Syncs;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,10 +38,16 @@ final class RunNode implements Runnable {
       description = "A file in it named 200 delays each sync by 200 ms.")
   private @Nullable Path syncDelays;
 
+  private static Duration delayToldIn(Path folder) {
+    String[] names = folder.toFile().list();
+    return Duration.ofMillis(
+        names == null ? 0 : Stream.of(names).mapToLong(Long::parseLong).max().orElse(0));
+  }
+
   @Override
   public void run() {
-    if (syncDelays != null) {
-      Syncs.delayAsToldIn(syncDelays);
+    if (syncDelays instanceof Path folder) {
+      SlowSyncs.delayBy(() -> delayToldIn(folder));
     }
     Address address = Address.parse(listen);
     var socket = new InetSocketAddress(address.host(), address.port());

@@ -1,4 +1,4 @@
-package dev.troupe.verify.faults.load;
+package dev.troupe.testkit.cluster;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -10,17 +10,16 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 
 /**
  * Makes this JVM's disk slow or hung. Linux reports each {@code fsync} and {@code fdatasync} of any
  * thread (see seccomp_unotify(2)), and carries it out when it is let through. So the code under
  * test needs no hook, and RocksDB's own threads are held up too.
  */
-public final class Syncs {
+public final class SlowSyncs {
   /** The numbers of system calls. */
   private record Calls(long prctl, long seccomp, long ioctl, long fsync, long fdatasync) {}
 
@@ -43,20 +42,20 @@ public final class Syncs {
   private static final Duration GLANCE = Duration.ofMillis(10);
 
   private final MethodHandle syscall = findSyscall();
-  private final Path delays;
+  private final Supplier<Duration> delay;
   private final long listener;
 
-  private Syncs(Path delays) {
-    this.delays = delays;
+  private SlowSyncs(Supplier<Duration> delay) {
+    this.delay = delay;
     listener = listen();
   }
 
   /**
-   * From now on each sync waits for as many milliseconds as the highest name of a file in this
-   * folder says. Removing the file releases those that wait.
+   * From now on each sync waits for as long as {@code delay} says. That is asked again and again,
+   * so it can release those that wait. It needs Linux 5.7, and can be called once.
    */
-  public static void delayAsToldIn(Path delays) {
-    Thread.ofPlatform().daemon().name("syncs").start(new Syncs(delays)::serve);
+  public static void delayBy(Supplier<Duration> delay) {
+    Thread.ofPlatform().daemon().name("syncs").start(new SlowSyncs(delay)::serve);
   }
 
   private long listen() {
@@ -75,7 +74,7 @@ public final class Syncs {
       long descriptor =
           call(CALLS.seccomp, SET_MODE_FILTER, FOR_ALL_THREADS_WITH_A_LISTENER, program.address());
       if (descriptor < 0) {
-        throw new IllegalStateException("Slow disks need seccomp of Linux 5.7. Run with --mild.");
+        throw new IllegalStateException("Slow disks need seccomp of Linux 5.7");
       }
       return descriptor;
     }
@@ -91,7 +90,7 @@ public final class Syncs {
       // This fails if the caller was interrupted, as by a pause. It then calls again.
       if (call(CALLS.ioctl, listener, NOTIF_RECV, notice.fill((byte) 0).address()) == 0) {
         long id = notice.get(JAVA_LONG, 0);
-        if (delay().isZero()) {
+        if (delay.get().isZero()) {
           letThrough(id);
         } else {
           Thread.ofPlatform().daemon().name("slow sync").start(() -> holdUp(id));
@@ -102,16 +101,10 @@ public final class Syncs {
 
   private void holdUp(long id) {
     long began = System.nanoTime();
-    while (System.nanoTime() - began < delay().toNanos()) {
+    while (System.nanoTime() - began < delay.get().toNanos()) {
       LockSupport.parkNanos(GLANCE.toNanos());
     }
     letThrough(id);
-  }
-
-  private Duration delay() {
-    String[] names = delays.toFile().list();
-    return Duration.ofMillis(
-        names == null ? 0 : Stream.of(names).mapToLong(Long::parseLong).max().orElse(0));
   }
 
   private void letThrough(long id) {

@@ -1,0 +1,234 @@
+package dev.troupe.node.health;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.node.health.HealthMessage.Complaint;
+import dev.troupe.node.health.HealthMessage.Full;
+import dev.troupe.node.health.HealthMessage.Grant;
+import dev.troupe.node.health.HealthMessage.Request;
+import dev.troupe.node.health.HealthMessage.Withdrawal;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a sick node rest, and come back once it has been well for a while. A resting node keeps its
+ * seats, its data and its vote, so a wrong judgment costs only moves.
+ *
+ * <p>Invariant: a node rests only while a majority keeps a place for it, and each node has one
+ * place for every 20 members. So one node rests at a time, or fewer than a tenth of a large
+ * cluster. Places are not stored, so restarts can let more rest for a lease.
+ *
+ * <p>No node gives a place for what ails it too. Then the cause is shared, and moves would not
+ * help.
+ */
+public final class Health implements Protocol<HealthMessage> {
+  /** What a node does about being sick. Neither method may block. */
+  public interface Rest {
+    /** Hands its work to the others. The future completes when that has ended, however it did. */
+    CompletableFuture<?> begin(Ailment ailment);
+
+    /** Takes work again. */
+    CompletableFuture<?> end();
+  }
+
+  private record Place(Ailment ailment, long until) {}
+
+  private static final int FEWEST_MEMBERS = 3;
+  private static final int MEMBERS_A_PLACE = 20;
+  private static final long LEASE = Duration.ofSeconds(60).toNanos();
+
+  /** A disk is sick only if it is so many times slower than those of a majority. */
+  private static final int SLOWER = 4;
+
+  /** A link may be bad only under load, so each relapse doubles this, up to the longest. */
+  private static final long TO_RECOVER = Duration.ofSeconds(20).toNanos();
+
+  private static final long LONGEST_RECOVERY = 32 * TO_RECOVER;
+
+  private final Host<HealthMessage> host;
+  private final Examination examination;
+  private final Symptoms symptoms;
+  private final Rest rest;
+  private final boolean mayRest;
+
+  /** Those that this node keeps for others. */
+  private final Map<NodeId, Place> places = new ConcurrentHashMap<>();
+
+  /** Who keeps one for this node, and when this node asked for it. */
+  private final Map<String, Long> grants = new HashMap<>();
+
+  private Map<String, Member> members = Map.of();
+  private CompletableFuture<?> change = CompletableFuture.completedFuture(true);
+  private volatile @Nullable Ailment ailment;
+  private volatile boolean isResting;
+  private long sickAt;
+  private long withdrewAt;
+  private long asksFrom;
+  private long returnedAt;
+  private long recovery;
+
+  /** Unless it {@code mayRest}, a sick node only says that it is. */
+  public Health(Host<HealthMessage> host, Examination examination, Rest rest, boolean mayRest) {
+    this.mayRest = mayRest;
+    this.host = host;
+    this.examination = examination;
+    this.rest = rest;
+    symptoms = new Symptoms(host, examination);
+    withdrewAt = asksFrom = host.nanoTime();
+  }
+
+  /** What this node has, or rests from. Thread-safe. */
+  public @Nullable Ailment ailment() {
+    return ailment;
+  }
+
+  /** Thread-safe. */
+  public boolean isResting() {
+    return isResting;
+  }
+
+  /** The nodes that this one lets rest. They may be too sick to say so themselves. Thread-safe. */
+  public Map<String, Ailment> patients() {
+    var patients = new TreeMap<String, Ailment>();
+    places.forEach((node, place) -> patients.put(node.name(), place.ailment));
+    return patients;
+  }
+
+  @Override
+  public void onStart() {
+    tick();
+  }
+
+  @Override
+  public void onView(View view) {
+    members = new TreeMap<>(view.members());
+  }
+
+  /** On a link that is far too narrow, only the first bytes of each stream get through. */
+  @Override
+  public void onPeerUp(Member peer) {
+    askIfSick(peer);
+  }
+
+  @Override
+  public void onMessage(NodeId from, HealthMessage message) {
+    switch (message) {
+      case Complaint _ -> symptoms.onPoorLink(from.name());
+      case Request request -> answer(from, request);
+      case Withdrawal _ -> places.remove(from);
+      case Grant(long askedAt) -> {
+        if (askedAt - withdrewAt > 0) {
+          grants.put(from.name(), askedAt);
+          restIfAllowed();
+        }
+      }
+      case Full _ -> {
+        // Two that ask at once may each have got half of the places.
+        if (!isResting && host.random().nextInt(2 * members.size() + 1) == 0) {
+          withdraw();
+          asksFrom = withdrewAt + 3 * Symptoms.BETWEEN_LOOKS.toNanos();
+        }
+      }
+    }
+  }
+
+  private void tick() {
+    host.schedule(Symptoms.BETWEEN_LOOKS, this::tick);
+    if (members.size() < FEWEST_MEMBERS && ailment == null) {
+      return;
+    }
+    long now = host.nanoTime();
+    places.entrySet().removeIf(it -> now - it.getValue().until > 0 || !isMember(it.getKey()));
+    // A tenth sooner than the others, for this tick and for the drift of clocks.
+    grants.values().removeIf(askedAt -> now - askedAt > LEASE - LEASE / 10);
+    look(now);
+    members.values().forEach(this::askIfSick);
+  }
+
+  private void askIfSick(Member member) {
+    long now = host.nanoTime();
+    if (ailment instanceof Ailment own && mayRest && now - asksFrom >= 0) {
+      host.send(member.id(), Lane.URGENT, new Request(own, symptoms.syncNanos(), now));
+    }
+  }
+
+  private void look(long now) {
+    Ailment found = symptoms.ailment(members.keySet());
+    symptoms.look();
+    var _ =
+        examination.poorLinks().thenAcceptAsync(it -> it.forEach(this::complain), host::execute);
+    if (found != null) {
+      sickAt = now;
+      ailment = found;
+    }
+    if (isResting && change.isDone() && (now - sickAt >= recovery || !hasMajority())) {
+      isResting = false;
+      returnedAt = now;
+      change = rest.end();
+    }
+    if (ailment != null && found == null && !isResting) {
+      ailment = null;
+      withdraw();
+    }
+  }
+
+  private void complain(String peer) {
+    symptoms.onPoorLink(peer);
+    if (members.get(peer) instanceof Member member) {
+      host.send(member.id(), Lane.URGENT, new Complaint());
+    }
+  }
+
+  private void answer(NodeId patient, Request request) {
+    if (!places.containsKey(patient)) {
+      if (!patient.equals(host.self().id()) && hasToo(request)) {
+        return;
+      }
+      if (places.size() >= Math.max(1, members.size() / MEMBERS_A_PLACE)) {
+        host.send(patient, Lane.URGENT, new Full());
+        return;
+      }
+    }
+    places.put(patient, new Place(request.ailment(), host.nanoTime() + LEASE));
+    host.send(patient, Lane.URGENT, new Grant(request.sentAt()));
+  }
+
+  private boolean hasToo(Request request) {
+    return switch (request.ailment()) {
+      case DISK -> SLOWER * symptoms.recentSyncNanos() > request.syncNanos();
+      case LINK -> symptoms.mayHaveBadLink(members.keySet());
+    };
+  }
+
+  private void restIfAllowed() {
+    if (ailment instanceof Ailment own && !isResting && change.isDone() && hasMajority()) {
+      boolean isRelapse = recovery > 0 && host.nanoTime() - returnedAt < LONGEST_RECOVERY;
+      recovery = isRelapse ? Math.min(2 * recovery, LONGEST_RECOVERY) : TO_RECOVER;
+      isResting = true;
+      change = rest.begin(own);
+    }
+  }
+
+  private void withdraw() {
+    withdrewAt = host.nanoTime();
+    grants.clear();
+    members.values().forEach(member -> host.send(member.id(), Lane.URGENT, new Withdrawal()));
+  }
+
+  private boolean hasMajority() {
+    return 2 * grants.keySet().stream().filter(members::containsKey).count() > members.size();
+  }
+
+  private boolean isMember(NodeId node) {
+    return members.get(node.name()) instanceof Member member && member.id().equals(node);
+  }
+}

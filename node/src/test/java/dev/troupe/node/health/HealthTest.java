@@ -1,0 +1,228 @@
+package dev.troupe.node.health;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Scenario;
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Simulated nodes, whose disks and links are as the test says. */
+class HealthTest implements Scenario {
+  private static final Duration QUICK = ofMillis(2);
+  private static final Duration SLOW = ofMillis(450);
+
+  private final List<Patient> patients = new ArrayList<>();
+  private final Map<String, Member> members = new TreeMap<>();
+  private Simulation cluster = new Simulation(1);
+  private int mostResting = 1;
+
+  private final class Patient implements Examination, Health.Rest {
+    final SimulatedNode node;
+    final Health health;
+    final Set<String> poorLinks = new HashSet<>();
+    Duration sync = QUICK;
+    boolean isCatchingUp;
+    boolean rests;
+    int timesRested;
+
+    Patient(SimulatedNode node) {
+      this.node = node;
+      health =
+          node.install("health", HealthMessage.class, host -> new Health(host, this, this, true));
+    }
+
+    @Override
+    public CompletableFuture<Duration> timeSync() {
+      var took = new CompletableFuture<Duration>();
+      Duration own = sync;
+      cluster.after(own, () -> took.complete(own));
+      return took;
+    }
+
+    @Override
+    public boolean isCatchingUp() {
+      return isCatchingUp;
+    }
+
+    @Override
+    public CompletableFuture<Set<String>> poorLinks() {
+      return CompletableFuture.completedFuture(poorLinks);
+    }
+
+    @Override
+    public CompletableFuture<?> begin(Ailment ailment) {
+      assertThat(rests).isFalse();
+      timesRested++;
+      return CompletableFuture.completedFuture(rests = true);
+    }
+
+    @Override
+    public CompletableFuture<?> end() {
+      assertThat(rests).isTrue();
+      return CompletableFuture.completedFuture(rests = false);
+    }
+
+    void losePacketsToAll() {
+      poorLinks.addAll(members.keySet());
+      poorLinks.remove(node.id().name());
+    }
+  }
+
+  @Override
+  public void boot(SimulatedNode node) {
+    patients.add(new Patient(node));
+    members.put(node.id().name(), node.member());
+  }
+
+  @Override
+  public void checkSafety() {
+    if (resting() > mostResting) {
+      throw new AssertionError(resting() + " nodes rest");
+    }
+  }
+
+  @Override
+  public void checkProgress() {}
+
+  @Test
+  void aNodeWithASlowDiskRestsUntilItHasBeenWellAndLongerAfterARelapse() {
+    Patient sick = start(1, 5);
+    for (int recovery : List.of(20, 40)) {
+      sick.sync = SLOW;
+      cluster.runFor(ofSeconds(8));
+      assertThat(sick.rests).isTrue();
+      assertThat(patients.getLast().health.patients()).containsValue(Ailment.DISK);
+      cluster.runFor(ofMinutes(3));
+
+      sick.sync = QUICK;
+      cluster.runFor(ofSeconds(recovery));
+      assertThat(sick.health.ailment()).isEqualTo(Ailment.DISK);
+      cluster.runFor(ofSeconds(5));
+      assertThat(sick.rests).isFalse();
+      assertThat(sick.health.ailment()).isNull();
+      assertThat(patients.getLast().health.patients()).isEmpty();
+    }
+    assertThat(sick.timesRested).isEqualTo(2);
+  }
+
+  @Test
+  void aHungDiskIsSlowToo() {
+    Patient sick = start(1, 3);
+    sick.sync = ofMinutes(60);
+    cluster.runFor(ofSeconds(8));
+    assertThat(sick.rests).isTrue();
+  }
+
+  @Test
+  void theNodeWhoseLinksAreAllBadRestsWhicheverEndNotices() {
+    Patient sender = start(1, 5);
+    sender.losePacketsToAll();
+    cluster.runFor(ofSeconds(6));
+    assertThat(sender.rests).isTrue();
+
+    Patient receiver = start(2, 3);
+    patients.stream().skip(1).forEach(it -> it.poorLinks.add(receiver.node.id().name()));
+    cluster.runFor(ofSeconds(7));
+    assertThat(receiver.rests).isTrue();
+    assertThat(receiver.health.ailment()).isEqualTo(Ailment.LINK);
+    assertThat(patients.getLast().health.ailment()).isNull();
+  }
+
+  @Test
+  void nobodyRestsFromWhatAilsAll() {
+    mostResting = 0;
+    for (int seed = 0; seed < 10; seed++) {
+      Patient first = start(seed, 5);
+      patients.forEach(it -> it.sync = SLOW);
+      cluster.runFor(ofSeconds(30));
+      assertThat(first.health.ailment()).isEqualTo(Ailment.DISK);
+
+      patients.forEach(Patient::losePacketsToAll);
+      cluster.runFor(ofSeconds(30));
+      assertThat(first.health.ailment()).isEqualTo(Ailment.LINK);
+
+      patients.forEach(it -> it.poorLinks.clear());
+      cluster.runFor(ofSeconds(30));
+      patients.forEach(it -> it.sync = QUICK);
+      cluster.runFor(ofSeconds(30));
+    }
+  }
+
+  @Test
+  void aNodeThatIsBusyPausedOrCatchingUpIsNotSick() {
+    mostResting = 0;
+    Patient busy = start(1, 5);
+    busy.sync = SLOW;
+    for (int round = 0; round < 30; round++) {
+      busy.node.pause(ofMillis(1_300));
+      cluster.runFor(ofMillis(1_400));
+    }
+    busy.isCatchingUp = true;
+    cluster.runFor(ofSeconds(30));
+    assertThat(busy.health.ailment()).isNull();
+  }
+
+  @Test
+  void ofTwoThatFallIllTogetherOneRestsAndThenTheOther() {
+    for (int seed = 0; seed < 20; seed++) {
+      start(seed, 6);
+      List<Patient> sick = patients.subList(0, 2);
+      sick.get(0).sync = SLOW;
+      cluster.runFor(ofSeconds(1 + seed % 2));
+      sick.get(1).losePacketsToAll();
+      cluster.runUntil(ofMinutes(1), () -> resting() == 1);
+      cluster.runFor(ofMinutes(2));
+
+      Patient first = sick.get(sick.get(0).rests ? 0 : 1);
+      first.sync = QUICK;
+      first.poorLinks.clear();
+      cluster.runUntil(ofMinutes(1), () -> !first.rests && resting() == 1);
+    }
+  }
+
+  @Test
+  void aRestingNodeThatIsCutOffGivesUpItsPlaceBeforeAnotherGetsIt() {
+    Patient first = start(1, 7);
+    first.sync = SLOW;
+    cluster.runUntil(ofSeconds(10), () -> first.rests);
+
+    var _ = cluster.network().isolate(first.node.machine());
+    patients.getLast().sync = SLOW;
+
+    cluster.runUntil(ofSeconds(90), () -> patients.getLast().rests);
+  }
+
+  private Patient start(long seed, int nodes) {
+    patients.clear();
+    members.clear();
+    cluster = new Simulation(seed);
+    cluster.start(this, nodes);
+    var view = new View(1, members, Set.of(), List.of());
+    for (Patient patient : patients) {
+      patient.node.publish(view);
+      patient.node.pause(
+          ofMillis(
+              1_000 + cluster.random().nextInt(1_000))); // So that their looks differ in phase.
+    }
+    cluster.runFor(ofSeconds(6));
+    return patients.getFirst();
+  }
+
+  private long resting() {
+    return patients.stream().filter(it -> it.rests).count();
+  }
+}
