@@ -27,6 +27,7 @@ public final class Holder {
   private static final long MOST_PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
 
   final Links links;
+  final Openings openings;
   final Packer packer = new Packer();
   final int copies;
   final long clusterHash;
@@ -54,6 +55,7 @@ public final class Holder {
     this.copies = copies;
     this.wallMillis = wallMillis;
     gathering = new Gathering(host);
+    openings = new Openings(host);
     links = new Links(host, gathering);
     proposer = host.random().nextLong() | 1;
   }

@@ -120,8 +120,11 @@ public final class OpenLog {
   }
 
   public void open() {
-    deadline = holder.now() + PATIENCE.toNanos();
-    bid();
+    holder.openings.add(
+        () -> {
+          deadline = holder.now() + PATIENCE.toNanos();
+          bid();
+        });
   }
 
   /** In place of {@link #open}. It opens the log only if that may not be empty, or to commit. */
