@@ -15,6 +15,7 @@ import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,10 @@ final class Change {
   record Retry(String room) implements SessionMessage {}
 
   private enum Stage {
-    /** A join waits for permission, and then for the room's head and its user. */
+    /**
+     * A join waits for permission, and then for the room's head and its user. A leave stores its
+     * position.
+     */
     PREPARING,
     SAVING,
     /** It is on disk, and the forwarder may not know. */
@@ -51,6 +55,7 @@ final class Change {
   private final long tag;
   private final String room;
   private final Reader<Post> reader;
+  private final BooleanSupplier hasRemainder;
   private final Context.Callback<Answer> onAnswer;
   private final Timer deadline;
   private @Nullable Timer retry;
@@ -72,6 +77,7 @@ final class Change {
       long tag,
       String room,
       Reader<Post> reader,
+      BooleanSupplier hasRemainder,
       Context.Callback<Answer> onAnswer) {
     this.self = self;
     this.chat = chat;
@@ -79,6 +85,7 @@ final class Change {
     this.tag = tag;
     this.room = room;
     this.reader = reader;
+    this.hasRemainder = hasRemainder;
     this.onAnswer = onAnswer;
     deadline = self.sendAfter(ANSWER_WITHIN, new Expired(room));
   }
@@ -102,8 +109,21 @@ final class Change {
         unavailable);
   }
 
-  void leave() {
-    save(null);
+  /** {@code joinedAt} is null if the session knows of no membership. */
+  void leave(@Nullable Position joinedAt) {
+    if (joinedAt == null || !chat.pastMemberships().areKept()) {
+      save(null);
+      return;
+    }
+    self.onComplete(
+        chat.pastMemberships().add(user, room, joinedAt).exceptionally(_ -> false),
+        isStored -> {
+          if (isStored) {
+            save(null);
+          } else {
+            answer(new Refused(tag, Refusal.UNAVAILABLE));
+          }
+        });
   }
 
   /** The answer must not overtake what the forwarder has yet to tell, so it goes by way of that. */
@@ -142,7 +162,9 @@ final class Change {
 
   /** Answers, if it is on disk and has taken effect in this session. */
   void review() throws Exception {
-    if (stage == Stage.SAVED && (head != null ? reader.isLive(room) : !reader.contains(room))) {
+    if (stage == Stage.SAVED
+        && !hasRemainder.getAsBoolean()
+        && (head != null ? reader.isLive(room) : !reader.contains(room))) {
       answer(new Done(tag));
     }
   }

@@ -108,6 +108,7 @@ public final class Chat {
   private final Announcements announcements;
   private final MemberLists memberLists;
   private final Attendance attendance;
+  private final PastMemberships pastMemberships;
   private final DynamicSupervisor<Client, SessionMessage> sessions;
   private volatile boolean isDraining;
 
@@ -143,6 +144,7 @@ public final class Chat {
     backend = new Backend(node, this);
     memberLists = new MemberLists(this);
     attendance = new Attendance(node, this::presenceOf);
+    pastMemberships = new PastMemberships(this, keepPosts);
     forwarders = new Forwarders(node, this, limit);
     announcements = new Announcements(node.cluster(), forwarders);
     users =
@@ -316,6 +318,10 @@ public final class Chat {
 
   Attendance attendance() {
     return attendance;
+  }
+
+  PastMemberships pastMemberships() {
+    return pastMemberships;
   }
 
   CompletableFuture<Boolean> hasNoNotes(String user) {

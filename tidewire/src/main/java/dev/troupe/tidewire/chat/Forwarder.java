@@ -68,6 +68,7 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
       case ForwarderMessage.Confirm change -> rooms.askUser(() -> sessions.answer(self, change));
       case KnownRooms.Prompt prompt -> rooms.onPrompt(prompt);
       case ForwarderMessage.Blocked(var session) -> sessions.stopPacing(session);
+      case ForwarderMessage.RepeatHeads _ -> feeds.repeatHeads();
       case ForwarderMessage.Retire _ -> {
         if (opened == 0) {
           chat.forwarders().forget(user);

@@ -9,6 +9,7 @@ sealed interface ForwarderMessage
         ForwarderMessage.Open,
         ForwarderMessage.Confirm,
         ForwarderMessage.Blocked,
+        ForwarderMessage.RepeatHeads,
         ForwarderMessage.Retire,
         KnownRooms.Prompt {
   /**
@@ -26,6 +27,9 @@ sealed interface ForwarderMessage
 
   /** The session is behind because of its client; see {@link Blockages}. */
   record Blocked(Pid<SessionMessage> session) implements ForwarderMessage {}
+
+  /** A session has begun to read a room later than it was listed. */
+  record RepeatHeads() implements ForwarderMessage {}
 
   /** The forwarder's timer for ending, unless it has a session again. */
   record Retire() implements ForwarderMessage {}

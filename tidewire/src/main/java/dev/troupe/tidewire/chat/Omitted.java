@@ -5,7 +5,6 @@ import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.Backoff;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -25,14 +24,14 @@ final class Omitted {
 
   private final Chat chat;
   private final Client client;
-  private final LeftRooms left;
+  private final Context.Callback<String> onLeft;
   private final Set<String> rooms;
   private int checks;
 
-  Omitted(Chat chat, Client client, LeftRooms left, Set<String> rooms) {
+  Omitted(Chat chat, Client client, Set<String> rooms, Context.Callback<String> onLeft) {
     this.chat = chat;
     this.client = client;
-    this.left = left;
+    this.onLeft = onLeft;
     this.rooms = rooms;
   }
 
@@ -52,8 +51,7 @@ final class Omitted {
           for (String room : agreed.byAllHomes() ? List.copyOf(rooms) : List.<String>of()) {
             if (!agreed.value().containsKey(room)) {
               rooms.remove(room);
-              left.note(room, client.positions().orElse(Map.of()).get(room));
-              client.onNotice(new Notice.Left(room));
+              onLeft.accept(room);
             }
           }
           checkLater(self);

@@ -74,6 +74,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private @Nullable Signals signals;
   private @Nullable SignIn signIn;
   private @Nullable Omitted omitted;
+  private @Nullable Remainders remainders;
   private @Nullable Scrollback scrollback;
 
   /** The forwarder's last list. */
@@ -150,6 +151,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
         }
       }
       case Omitted.Check _ -> Objects.requireNonNull(omitted).check(self);
+      case Remainders.Next _ when stage != Stage.SIGNED_IN -> self.postpone();
+      case Remainders.Next _ -> readRemainders(self);
       case Local.Dismiss _ -> client.onDismissed();
       case Request.Close _ -> {
         flushPosts();
@@ -277,19 +280,13 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private void onRooms(Context<SessionMessage> self, Map<String, Position> joinedAt)
       throws Exception {
-    listed = joinedAt;
     Optional<Map<String, Position>> brought = client.positions();
-    boolean fromNow = stage == Stage.NEW && brought.isEmpty();
     Map<String, Position> known = brought.orElse(Map.of());
-    left.noteAllBut(joinedAt, reader);
-    reader.follow(
-        joinedAt,
-        (room, unread) ->
-            fromNow ? From.now() : From.after(known.getOrDefault(room, left.laterOf(room, unread))),
-        room -> {
-          unlisten(room);
-          client.onNotice(new Notice.Left(room));
-        });
+    if (chat.pastMemberships().areKept()) {
+      findRemainders(self, joinedAt, known);
+    }
+    listed = joinedAt;
+    follow(joinedAt, known, stage == Stage.NEW && brought.isEmpty());
     if (stage == Stage.NEW) {
       onFirstRooms(self, joinedAt.keySet(), known.keySet());
     } else if (omitted != null) {
@@ -301,9 +298,87 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     stage = Stage.SIGNED_IN;
     lostForwarders = 0;
     self.become(this); // Takes up the pages that have come meanwhile.
+    reviewChanges();
+  }
+
+  private void reviewChanges() throws Exception {
     for (Change change : List.copyOf(changes.values())) {
       change.review();
     }
+  }
+
+  private void follow(Map<String, Position> joinedAt, Map<String, Position> known, boolean fromNow)
+      throws Exception {
+    left.noteAllBut(joinedAt, reader);
+    reader.follow(
+        remainders == null ? joinedAt : remainders.withhold(joinedAt),
+        (room, unread) ->
+            fromNow ? From.now() : From.after(known.getOrDefault(room, left.laterOf(room, unread))),
+        room -> {
+          if (!joinedAt.containsKey(room)) {
+            unlisten(room);
+          }
+          if (!hasRemainder(room)) {
+            client.onNotice(new Notice.Left(room));
+          }
+        });
+  }
+
+  /** Notes the memberships that have ended before the client had caught up with them. */
+  private void findRemainders(
+      Context<SessionMessage> self, Map<String, Position> joinedAt, Map<String, Position> known) {
+    for (String room : listed == null ? joinedAt.keySet() : reader.topics()) {
+      Position reached = listed == null ? known.get(room) : reader.reached(room).orElse(null);
+      Position limit = joinedAt.get(room);
+      if (reached != null
+          && (limit == null
+              ? !reader.isLive(room)
+              : limit.epoch() == reached.epoch() && limit.offset() > reached.offset())) {
+        remainders(self).add(room, reached);
+      }
+    }
+  }
+
+  private void readRemainders(Context<SessionMessage> self) throws Exception {
+    Map<String, Position> joinedAt = Objects.requireNonNull(listed);
+    Map<String, Position> finished = remainders(self).takeFinished();
+    for (var room : finished.entrySet()) {
+      if (!joinedAt.containsKey(room.getKey())) {
+        tellLeft(room.getKey(), room.getValue());
+      }
+    }
+    if (finished.keySet().stream().anyMatch(joinedAt::containsKey)) {
+      follow(joinedAt, finished, false);
+      Objects.requireNonNull(forwarder).send(new ForwarderMessage.RepeatHeads());
+    }
+    reviewChanges();
+    remainders(self).readOn();
+  }
+
+  private void onLeftWhileAway(Context<SessionMessage> self, String room) throws Exception {
+    Position reached = client.positions().orElse(Map.of()).get(room);
+    if (reached != null && chat.pastMemberships().areKept()) {
+      remainders(self).add(room, reached);
+    } else {
+      tellLeft(room, reached);
+    }
+  }
+
+  private void tellLeft(String room, @Nullable Position reached) throws Exception {
+    left.note(room, reached);
+    unlisten(room);
+    client.onNotice(new Notice.Left(room));
+  }
+
+  private boolean hasRemainder(String room) {
+    return remainders != null && remainders.has(room);
+  }
+
+  private Remainders remainders(Context<SessionMessage> self) {
+    if (remainders == null) {
+      remainders = new Remainders(self, chat, client);
+    }
+    return remainders;
   }
 
   private void onFirstRooms(Context<SessionMessage> self, Set<String> rooms, Set<String> brought) {
@@ -311,7 +386,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     signIn = null;
     chat.attendance().add(client.user(), self.pid());
     if (!rooms.containsAll(brought)) {
-      omitted = new Omitted(chat, client, left, new HashSet<>(brought));
+      omitted = new Omitted(chat, client, new HashSet<>(brought), it -> onLeftWhileAway(self, it));
       omitted.forget(rooms);
       omitted.check(self);
     }
@@ -382,14 +457,22 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       self.postpone();
     } else if (admits(tag, room)) {
       var change =
-          new Change(self, chat, client.user(), tag, room, reader, it -> onChanged(self, room, it));
+          new Change(
+              self,
+              chat,
+              client.user(),
+              tag,
+              room,
+              reader,
+              () -> hasRemainder(room),
+              it -> onChanged(self, room, it));
       changes = changes.isEmpty() ? new HashMap<>() : changes;
       changes.put(room, change);
       change.onForwarder(forwarder);
       if (join) {
         change.join();
       } else {
-        change.leave();
+        change.leave(Objects.requireNonNull(listed).get(room));
       }
     }
   }

@@ -9,6 +9,7 @@ public sealed interface SessionMessage
         Change.Expired,
         Change.Retry,
         Omitted.Check,
+        Remainders.Next,
         SignIn.Look,
         Signals.Heard,
         Submitter.Look {}

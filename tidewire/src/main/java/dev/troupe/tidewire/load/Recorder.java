@@ -83,6 +83,10 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
     int room = Ids.number(event.topic());
     synchronized (this) {
       if (isRecording()) {
+        if (event instanceof Event.Published
+            && omitted.get(event.topic()) instanceof Position kept) {
+          joined(room, kept); // The rest of a membership, which must follow without a hole.
+        }
         boolean wasOmitted = !(event instanceof Event.Suspended) && forgetOmitted(event.topic());
         switch (event) {
           // The user's next join denies the position that was kept, which is nothing new.

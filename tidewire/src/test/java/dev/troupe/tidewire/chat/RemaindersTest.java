@@ -1,0 +1,99 @@
+package dev.troupe.tidewire.chat;
+
+import static dev.troupe.tidewire.chat.Person.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.node.Node;
+import dev.troupe.process.supervision.RestartLimit;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A client that was behind when its user left a room gets the posts up to that leave. */
+class RemaindersTest {
+  private static final String ROOM = "attic";
+
+  private final Node node =
+      Node.builder()
+          .unsafeSingleCopy()
+          .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
+          .start()
+          .awaitReady(PATIENCE);
+  private final Chat chat =
+      new Chat(node, new RestartLimit(3, Duration.ofSeconds(1)), Chat.KEEP_POSTS, Hooks.none());
+  private final Person host = new Person(chat, "host", ROOM);
+  private final Person phone = new Person(chat, "ada", ROOM);
+  private final Person desk = new Person(chat, "ada", ROOM);
+
+  RemaindersTest() {
+    host.say(ROOM, "seen");
+    phone.hearUpTo("seen");
+    phone.send(new Request.Close());
+    node.whenDown(phone.session()).join();
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void theyComeBeforeLeftAlsoIfTheyTakeManyPages() {
+    List<String> missed = IntStream.range(0, 150).mapToObj(i -> i + "x".repeat(3000)).toList();
+    missed.forEach(text -> host.say(ROOM, text));
+    change(new Request.Leave(1, ROOM));
+    host.say(ROOM, "secret");
+
+    phone.signIn(chat);
+    phone.next(Notice.Left.class);
+
+    assertThat(phone.events).hasSameSizeAs(missed);
+    assertThat(phone.hearUpTo(missed.getLast())).isEqualTo(missed);
+  }
+
+  @Test
+  void ofSeveralMembershipsItGetsAllButWhatWasSaidBetweenThem() {
+    for (String text : List.of("first", "second")) {
+      host.say(ROOM, text);
+      change(new Request.Leave(1, ROOM));
+      host.say(ROOM, "secret");
+      change(new Request.Join(2, ROOM));
+    }
+    host.say(ROOM, "third");
+
+    phone.signIn(chat);
+
+    assertThat(phone.hearUpTo("third")).containsExactly("first", "Gap", "second", "Gap", "third");
+  }
+
+  @Test
+  void thereIsNoGapIfNothingWasSaidBetweenThem() {
+    host.say(ROOM, "first");
+    change(new Request.Leave(1, ROOM));
+    change(new Request.Join(2, ROOM));
+    host.say(ROOM, "second");
+
+    phone.signIn(chat);
+
+    assertThat(phone.hearUpTo("second")).containsExactly("first", "second");
+  }
+
+  @Test
+  void aUserWhoWasRemovedGetsNothingMore() {
+    host.say(ROOM, "secret");
+    chat.roomsOf("ada").remove(ROOM).join();
+    desk.next(Notice.Left.class);
+
+    phone.signIn(chat);
+    phone.next(Notice.Left.class);
+
+    assertThat(phone.events).isEmpty();
+  }
+
+  private void change(Request request) {
+    desk.send(request);
+    desk.next(Notice.Done.class);
+  }
+}
