@@ -16,4 +16,4 @@
 
 **Test.** `UnreadablePulseTest#norDoesOneWhoseLastStartNeverSavedTheViewThatAdmittedIt`.
 
-**Limit.** A folder that took no write during a whole start cannot be told from one that was rolled back to before it. Beside two disks that are really lost, that is still a false alarm, so the scenarios do not forbid one.
+**Limit.** A folder that took no write during a whole start cannot be told from one that was rolled back to before it. Beside two disks that are really lost, that is still a false alarm. [D380](D380-a-full-disk-passes-for-an-old-one.md) removed its usual cause.

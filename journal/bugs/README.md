@@ -320,6 +320,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D60](D60-the-horizon-passes-three-given-up-disks.md). The horizon passes three disks that were given up, though they can still come back
 - [D61](D61-a-second-restart-after-a-power-cut-waits.md). After a power cut, one more restart among four of five leaves shared state unreadable
 - [D224](D224-a-crash-passes-for-a-rollback.md). A crash just after a node's admission passes for a rollback
+- [D380](D380-a-full-disk-passes-for-an-old-one.md). A disk that was full for a whole start passes for an old one
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire
