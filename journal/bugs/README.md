@@ -391,7 +391,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [L9](L9-an-invalid-position-after-two-deaths.md). A client is told `INVALID_POSITION` after two deaths
 - [L10](L10-a-restart-ends-the-doubt-about-a-disk.md). An orderly restart ends a node's doubt about its disk, and an agreed read is wrongly `byAllHomes`
 - [L11](L11-a-drain-ends-the-doubt-about-a-disk.md). A drain ends the doubt about a node's disk
-- [L12](L12-voters-that-restart-beside-a-failing-disk-wait.md). Voters that restart beside one whose disk fails wait for that disk (*open*)
+- [L12](L12-voters-that-restart-beside-a-failing-disk-wait.md). Voters that restart beside one whose disk fails wait for that disk
 - [L13](L13-a-failing-disk-puts-most-voters-in-one-zone.md). A failing disk puts most voters in one zone
 - [L14](L14-a-slow-client-that-recovers-misses-posts-and-crowds-its-room.md). A slow client that recovers misses posts, and has those of others refused
 - [L15](L15-overload-collapses-the-chat.md). Above its capacity the chat collapses

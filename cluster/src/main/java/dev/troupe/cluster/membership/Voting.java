@@ -99,13 +99,30 @@ final class Voting {
     }
   }
 
-  /** As the leader, releases what a majority of the voters have on disk. */
+  /**
+   * As the leader, releases what a majority of the voters have on disk. One of those disks may be
+   * in the hands of a voter's next start. The other savers still vote, so every {@link EpochCall}
+   * meets one of them.
+   */
   void releaseIfSaved() {
-    if (isLeader()
-        && committed.number() > agreements.released().number()
-        && voters.stream().filter(this::hasSaved).count() > voters.size() / 2) {
-      gossip.release(agreements.released(), committed);
+    if (isLeader() && committed.number() > agreements.released().number()) {
+      long disks = voters.stream().filter(this::hasSaved).count();
+      disks += voters.stream().anyMatch(this::hasSavedAfterARestart) ? 1 : 0;
+      if (disks > voters.size() / 2) {
+        gossip.release(agreements.released(), committed);
+      }
     }
+  }
+
+  private boolean hasSavedAfterARestart(NodeId voter) {
+    return !hasSaved(voter)
+        && heartbeats.reports().stream()
+            .anyMatch(
+                report ->
+                    report.member().name().equals(voter.name())
+                        && !report.member().id().equals(voter)
+                        && report.saved() == committed.number()
+                        && report.evidence().hasDiskOf(voter, agreements.released()));
   }
 
   /** A voter that has quit does not count: it may have promised that it had nothing newer. */

@@ -7,7 +7,6 @@ import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.simulation.membership.MembershipScenario.Setup;
-import dev.troupe.knownbugs.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,16 +53,16 @@ class FailingVoterTest {
     assertThat(simulation.machine(0).node().part(Membership.class).status().voters()).hasSize(5);
   }
 
+  /** L12. */
   @Test
-  @KnownBug("L12")
   void votersThatRestartBeforeTheVoteHasMovedAreAdmitted() {
     simulation.machine(4).hangDisk(ofSeconds(600));
 
     assertAdmittedAfterARestart(machines(1, 3));
   }
 
+  /** L12. */
   @Test
-  @KnownBug("L12")
   void soAreThoseThatRestartWhileItKeepsTheVoteForItsZone() {
     simulation.machine(2).hangDisk(ofSeconds(600));
     simulation.runFor(ofSeconds(40));
