@@ -1,0 +1,54 @@
+# Shared state on a node of a million processes
+
+**Problem.** One death among four such nodes gives each survivor 89,000 users and 222,000 sessions. It took 54 s. Each user subscribes to its rooms and each session writes its presence, all through the one thread of shared state and its one store.
+By arithmetic those alone needed 5 to 6 s. Besides, recovery ran on only half of the workers, the loss of a peer walked all its feeds in one step, and a node refused subscriptions beyond a million.
+
+## Every worker
+Recovery that has kept coming for half a second runs on every seat, but on the lower half only in place of sleeping. A share of their time was tried before, and had harmed bystanders.
+
+Four nodes of 2 cores, of which one dies, in turn on a shared machine. Each cell has the seconds until all are live; then the bystanders' worst second in ms.
+
+| users a node | half of the workers | all |
+| --- | --- | --- |
+| 26,667 | 7.6, 7.0, 7.7; 311, 309, 391 | 7.3, 7.3, 7.6; 270, 324, 383 |
+| 50,000 | 12.0, 12.0; 1,008, 1,417 | 11.5, 12.7; 762, **8,913** |
+
+So on 2 cores it gains nothing, since the node's other threads fill the second core. In the bad run the door shed posts, and their retries count. On 8 cores the workers used 4.1 to 4.7 cores in a recovery, of which the old rule allowed recovery 4 at most. It was not measured by itself there.
+
+## Relieve the thread, or split it
+The protocol's thread and the store's turn are already two stages. Splitting both by shard would need a store, a sync and a horizon for each part, and a new folder format. We made the work smaller first.
+At full size the thread was then 34 to 46% busy in a recovery, with one second at 78%, and the store under 40%. **So we did not split it.** At 2.5 million processes a node that may be needed.
+
+## Presence
+- **A shard's entries share a delta** (`Bundler`). They wait by shard (`PresenceLine`), so the longer the line, the larger the bundles, and the homes find that shard's tables in their caches. Recovery first waits 100 ms for company.
+  A bundle that is refused for a key's type is written again part by part.
+- **The chat writes them behind its sign-ins.** One process takes 512 a turn, and each turn waits in the line of recovery. No rate had to be chosen. The price is that a crowd shows as online only after it has signed in.
+- Presence has its own bound on writes in flight. Before, a crowd of 250,000 had joins refused.
+
+| option | why not |
+| --- | --- |
+| Bundle what is in the window of 2,048, in the order of arrival | That is four entries for each of 512 shards |
+| Bound the bundles in flight, so that they grow under load without a timer | Shards whose homes are away would hold all places for seconds |
+| One entry for each user and node, with the number of its sessions | 2.5 times fewer rows, and by the profile 6% of a recovery and 26 bytes a process. But the entry would go with the forwarder, which may crash or rest while its sessions live. Not built |
+
+## Subscriptions
+A node has **one feed for each shard**, from one home. Each subscribed place has a slot in it, by which both ends find it. A feed moves and ends as a whole, so a lost peer costs a step over 512 shards; places are loaded again as the window allows, and cleared away 512 a step.
+One job of the store serves a whole message of requests. Each request has a ticket, and each update names the newest that it answers. That also gives `catchUp`, which spares a sign-in its second read.
+
+| option | why not |
+| --- | --- |
+| The home keeps only hashes of keys, and sends all changes under them | The subscriber of one entry would get every change of a large, busy map |
+| Every node gets all changes under a prefix | No state at the homes, but traffic grows with the square of the nodes |
+
+The bound on subscriptions now follows the heap. Tables that had a million entries are split, since one took about 0.2 s to grow, and a dense node crossed that size just in a recovery.
+
+## Measured
+`bin/micro presence_us`: CPU of all three nodes for each, in a crowd, with the spawn of its process and the collector. Old and new in turn, on 3 shared cores.
+
+| µs | before | after |
+| --- | --- | --- |
+| a presence entry | 37.4, 35.8 | 23.7, 20.7 |
+| a subscription with three rows, from another node | 26.3, 24.2 | 25.3, 22.8 |
+
+**Wrong guess: slots would make a subscription much cheaper.** They did not. Its cost is spread over cache misses in the store, the rows' encoding and their decoding. The gain is in what a fault no longer walks, and in the read that is not made.
+A presence entry takes about 5 µs of the protocol's thread, mostly cache misses. The floor of 2 µs for a whole process is far away.
