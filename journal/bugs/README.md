@@ -212,6 +212,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N290](N290-a-look-up-diverts-a-move.md). A look-up sends a process to another node than `moveTo` has named
 - [N291](N291-the-simulator-misses-a-successor.md). The simulator calls a monitor late that has found a successor just after its end
 - [N292](N292-senders-wait-for-a-stalled-heir.md). Senders wait for an heir that has stalled, and a last message is dropped
+- [N360](N360-a-drain-ends-during-a-hand-over.md). A drain ends while an heir still waits for its word
 - [N89](N89-calls-by-name-starve-beside-a-bulk-sender.md). Calls by names that are not cached time out beside a bulk sender
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error
 

@@ -200,6 +200,7 @@ final class Mover {
       window = new DrainWindow(planned.size(), keeper.site.now());
     }
     if (keeper.wards().noneMatch(ward -> offered.contains(ward.kind))
+        && !keeper.successions.isHandingOver()
         && keeper.kinds().stream().allMatch(Kind::isDrained)) {
       Optional<String> problem = whyAnyIsStranded();
       awaitingDrain.forEach(then -> then.accept(problem));

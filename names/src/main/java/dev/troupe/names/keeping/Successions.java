@@ -27,8 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class Successions {
   private final Keeper keeper;
 
-  /** The successors here that have not started, and the heirs that still need this node. */
+  /** The successors here that have not started. */
   private int open;
+
+  /** The heirs that still need this node. */
+  private int handOvers;
 
   Successions(Keeper keeper) {
     this.keeper = keeper;
@@ -36,7 +39,12 @@ final class Successions {
 
   /** A node that closes waits for this. */
   boolean haveAllEnded() {
-    return open == 0;
+    return open == 0 && !isHandingOver();
+  }
+
+  /** A drain waits until this is false. */
+  boolean isHandingOver() {
+    return handOvers > 0;
   }
 
   /**
@@ -70,8 +78,8 @@ final class Successions {
     if (needsSuccessor(ward)) {
       var handOver = new HandOver(ward, heir);
       ward.succession = handOver;
-      open++;
-      handOver.begin(() -> open--);
+      handOvers++;
+      handOver.begin(() -> handOvers--);
     }
   }
 

@@ -356,6 +356,22 @@ class SuccessorTest {
     assertThatAllGoTo(successor, "n1", "n2");
   }
 
+  /** N360. Most replicas are slow to reserve the name. */
+  @Test
+  void aDrainOutlastsTheHandOverOfAnEarlierMove() {
+    firstHook = ofSeconds(1);
+    start();
+    var _ = room().moveTo("n2");
+    Pid<String> successor = sendThree();
+    IntStream.of(0, 3, 4)
+        .forEach(node -> cluster().node(node).simulated().holdUp(NamesProtocol.NAME, ofSeconds(1)));
+
+    cluster().await(cluster().node(OLD).drain());
+    cluster().machine(OLD).kill();
+
+    assertThatAllGoTo(successor, "n1", "n2");
+  }
+
   @Test
   void anHeirThatCannotWinTheNameSaysSoWithinALease() {
     firstHook = ofSeconds(1);
