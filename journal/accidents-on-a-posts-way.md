@@ -43,7 +43,7 @@ The shares are of the profile with all four changes. Workers have 88% of it, and
 | the benchmark's clients | 11 |
 | the rest of turns and queues | 17 |
 
-Delivery in one pass was not built. It splits into three parts that share no files:
+[Delivery in one pass](delivery-in-one-pass.md) was built later. The plan split it into three parts that share no files:
 
 1. **A borrowed turn, in `process`.** A worker claims an idle mailbox and runs an ordinary turn there and then, so kills, leases and crashes stay as they are. The rest of the pass must be a task that the successor of a detached worker inherits, or a client that blocks holds up the others. Measure this first on `FanOut`, where every `sendAll` gains. Test the claim with jcstress.
 2. **Rows in the relay, in `topics`.** A forwarder lends its local readers to its feeds, and the relay keeps them in a flat array that it reads ahead. The cursor still checks each offset. This waits for the user to become a forwarder without a name, since no lease then needs checking. The simulator needs a leave during a pass.

@@ -1,0 +1,58 @@
+# Delivery in one pass
+
+A post in `steady` reaches 3 forwarders and 7.3 sessions. Each took a turn of its own, and each turn met its objects one cache miss after the other: the process, its behaviour, the reader, a chain of cursors, the client.
+A miss that depends on the last costs about 170 ns on this machine, and ten or more that do not can overlap. A prototype that ran over a flat array had shown 0.73 of the CPU on `steady` and 0.55 on `scattered`.
+But it served only the benchmark's clients, checked no lease, and a client that threw or blocked ended its pass.
+
+## The design
+**A pass** (`process.runtime.Pass`). A fan-out claims each idle receiver with the compare-and-set that a send has always used, and queues one task for up to 32 of them.
+That task reads their objects ahead, and runs an ordinary turn for each. So kills, leases, pauses and crashes needed no new rule, and every `sendAll` and plain subscriber gains.
+Before each turn the worker is switched to that process, and the rest of the pass is set aside. Whoever finds the worker blocked or crawling queues that rest for the others.
+
+**A loan** (`Feed.lend`). A forwarder says that it would only send a message on to these readers. The relay then *stands in* for it: it claims the idle forwarder, checks its life, lease and outbox as a send would, delivers, and lets go.
+A burial waits for a stand-in as it does for a send. If the forwarder is busy, or any reader has over 256 letters, the forwarder gets the message as before.
+So **every run with a loan is one that could have happened without**, and the chat's pacing of slow clients is untouched.
+
+**A sink** (`topics.Sink`). Each feed has a flat array with a row for each lent reader: process, cursor, behaviour, and three objects that the behaviour names. The pass advances the cursor and calls the behaviour.
+The cursor still checks each offset. Whatever is not the next message of a live topic goes through `onMessage`.
+
+## What was weighed and not built
+| option | why not |
+| --- | --- |
+| Run the turns inside the relay's step, as the prototype did | The step may run under the topic's lock or on a network loop. A blocked client would hold the relay, and a large room would have one core |
+| Sessions subscribe by themselves, and the forwarder only lists rooms | It would delete `Audience`. But a subscription for each session costs heap, slow clients would get gaps where they now get every post, and the workload's user would no longer follow its rooms |
+| Only look whether the forwarder is idle, without claiming it | A post could then follow the news of its death, and make a reader live through a feed that is gone |
+| One array for the whole relay | By reading, it spares two dependent misses for each frame. But each sign-in would need a step of every relay. A feed's own array is written in the forwarder's turn and read under its claim, with no further synchronisation |
+| Arrays of a pass that are used again | A store into an old array costs the collector more than a new array does. A delivery allocates no object, but 5 bytes of such arrays |
+
+## The stage by itself
+[`PassBench`](../experiments/pass/PassBench.java) gives frames to 34,000 relays with 66,667 forwarders and 167,000 readers, on one worker of a busy machine. Each figure is the median of 12 rounds of one run.
+
+| 7.5 deliveries a post | µs a post |
+| --- | --- |
+| through the forwarders, with passes | 6.1 |
+| lent | 4.2 |
+| lent, into sinks | **2.3** |
+| the same with the compiler's usual limits | 2.3 |
+
+The prototype's budget was 2.2 µs for the relay, and 1.1 for all turns of a post. In topics of 2,000 forwarders a delivery takes 250 ns.
+Half of that is the reading ahead, of about nine cache lines, and a fifth is the locked instructions and the collector's barriers. Java has no prefetch, so the reads must complete before the turns begin, and cannot hide behind them.
+
+## In the chat
+Two clusters of 3 nodes of 4 cores ran side by side on a 32-core EPYC for 12 s, once for each row. Both had forwarders without names.
+
+| workload, messages a node a second | µs a post, before | after | ratio | p99 in ms, before | after |
+| --- | --- | --- | --- | --- | --- |
+| `steady`, 500,000 | 46.0 | 39.2 | 0.85 | 4.5 | 4.4 |
+| `scattered`, 500,000 | 175 | 128 | 0.73 | 4.9 | 4.6 |
+| `one-busy-room`, 2 million | 12,300 | 9,400 | 0.76 | 356, with refusals | 16 |
+| `steady`, 1 million | 41.9 | 42.6 | | overloaded | overloaded |
+
+In the last two rows only the new side ran under a profiler. **We had expected the prototype's 0.73 and 0.55.** That also left out the chat's timing of its clients, and the turn around each call.
+
+## How it is checked
+- `PassTest` has a receiver throw, block, spin and be killed in the middle of a pass, on one real worker.
+- The simulator's scheduler splits passes at random. Its scenario `topics` has lent readers, and `LendingTest` has a leave and a death during a pass, and a lease that objects.
+- [`experiments/pass/stress`](../experiments/pass/stress) races a stand-in against a kill, a leave and another relay, and a pass against a watchdog, under jcstress.
+
+**What failed on the way.** Making a turn's context only when needed put an allocation between a handler's `OutOfMemoryError` and its burial. `FullHeapTest` caught that.
