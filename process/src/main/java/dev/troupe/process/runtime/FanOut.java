@@ -108,7 +108,7 @@ public final class FanOut<M> {
   }
 
   private void deliver(Mailbox<M> mailbox, Object rowsOrProcess, int row) {
-    if (!mailbox.claimFor(shared)) {
+    if (!(engine.budget.allowsPassOf(shared.bytes) && mailbox.claimFor(shared))) {
       mailbox.deliver(message, bytes);
       return;
     }

@@ -46,7 +46,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   private static final long NO_LONGER_COUNTED = Long.MIN_VALUE / 2;
 
   /** A short run queue full of these is a few megabytes that the node's budget does not see. */
-  private static final int HEAVIEST_HANDOVER = 16 << 10;
+  static final int HEAVIEST_HANDOVER = 16 << 10;
 
   /** A mailbox with more than this waits for nobody, since it would only come to overflow. */
   private static final int MOST_DEFERRED_LETTERS = 256;
@@ -194,9 +194,16 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
         || backlogBytes() > Math.min(MOST_DEFERRED_BYTES, limit.bytes() / 4);
   }
 
-  /** Wakes the process with this letter, if it can be {@linkplain #claimFor claimed} for it. */
+  /**
+   * Wakes the process with this letter, if it is idle and the letter live and too light, or too
+   * soon taken, to matter to the node's budget.
+   */
   final boolean handOver(Letter letter) {
-    boolean taken = claimFor(letter);
+    boolean taken =
+        inbox == null
+            && (MailboxBudget.ignores(letter.bytes)
+                || (letter.bytes <= HEAVIEST_HANDOVER && engine.scheduler.runsNextTaskSoon()))
+            && claimFor(letter);
     if (taken) {
       engine.scheduler.submit(new Handover(this, letter));
     }
@@ -204,17 +211,11 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   }
 
   /**
-   * Claims the process for this letter, if it is idle and the letter live and too light, or too
-   * soon taken, to matter to any bound. The letter is neither charged nor changed, so many
-   * receivers can share it.
+   * Claims the process for a turn that begins with this letter. The letter is neither charged nor
+   * changed, so many receivers can share it.
    */
   final boolean claimFor(Letter letter) {
-    return inbox == null
-        && letter.isLive()
-        && (MailboxBudget.ignores(letter.bytes)
-            || (letter.bytes <= HEAVIEST_HANDOVER && engine.scheduler.runsNextTaskSoon()))
-        && letter.bytes <= limit.bytes() / 2
-        && claim();
+    return letter.isLive() && letter.bytes <= limit.bytes() / 2 && claim();
   }
 
   /** Takes the right to the next turn, if the process is idle. It ends with {@link #rest}. */

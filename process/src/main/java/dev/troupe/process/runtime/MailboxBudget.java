@@ -135,7 +135,18 @@ final class MailboxBudget {
     }
   }
 
-  /** A mailbox has shrunk. */
+  /** Whether a {@link Pass} may hold a letter of this weight. No census finds it there. */
+  boolean allowsPassOf(int bytes) {
+    return ignores(bytes)
+        || (bytes <= Mailbox.HEAVIEST_HANDOVER && usedGrains.get() <= limitGrains / 4);
+  }
+
+  /** A pass has been made. Unless it is light, its letter counts until it is {@link #remove}d. */
+  void addPass(Letter letter) {
+    record(0, letter.bytes);
+  }
+
+  /** A mailbox has shrunk, or a pass has ended. */
   void remove(long bytesBefore, long bytesAfter) {
     record(bytesBefore, bytesAfter);
   }

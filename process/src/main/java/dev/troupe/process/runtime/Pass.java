@@ -35,6 +35,7 @@ final class Pass implements Task {
     this.engine = engine;
     this.letter = letter;
     this.shortcut = shortcut;
+    engine.budget.addPass(letter);
   }
 
   void add(Object rowsOrProcess, int row) {
@@ -66,6 +67,9 @@ final class Pass implements Task {
       @Nullable Object[] rows = receiver instanceof Object[] lent ? lent : null;
       var process = (Process<?>) Objects.requireNonNull(rows != null ? rows[row] : receiver);
       isMine = next < size;
+      if (!isMine) {
+        engine.budget.remove(letter.bytes, 0);
+      }
       if (worker.switchTo(process, isMine ? this : null)) {
         process.run(worker, letter, shortcut, rows, row);
         isMine = isMine && worker.takeWhatIsAside() != null;

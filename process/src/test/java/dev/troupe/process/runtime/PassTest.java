@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.schedule.Priority;
 import dev.troupe.process.testing.Testbed;
+import dev.troupe.process.time.ManualClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +88,24 @@ class PassTest {
     await(interrupted);
     await(served);
     assertThat(death).succeedsWithin(Testbed.PATIENCE).isEqualTo(Reason.KILLED);
+  }
+
+  @Test
+  void aHeavyMessageCountsOnceForAPassAndOnlyUntilItsEnd() {
+    var scheduler = new ManualScheduler();
+    Engine manual = Engine.start(EngineSettings.named("manual"), new ManualClock(), scheduler);
+    List<Pid<String>> crowd =
+        Stream.generate(() -> manual.<String>spawn((_, _) -> served.countDown()))
+            .limit(BYSTANDERS)
+            .toList();
+    scheduler.runUpTo(Priority.RECOVERY);
+
+    manual.sendAll(crowd, "x".repeat(10_000));
+
+    assertThat(manual.mailboxBytes()).isBetween(9_000L, 11_000L);
+    scheduler.runUpTo(Priority.RECOVERY);
+    assertThat(served.getCount()).isZero();
+    assertThat(manual.mailboxBytes()).isZero();
   }
 
   private Pid<String> sendToACrowdWith(Behavior<String> behavior) {
