@@ -375,7 +375,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W50](W50-a-posts-unknown-field-is-dropped.md). A post is accepted without its unknown field
 - [W60](W60-removed-nodes-let-homes-overrule-a-note.md). Once cut-off nodes are removed, homes that lack a leave overrule its note
 - [W280](W280-a-blocked-session-is-paced-anew.md). A session that was found blocked is paced anew, and overflows 10 s late
-- [W281](W281-a-change-starves-while-its-user-keeps-moving.md). A join or leave starves while its user keeps moving (*open*)
+- [W281](W281-a-change-starves-while-its-user-keeps-moving.md). A join or leave starves while its user keeps moving
+- [W350](W350-a-forwarder-of-an-early-user-hears-no-changes.md). The forwarder of a user from format 2 hears no changes
 - [W222](W222-memberships-of-format-2-are-not-read.md). The chat does not read its memberships of format 2
 - [W260](W260-ordinary-http-and-json-are-turned-away.md). Ordinary HTTP and JSON are turned away
 - [W261](W261-mistakes-are-ignored-or-misnamed.md). The server API and the JavaScript client ignore or misname some mistakes

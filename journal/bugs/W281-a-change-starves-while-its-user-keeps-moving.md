@@ -9,3 +9,6 @@
 **What failed.** Sending the change by name still failed 10 runs of 10.
 
 **Test.** None is marked, since it shows only on starved cores. That test was briefly given four cores. A separate model review found that this hides the bug, so it has its two again.
+
+**Fixed** with [forwarders](../signing-in-without-a-name.md). A change now goes by name, so a move sees it through. That had failed before because the user sent itself the `Flush` of its notes by pid, which a move does not wait for.
+An open draft now counts as a callback. Two copies of the unchanged test on two cores then passed 8 runs of 8. Only a drain moves a user now.

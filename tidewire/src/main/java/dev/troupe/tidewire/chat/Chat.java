@@ -12,7 +12,6 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
-import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.process.supervision.ChildListener;
 import dev.troupe.process.supervision.ChildPolicy;
@@ -109,6 +108,7 @@ public final class Chat {
   private final MemberLists memberLists;
   private final Attendance attendance;
   private final PastMemberships pastMemberships;
+  private final SignInQueue signIns;
   private final DynamicSupervisor<Client, SessionMessage> sessions;
   private volatile boolean isDraining;
 
@@ -142,6 +142,7 @@ public final class Chat {
     rooms = Room.declare(node, hooks, options, keepPosts);
     signals = node.topics("signals", Signals.Signal.class);
     backend = new Backend(node, this);
+    signIns = new SignInQueue(node);
     memberLists = new MemberLists(this);
     attendance = new Attendance(node, this::presenceOf);
     pastMemberships = new PastMemberships(this, keepPosts);
@@ -171,8 +172,7 @@ public final class Chat {
       throw new IllegalArgumentException(
           "A user's name has 1 to " + MAX_NAME_LENGTH + " characters and no control characters");
     }
-    // Clients come in a crowd when their node has died.
-    return WorkClass.RECOVERY.call(() -> sessions.startChild(client));
+    return signIns.add(() -> sessions.startChild(client));
   }
 
   /**
@@ -398,6 +398,10 @@ public final class Chat {
 
   Announcements announcements() {
     return announcements;
+  }
+
+  SignInQueue signIns() {
+    return signIns;
   }
 
   MemberLists memberLists() {

@@ -88,7 +88,7 @@ final class KnownRooms {
   private final Chat chat;
   private final String user;
   private final Listener listener;
-  private final Subscription subscription;
+  private Subscription subscription;
 
   private @Nullable Map<String, Position> believed;
 
@@ -112,7 +112,11 @@ final class KnownRooms {
     this.chat = chat;
     this.user = user;
     this.listener = listener;
-    subscription = chat.storedRoomsOf(user).subscribe(self.pid(), Stored::of);
+    subscription = subscribe();
+  }
+
+  private Subscription subscribe() {
+    return chat.storedRoomsOf(user).subscribe(self.pid(), Stored::of);
   }
 
   /** Runs {@code then} once the listener has every change that was done before {@code since}. */
@@ -252,6 +256,9 @@ final class KnownRooms {
   private void believe(Check check, Map<String, Position> rooms) {
     open = null;
     checkedAt = check.began;
+    if (believed == null && heard == null) { // It may have met the set of EarlyMemberships.
+      self.onComplete(subscription.ended(), _ -> {}, _ -> subscription = subscribe());
+    }
     Map<String, Position> known = believed != null && believed.equals(rooms) ? believed : rooms;
     believed = known;
     if (deadline != null) {

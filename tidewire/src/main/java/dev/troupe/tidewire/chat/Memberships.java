@@ -464,7 +464,11 @@ final class Memberships {
           listener.follow(self);
           takeNext(self, room);
         };
-    if (Objects.equals(note, notes.saved(room))) {
+    Note onDisk = notes.onDisk(room);
+    if (note == null && onDisk != null && !onDisk.isUnwritten() && onDisk.says(start)) {
+      notes.drop(room);
+      then.run();
+    } else if (Objects.equals(note, onDisk) && Objects.equals(note, notes.saved(room))) {
       then.run();
     } else {
       edit(self, room, note, then);

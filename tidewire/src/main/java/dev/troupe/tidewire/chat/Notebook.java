@@ -50,8 +50,12 @@ final class Notebook {
   private final Saved<Notes> saved;
   private @Nullable Draft draft;
 
+  /** The saved notes, less those that have been {@linkplain #drop dropped} since. */
+  private Map<String, Note> current;
+
   Notebook(Saved<Notes> saved) {
     this.saved = saved;
+    current = saved.get().byRoom();
   }
 
   String user() {
@@ -60,12 +64,26 @@ final class Notebook {
 
   /** With the edits that are not saved yet. */
   Map<String, Note> all() {
-    return draft == null ? saved.get().byRoom() : draft.byRoom();
+    return draft == null ? current : draft.byRoom();
   }
 
-  /** The note that a successor would get. */
+  /** A note that a successor would get. */
   @Nullable Note saved(String room) {
+    return current.get(room);
+  }
+
+  /** The same, and also one that has been dropped. */
+  @Nullable Note onDisk(String room) {
     return saved.get().byRoom().get(room);
+  }
+
+  /** Withdraws a note with the next save. That is soon enough for one that all homes agree with. */
+  void drop(String room) {
+    current = current == saved.get().byRoom() ? new HashMap<>(current) : current;
+    current.remove(room);
+    if (draft != null) {
+      draft.byRoom().remove(room);
+    }
   }
 
   /** Null withdraws the room's note. {@code then} runs once that is saved. */
@@ -85,6 +103,7 @@ final class Notebook {
     edits.flushed().complete(true);
     self.onComplete(
         saved.save(new Notes(edits.byRoom())), _ -> edits.whenSaved().forEach(Runnable::run));
+    current = saved.get().byRoom();
   }
 
   /** Only from now on is there no saved state, though the last note may have gone long ago. */

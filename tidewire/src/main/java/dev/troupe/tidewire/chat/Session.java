@@ -268,9 +268,9 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     }
   }
 
-  /** Sign-ins come in crowds, and give way to posts. But a client that is signed in is waiting. */
+  /** A crowd's sign-ins give way to posts. But a client that is signed in is waiting. */
   private WorkClass urgency() {
-    return isSignedIn() ? WorkClass.LIVE : WorkClass.RECOVERY;
+    return isSignedIn() ? WorkClass.LIVE : WorkClass.current();
   }
 
   private void setForwarder(@Nullable Pid<ForwarderMessage> present) {
@@ -385,6 +385,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     Objects.requireNonNull(signIn).end();
     signIn = null;
     chat.attendance().add(client.user(), self.pid());
+    chat.signIns().onSignedIn();
     if (!rooms.containsAll(brought)) {
       omitted = new Omitted(chat, client, new HashSet<>(brought), it -> onLeftWhileAway(self, it));
       omitted.forget(rooms);

@@ -36,6 +36,9 @@ class EarlyMembershipsTest {
           .atMost(PATIENCE)
           .untilAsserted(
               () -> assertThat(chat.roomsOf("ada").read().join()).containsOnlyKeys("attic"));
+
+      chat.backend().removeMember("ada", "attic", PATIENCE).join(); // W350.
+      assertThat(ada.next(Notice.Left.class).room()).isEqualTo("attic");
     }
   }
 }

@@ -37,6 +37,16 @@ class ForwarderTest {
   private final Chat chat =
       new Chat(withMuteReplicas(), new RestartLimit(0, Duration.ofSeconds(9)));
 
+  private record Mute(CompletableFuture<Subscription> ended) implements Subscription {
+    @Override
+    public CompletableFuture<Subscription> catchUp() {
+      return CompletableFuture.failedFuture(new IllegalStateException("mute"));
+    }
+
+    @Override
+    public void close() {}
+  }
+
   ForwarderTest() {
     chat.whenMembersAreListed().join();
     chat.preload("ada", "hall").join();
@@ -111,14 +121,7 @@ class ForwarderTest {
 
   private Node withMuteReplicas() {
     Detour.Change subscribe =
-        real ->
-            isNextMute.getAndSet(false)
-                ? Detour.of(
-                    Subscription.class,
-                    this,
-                    "catchUp",
-                    _ -> CompletableFuture.failedFuture(new IllegalStateException("mute")))
-                : real.call();
+        real -> isNextMute.getAndSet(false) ? new Mute(new CompletableFuture<>()) : real.call();
     Detour.Change read =
         real ->
             ((CompletableFuture<?>) real.call())

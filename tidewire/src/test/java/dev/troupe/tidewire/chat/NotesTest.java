@@ -106,6 +106,20 @@ class NotesTest {
   }
 
   @Test
+  void aJoinWhoseNoteHasGoneDoesNotReturnAfterAnotherWritersLeave() {
+    nodesAway = 0;
+    var ada = new Person(chat, "ada", "hall");
+    chat.backend().relist("ada", Set.of("hall")).join(); // Its homes have now been read.
+    stored.remove("hall").join();
+    ada.next(Notice.Left.class);
+
+    nodesAway = 3;
+    restartHerUser();
+
+    assertThat(herRooms()).isEmpty();
+  }
+
+  @Test
   void aDeadHomeDoesNotKeepInAMemberWhoseJoinIsStillNoted() {
     nodesAway = 1;
     var ada = new Person(chat, "ada", "hall");

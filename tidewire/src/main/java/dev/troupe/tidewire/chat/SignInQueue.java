@@ -1,0 +1,82 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Processes;
+import dev.troupe.process.WorkClass;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/**
+ * Lets a crowd of clients sign in a few thousand at a time. Otherwise each step of a sign-in waits
+ * behind the whole crowd's, so that all finish late, and their reads time out. Thread-safe.
+ */
+final class SignInQueue {
+  private static final int AT_ONCE = 2048;
+
+  private static final int BATCH = 256;
+
+  /** So few are no crowd, and need not give way to posts. */
+  private static final int A_FEW = 16;
+
+  /**
+   * A sign-in may never end, as in a cut. So half of those that are open stop counting so often.
+   */
+  private static final Duration HALF_LIFE = Duration.ofMillis(250);
+
+  private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger open = new AtomicInteger();
+
+  /** It begins the sign-ins that have waited, since what a session begins would end with it. */
+  private final Pid<Boolean> usher;
+
+  SignInQueue(Processes node) {
+    usher =
+        node.spawn(
+            new Behavior<Boolean>() {
+              @Override
+              public void onStart(Context<Boolean> self) {
+                self.sendEvery(HALF_LIFE, true);
+              }
+
+              @Override
+              public void onMessage(Context<Boolean> self, Boolean isTimer) {
+                if (isTimer) {
+                  open.updateAndGet(count -> count / 2);
+                }
+                admit();
+              }
+            });
+  }
+
+  <T> CompletableFuture<T> add(Supplier<CompletableFuture<T>> begin) {
+    if (waiting.isEmpty() && open.get() < AT_ONCE) {
+      return (open.getAndIncrement() < A_FEW ? WorkClass.LIVE : WorkClass.RECOVERY).call(begin);
+    }
+    var turn = new CompletableFuture<Boolean>();
+    CompletableFuture<T> begun = turn.thenCompose(_ -> WorkClass.RECOVERY.call(begin));
+    waiting.add(() -> turn.complete(true));
+    if (open.get() <= AT_ONCE / 2) {
+      usher.send(false);
+    }
+    return begun;
+  }
+
+  void onSignedIn() {
+    if (open.updateAndGet(count -> Math.max(0, count - 1)) % BATCH == 0 && !waiting.isEmpty()) {
+      usher.send(false);
+    }
+  }
+
+  private void admit() {
+    while (open.get() < AT_ONCE && waiting.poll() instanceof Runnable next) {
+      open.incrementAndGet();
+      next.run();
+    }
+  }
+}
