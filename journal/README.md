@@ -90,7 +90,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Faults at full size](faults-at-full-size.md): why waiting was the storm, and at what pace to come back.
 - [Users follow their sessions](users-follow-their-sessions.md): why traffic stayed high after a heal, and a move that no client notices.
 - [The chat on topics](the-chat-on-topics.md): who holds a position, what a join stores, and how old clients go on working.
-- [Signing in without a name](signing-in-without-a-name.md): a prototype with forwarders beside the sessions, and what it lacks.
+- [Signing in without a name](signing-in-without-a-name.md): forwarders beside the sessions, users that run only to write, and what that costs.
 - [Notes of records](notes-of-records.md): a run knows what its earlier runs wrote beyond a cut.
 - [Notes of the chat's users](notes-of-the-chats-users.md): a leave that no cut takes back, and a start that writes nothing.
 - [A simpler chat](a-simpler-chat.md): who decides which rooms a user is in, two cuts in a row, and what heavy churn really cost.
