@@ -278,6 +278,10 @@ public final class Scheduler implements TaskScheduler {
     progress.increment();
   }
 
+  void wakeWatchdog() {
+    watchdog.wake();
+  }
+
   void onAwake() {
     awake.incrementAndGet();
     watchdog.wake();

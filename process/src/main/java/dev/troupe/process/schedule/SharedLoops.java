@@ -162,8 +162,8 @@ final class SharedLoops {
       return false;
     }
     if (Carriers.isAnyAwaited()) {
-      Thread.yield(); // The JVM's pool may be counting on this carrier.
-      return true;
+      scheduler.wakeWatchdog(); // It may be long until this worker has a carrier again.
+      Thread.yield(); // The JVM's pool may be counting on this one.
     }
     return poll(worker);
   }
