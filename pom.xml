@@ -107,6 +107,9 @@
               <flattenMode>ossrh</flattenMode>
               <updatePomFile>true</updatePomFile>
               <pomElements>
+                <url>resolve</url>
+                <scm>resolve</scm>
+                <developers>resolve</developers>
                 <dependencies>${flatten.dependencies}</dependencies>
                 <dependencyManagement>${flatten.management}</dependencyManagement>
               </pomElements>
