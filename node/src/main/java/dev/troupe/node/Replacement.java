@@ -86,7 +86,7 @@ final class Replacement implements AutoCloseable {
         // Once more, so that the protocols stop before their storage does.
         ThreadHosts _ = hosts) {
       for (Channel channel : Channel.values()) {
-        if (channel != Channel.PROTOCOLS) {
+        if (channel != Channel.PROTOCOLS && channel != Channel.DETOURS) {
           transport.streams().serve(channel, _ -> Receiver.discarding());
         }
       }

@@ -154,7 +154,7 @@ public final class Machine {
     alias = started;
     simulation.fault("start", started);
     for (Channel channel : Channel.values()) {
-      if (channel != Channel.PROTOCOLS) {
+      if (channel != Channel.PROTOCOLS && channel != Channel.DETOURS) {
         started.streams().serve(channel, _ -> Receiver.discarding());
       }
     }
