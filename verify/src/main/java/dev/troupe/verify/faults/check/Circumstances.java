@@ -89,8 +89,7 @@ final class Circumstances {
         .allMatch(third -> isApart(third, one, cut) || isApart(third, other, cut))) {
       return Stream.of(cut);
     }
-    return Math.max(one.began(), other.began()) > cut.from() - AFTERMATH
-            || mayHaveParted(one, other, cut.from() - SECOND)
+    return mayHaveParted(one, other, cut.from() - 2 * SECOND)
         ? Stream.of()
         : Stream.of(new Span(cut.from(), Math.min(cut.to(), cut.from() + UNTIL_A_DETOUR)));
   }
