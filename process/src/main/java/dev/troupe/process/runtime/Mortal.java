@@ -94,9 +94,13 @@ abstract class Mortal<M> extends Mailbox<M> {
     }
     runner = STAND_IN;
     Attachment held = attached;
-    boolean may = fate == null && (held == null || (held.veto() == null && held.outbox() == null));
+    Reason objection = held == null ? null : held.veto();
+    boolean may = objection == null && fate == null && outbox() == null;
     if (!may) {
       endStandIn();
+    }
+    if (objection != null) {
+      terminate(objection);
     }
     return may;
   }
