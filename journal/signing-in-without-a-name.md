@@ -71,4 +71,4 @@ To keep users out of the ledger would spare two writes, but nobody would then fi
 ## Tests that changed
 
 `CongestedForwardingTest`, `InvitationsTest`, and the cases for the colocator, the digest of lists and the longer grace went with their code. Tests that crashed a user to interrupt its sessions now crash the forwarder.
-Two demand less, for the first two costs above: `ChallengeTest` answers one ping first, and `JoinInACutTest` keeps its users running, beside a new case for one that is not. A separate model review found the changed tests as strict otherwise.
+Two demand less, for the first two costs above: `ChallengeTest` answers one ping first, and `JoinInACutTest` keeps its users running, beside a new case for one that is not. A separate model review found the changed tests as strict otherwise. The fuzzer's client has since had to learn to answer pings too.

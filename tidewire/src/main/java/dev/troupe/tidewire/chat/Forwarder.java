@@ -97,6 +97,7 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
     }
     if (isInterrupted) {
       isInterrupted = false;
+      chat.signIns().onSignedIn();
       sessions.sendAll(self, new FromUser.Rooms(latest));
       feeds.repeatHeads();
     } else if (hasChanged && !sessions.all().isEmpty()) {

@@ -126,13 +126,14 @@ final class Forwarders {
       }
     }
 
-    private static void tell(String user, Pid<ForwarderMessage> pid, Reach before, Reach after) {
+    private void tell(String user, Pid<ForwarderMessage> pid, Reach before, Reach after) {
       if (!after.includesNameOf(user)) {
         if (before.includesNameOf(user)) {
           WorkClass.SIGNAL.run(() -> pid.send(new KnownRooms.CutOff()));
         }
-      } else if (!before.includesNameOf(user)
-          || before.includesRoomsOf(user) != after.includesRoomsOf(user)) {
+      } else if (!before.includesNameOf(user)) {
+        chat.signIns().enqueue(() -> pid.send(new KnownRooms.ReachChanged()));
+      } else if (before.includesRoomsOf(user) != after.includesRoomsOf(user)) {
         WorkClass.RECOVERY.run(() -> pid.send(new KnownRooms.ReachChanged()));
       }
     }

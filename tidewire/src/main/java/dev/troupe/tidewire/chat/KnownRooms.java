@@ -227,6 +227,9 @@ final class KnownRooms {
           && (believed == null || believed.equals(rooms))
           && rooms.keySet().containsAll(check.reading)) {
         believe(check, rooms);
+      } else if (!read.holds() && chat.nanoTime() - check.began >= A_READ_HOLDS) {
+        abandonOpen(); // A node is behind, and a crowd of users that start would not help it.
+        retryLater();
       } else {
         ask(check);
       }

@@ -59,12 +59,18 @@ final class SignInQueue {
       return (open.getAndIncrement() < A_FEW ? WorkClass.LIVE : WorkClass.RECOVERY).call(begin);
     }
     var turn = new CompletableFuture<Boolean>();
-    CompletableFuture<T> begun = turn.thenCompose(_ -> WorkClass.RECOVERY.call(begin));
-    waiting.add(() -> turn.complete(true));
-    if (open.get() <= AT_ONCE / 2) {
+    CompletableFuture<T> begun = turn.thenCompose(_ -> begin.get());
+    enqueue(() -> turn.complete(true));
+    return begun;
+  }
+
+  /** For one of a crowd, such as the forwarders that sign their sessions in again after a heal. */
+  void enqueue(Runnable begin) {
+    boolean isFirst = waiting.isEmpty();
+    waiting.add(begin);
+    if (isFirst) {
       usher.send(false);
     }
-    return begun;
   }
 
   void onSignedIn() {
@@ -76,7 +82,7 @@ final class SignInQueue {
   private void admit() {
     while (open.get() < AT_ONCE && waiting.poll() instanceof Runnable next) {
       open.incrementAndGet();
-      next.run();
+      WorkClass.RECOVERY.run(next);
     }
   }
 }

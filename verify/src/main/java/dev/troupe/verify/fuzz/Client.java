@@ -10,9 +10,16 @@ import java.net.SocketException;
 final class Client implements AutoCloseable {
   private static final int PATIENCE_MILLIS = 60_000;
 
+  /** A WebSocket ping of eight bytes, for whose pong a join or a leave may wait. */
+  private static final String CHALLENGE = "\211\10";
+
+  /** With a mask of zeroes. */
+  private static final String PONG = "\212\210\0\0\0\0";
+
   private final Socket socket;
   private final StringBuilder heard = new StringBuilder();
   private final byte[] buffer = new byte[8 << 10];
+  private int answeredUpTo;
 
   Client(String host, int port) throws IOException {
     socket = new Socket(host, port);
@@ -59,10 +66,19 @@ final class Client implements AutoCloseable {
     return heard.toString();
   }
 
+  private void answerChallenges() throws IOException {
+    for (int at;
+        (at = heard.indexOf(CHALLENGE, answeredUpTo)) >= 0 && at + 10 <= heard.length(); ) {
+      answeredUpTo = at + 10;
+      send(bytes(PONG + heard.substring(at + 2, answeredUpTo)));
+    }
+  }
+
   private boolean readMore() throws IOException {
     try {
       int count = socket.getInputStream().read(buffer);
       heard.append(new String(buffer, 0, Math.max(0, count), ISO_8859_1));
+      answerChallenges();
       return count >= 0;
     } catch (SocketException _) {
       return false;
