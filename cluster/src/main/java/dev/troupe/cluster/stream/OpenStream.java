@@ -356,7 +356,8 @@ final class OpenStream implements Stream {
     pings.onSent(stamp, sentAt);
   }
 
-  void tick(long now) {
+  /** Takes how many streams the node has. */
+  void tick(long now, int streams) {
     endIfUnanswered(now);
     for (Lane lane : LANES) {
       endIfStuck(lane, now);
@@ -370,7 +371,7 @@ final class OpenStream implements Stream {
     if (!isOpen()) {
       return;
     }
-    pacer.tick(now, stamp);
+    pacer.tick(now, stamp, streams);
     flushedInLastTick = now - sentAt < Timing.TICK;
     if (now - sentAt >= Timing.PING || (!flushedInLastTick && hasBytesToSend())) {
       flush();

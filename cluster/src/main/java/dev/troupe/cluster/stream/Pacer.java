@@ -16,6 +16,12 @@ final class Pacer {
   /** With fewer flushes than this in a beat there is little to save. */
   private static final int BUSY_FLUSHES_PER_BEAT = 4;
 
+  /**
+   * One thread flushes about twice as often in all, so among many streams none would ever count as
+   * busy. Its share of this is enough then, or one flush a beat.
+   */
+  private static final int BUSY_FLUSHES_OF_A_NODE = 32;
+
   /** A trial that has cost half the rate by this beat is not worth a whole tick. */
   private static final int EARLY_VERDICT_BEATS = 6;
 
@@ -74,10 +80,11 @@ final class Pacer {
     flush.run();
   }
 
-  /** Takes the stream's total of flushes. */
-  void tick(long now, long flushes) {
+  /** Takes the stream's total of flushes, and how many streams its node has. */
+  void tick(long now, long flushes, int streams) {
     double rate = rateSinceTick(now);
-    boolean busy = (flushes - flushesAtTick) * BEAT > BUSY_FLUSHES_PER_BEAT * (now - tickedAt);
+    int busyFrom = Math.clamp(BUSY_FLUSHES_OF_A_NODE / streams, 1, BUSY_FLUSHES_PER_BEAT);
+    boolean busy = (flushes - flushesAtTick) * BEAT > busyFrom * (now - tickedAt);
     tickedAt = now;
     bytesAtTick = bytesPassed.getAsLong();
     flushesAtTick = flushes;

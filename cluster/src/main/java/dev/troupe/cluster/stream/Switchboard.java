@@ -234,8 +234,9 @@ public final class Switchboard implements Streams {
     // After a stall of this node all peers seem silent, until what they sent has been read.
     excusedSilence = !excusedSilence && now - tickedAt > 3 * Timing.TICK;
     tickedAt = now;
+    int streams = openStreams.all().size();
     for (OpenStream stream : openStreams.all()) {
-      stream.tick(now);
+      stream.tick(now, streams);
       Address address = stream.peer().address();
       if (stream.isHealthy(now) && stream.isDetoured()) {
         dialer.dial(address, Timing.DIAL, now);
