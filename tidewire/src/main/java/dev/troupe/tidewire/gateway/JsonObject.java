@@ -68,7 +68,17 @@ final class JsonObject {
     return json.append(json.length() > 1 ? ",\"" : "\"").append(field).append("\":");
   }
 
+  /** Half of a surrogate pair has no UTF-8, but JSON can spell it. */
   private void quote(String text) {
-    json.append('"').append(JsonStringEncoder.getInstance().quoteAsCharArray(text)).append('"');
+    char[] quoted = JsonStringEncoder.getInstance().quoteAsCharArray(text);
+    json.append('"');
+    if (Inbound.isUnicode(text)) {
+      json.append(quoted);
+    } else {
+      for (char each : quoted) {
+        json.append(Character.isSurrogate(each) ? "\\u" + Integer.toHexString(each) : "" + each);
+      }
+    }
+    json.append('"');
   }
 }
