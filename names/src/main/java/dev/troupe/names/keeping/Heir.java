@@ -1,58 +1,73 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.directory.Sighting;
-import dev.troupe.names.wire.Question.Bequest;
+import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.Question;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Keeps this node's share of a silent node's names, and claims them the moment that its leases run
- * out. That only saves time: the claims are like any others, and the {@link Warden}s ask again for
- * whatever is still an orphan.
+ * Keeps this node's share of a silent node's names, and claims them the moment that its last lease
+ * runs out. That only saves time: the claims are like any others, and the {@link Warden}s ask again
+ * for whatever is still an orphan.
  */
 final class Heir {
-  private static final long BETWEEN_LOOKS = Duration.ofMillis(20).toNanos();
-
-  /** The last renewal may have reached only some replicas, so their leases end 0.35 s apart. */
-  private static final int MOST_LOOKS = 20;
-
   private final Keeper keeper;
-  private final Map<NodeId, List<Bequest>> byHolder = new HashMap<>();
+  private final Site site;
+  private final Map<NodeId, Share> byHolder = new LinkedHashMap<>();
 
   Heir(Keeper keeper) {
     this.keeper = keeper;
+    site = keeper.site;
   }
 
-  /** The first of a holder's bequests has waited least on its way, so its time counts for all. */
-  void onBequest(Bequest bequest) {
-    List<Bequest> all = byHolder.computeIfAbsent(bequest.holder(), _ -> new ArrayList<>());
-    all.add(bequest);
-    if (all.size() == 1) {
-      keeper.site.after(
-          Duration.ofMillis(bequest.millisLeft()),
-          () -> {
-            byHolder.remove(bequest.holder());
-            all.forEach(each -> claimOnceLapsed(each, 1));
+  void onBequest(Question.Bequest bequest) {
+    byHolder.computeIfAbsent(bequest.holder(), Share::new).lists.add(bequest.revive());
+  }
+
+  void tick() {
+    List.copyOf(byHolder.values()).forEach(Share::claimIfLapsed);
+  }
+
+  /** It asks each replica when the holder's lease ends, and at that time whether it has. */
+  private final class Share {
+    private final NodeId holder;
+    private final Question question;
+    private final List<Question.Revive> lists = new ArrayList<>();
+    private final List<NodeId> awaited = new ArrayList<>(site.peers());
+
+    Share(NodeId holder) {
+      this.holder = holder;
+      question = new Question.HasLease(List.of(holder));
+      awaited.remove(holder);
+      awaited.forEach(replica -> ask(replica, Integer.MAX_VALUE));
+    }
+
+    private void ask(NodeId replica, int lastLeft) {
+      site.ask(
+          replica,
+          question,
+          answer -> {
+            if (!(answer instanceof Answer.GrantedTo(_, int millisLeft, _))) {
+              awaited.remove(replica);
+              claimIfLapsed();
+            } else if (millisLeft <= lastLeft / 2 + 1) {
+              site.after(Duration.ofMillis(millisLeft), () -> ask(replica, millisLeft));
+            } else { // It has been renewed.
+              byHolder.remove(holder, this);
+            }
           });
     }
-  }
 
-  /** One name shows whether the lease has run out at a majority of the shard's seats. */
-  private void claimOnceLapsed(Bequest bequest, int looks) {
-    keeper.directory.guess(
-        bequest.revive().names().getFirst(),
-        true,
-        sighting -> {
-          if (sighting instanceof Sighting.Vacant
-              || sighting.host().filter(host -> !host.equals(bequest.holder())).isPresent()) {
-            keeper.site.soon(false, () -> keeper.revive(bequest.revive()));
-          } else if (looks < MOST_LOOKS) {
-            keeper.site.afterAbout(BETWEEN_LOOKS, () -> claimOnceLapsed(bequest, looks + 1));
-          }
-        });
+    void claimIfLapsed() {
+      if (awaited.stream().noneMatch(keeper.holder::isResponsive)
+          && byHolder.remove(holder, this)) {
+        lists.forEach(list -> site.soon(false, () -> keeper.revive(list)));
+      }
+    }
   }
 }

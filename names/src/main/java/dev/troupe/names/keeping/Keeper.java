@@ -260,6 +260,7 @@ public final class Keeper {
     calm.tick();
     reviewer.tick();
     mover.tick();
+    heir.tick();
     restarts.tick();
     givingUp.tick();
     latecomers.tick();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * while nodes fail and processes move, and ends as unsure when its time is up.
  *
  * <p>Requests stand in separate lines, so that a message's look-up never waits for a crowd that is
- * recovering, or for starts that wait for disks. A recovery has two: a process that has been
+ * recovering, or for starts that wait for disks. A recovery has three: a process that has been
  * reached goes on to locate its topics, and should not stand behind all who have yet to be reached.
  */
 public final class Seeker {
@@ -47,6 +47,12 @@ public final class Seeker {
   private final Directory directory;
   private final Market market;
   private final Backlog live;
+
+  /**
+   * A recovery's sends and monitors. They ask as live ones do, to keep their order with recalls.
+   */
+  private final Backlog sending;
+
   private final Backlog reaching;
   private final Backlog locating;
   private final Backlog commands;
@@ -65,6 +71,7 @@ public final class Seeker {
     directory = keeper.directory;
     market = keeper.market;
     live = Backlog.live(site, LOOKUPS_AT_ONCE);
+    sending = Backlog.live(site, LOOKUPS_AT_ONCE);
     reaching =
         Backlog.recovery(
             site, LOOKUPS_AT_ONCE, task -> afterRepair.execute(() -> workers.execute(task)));
@@ -94,13 +101,17 @@ public final class Seeker {
 
   /** Finds a kept process to send to and cache, and starts it if need be. */
   public void use(String name, Placement placement, Consumer<Sighting> then) {
-    use(name, placement, PATIENCE, () -> false, () -> {}, then);
+    use(name, placement, true, PATIENCE, () -> false, () -> {}, then);
   }
 
-  /** The same, within another time, and unless it is {@code abandoned} before. */
+  /**
+   * The same, for live work or a recovery, within another time, and unless it is {@code abandoned}
+   * before.
+   */
   public void use(
       String name,
       Placement placement,
+      boolean isLive,
       Duration patience,
       BooleanSupplier abandoned,
       Runnable ifOutOfReach,
@@ -108,7 +119,7 @@ public final class Seeker {
     Consumer<Quest<Sighting>> attempt =
         quest ->
             lookUp(quest, briefObstacles, name, true, found -> use(quest, name, placement, found));
-    new Quest<>(site, live, patience, UNSURE, attempt, then)
+    new Quest<>(site, isLive ? live : sending, patience, UNSURE, attempt, then)
         .strict()
         .unless(abandoned)
         .ifOutOfReach(ifOutOfReach)
@@ -207,6 +218,7 @@ public final class Seeker {
     briefObstacles.tick();
     longObstacles.tick();
     live.tick();
+    sending.tick();
     reaching.tick();
     locating.tick();
     commands.tick();

@@ -155,13 +155,8 @@ public final class Warden {
         || rank(shard, silence.holder()) > 0) {
       return false;
     }
-    List<String> names = silence.kept().apply(shard);
-    int millisLeft =
-        (int) Duration.ofNanos(Math.max(0, silence.lapsesAt() - site.now())).toMillis();
-    tellHeirs(
-        silence.holder(),
-        names,
-        revive -> new Question.Bequest(silence.holder(), millisLeft, revive));
+    NodeId holder = silence.holder();
+    tellHeirs(holder, silence.kept().apply(shard), revive -> new Question.Bequest(holder, revive));
     return true;
   }
 

@@ -2,14 +2,25 @@ package dev.troupe.names.lock;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The backings of one shard's holds, and the moves of a hold from one to another. */
 final class Backings {
+  /** What a grant has made of a hold's backing. Those of a crowd all make the same. */
+  private record Step(Backing from, Seat seat, Backing to) {}
+
   private final List<Backing> all = new ArrayList<>();
   private final List<Seat> wanted = new ArrayList<>();
+  private @Nullable Step last;
 
   /** Counts a seat's grant, in place of an older one from the same node. */
   void add(Hold hold, Seat seat, Bench bench, long now) {
+    Backing from = hold.backing;
+    if (last != null && last.from == from && last.seat == seat && last.to.holds > 0) {
+      last.to.holds++;
+      move(hold, last.to);
+      return;
+    }
     wanted.clear();
     for (Seat old : hold.backing.seats) {
       boolean spent = !old.isInUse() && old.lease.until() <= now;
@@ -19,6 +30,7 @@ final class Backings {
     }
     wanted.add(seat);
     moveToWanted(hold, bench);
+    last = new Step(from, seat, hold.backing);
   }
 
   void remove(Hold hold, Seat seat, Bench bench) {
@@ -71,10 +83,10 @@ final class Backings {
   }
 
   private void move(Hold hold, Backing next) {
-    Backing last = hold.backing;
+    Backing left = hold.backing;
     hold.backing = next;
-    if (last != Backing.NONE && --last.holds == 0) {
-      all.remove(last);
+    if (left != Backing.NONE && --left.holds == 0) {
+      all.remove(left);
     }
   }
 }

@@ -13,6 +13,7 @@ import dev.troupe.names.wire.Spelling;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.ListIterator;
@@ -41,10 +42,9 @@ public final class Replica {
   /**
    * A holder that has gone silent.
    *
-   * @param lapsesAt when its lease runs out, by the site's clock
    * @param kept lists, for a shard, the processes that are to run again then
    */
-  public record Silence(NodeId holder, long lapsesAt, IntFunction<List<String>> kept) {}
+  public record Silence(NodeId holder, IntFunction<List<String>> kept) {}
 
   private static final long FOUNDING_VIEW = 1;
   private static final long TO_BE_CONFIRMED = 3 * Terms.AT_REPLICA;
@@ -139,8 +139,7 @@ public final class Replica {
       case Question.Find(List<String> names) -> find(names, now);
       case Question.ListKind(int shard, String kind, String after) ->
           new Answer.Listed(grants(shard).namesOf(kind, after));
-      case Question.HasLease(List<NodeId> nodes) ->
-          running.stream().anyMatch(tenant -> nodes.contains(tenant.node)) ? Plain.YES : Plain.NO;
+      case Question.HasLease(List<NodeId> nodes) -> longestLease(nodes, now);
       case Question.Fence(int shard, long atLeast) -> fence(shard, atLeast);
     };
   }
@@ -155,8 +154,7 @@ public final class Replica {
     settlement.advance(now);
     for (Tenant tenant : running) {
       if (tenant.fallsSilent(now) && newest.getOrDefault(tenant.node, tenant) == tenant) {
-        listener.onSilence(
-            new Silence(tenant.node, tenant.expiresAt(), shard -> grants(shard).keptBy(tenant)));
+        listener.onSilence(new Silence(tenant.node, shard -> grants(shard).keptBy(tenant)));
       }
     }
     List<Tenant> lapsed = running.stream().filter(tenant -> !tenant.isLive(now)).toList();
@@ -202,6 +200,14 @@ public final class Replica {
     return distinct.size() == 1
         ? distinct.getFirst()
         : new Answer.Each(List.copyOf(distinct), Bytes.copyOf(places, 0, places.length));
+  }
+
+  private Answer longestLease(List<NodeId> nodes, long now) {
+    return running.stream()
+        .filter(tenant -> tenant.isLive(now) && nodes.contains(tenant.node))
+        .max(Comparator.comparingInt(tenant -> tenant.millisLeft(now)))
+        .<Answer>map(it -> new Answer.GrantedTo(it.node, it.millisLeft(now), site.view().number()))
+        .orElse(Plain.NO);
   }
 
   private Answer rule(NodeId from, Question.Petition petition, long now) {

@@ -36,10 +36,6 @@ final class Tenant {
     return now < expiresAt;
   }
 
-  long expiresAt() {
-    return expiresAt;
-  }
-
   /** True once in each silence. */
   boolean fallsSilent(long now) {
     boolean was = isSilent;

@@ -10,6 +10,7 @@ import dev.troupe.names.wire.Keys;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.WorkClass;
 import java.time.Duration;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -60,10 +61,17 @@ record Finder(
       search.onFailed(Reason.SHUTDOWN);
     } else if (Keys.isKept(name)) {
       Placement placement = placementOfKind.apply(Keys.kind(name));
+      boolean isLive = WorkClass.current() == WorkClass.LIVE;
       desk.post(
           () ->
               seeker.use(
-                  name, placement, patience, search::isAbandoned, search::onOutOfReach, then));
+                  name,
+                  placement,
+                  isLive,
+                  patience,
+                  search::isAbandoned,
+                  search::onOutOfReach,
+                  then));
     } else {
       desk.post(() -> seeker.findInReach(name, patience, search::onOutOfReach, then));
     }

@@ -32,7 +32,10 @@ public sealed interface Question {
   /** The first few names of this kind that you know, granted or not, beyond {@code after}. */
   record ListKind(int shard, String kind, String after) implements ToReplica {}
 
-  /** Is the lease of any of these nodes still running? */
+  /**
+   * Is the lease of any of these nodes still running? {@link Answer.GrantedTo} tells of the
+   * longest.
+   */
   record HasLease(List<NodeId> nodes) implements ToReplica {}
 
   /** Raise your fencing token to at least this, and tell what it is then. */
@@ -61,8 +64,8 @@ public sealed interface Question {
   /** Summonses of a recovery to {@link Purpose#REVIVE} these processes, which are of one shard. */
   record Revive(List<String> names) implements ToKeeper {}
 
-  /** The holder is silent, and its lease has so long to run. Do this if it does run out. */
-  record Bequest(NodeId holder, int millisLeft, Revive revive) implements ToKeeper {}
+  /** The holder is silent. Do this if its leases run out. */
+  record Bequest(NodeId holder, Revive revive) implements ToKeeper {}
 
   /**
    * A message for this process of yours is holding up a process that is finishing its work, or a
