@@ -60,6 +60,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [The horizon](the-horizon.md): when a disk ceases to matter, and what can be forgotten then.
 - [Four of five after a power cut](four-of-five-after-a-power-cut.md): the absent disk counts as lost, and a restart needs ballots.
 - [Pulling a recovery](pulling-a-recovery.md): one kind of line instead of six pacers, and a death noticed by its refused redial.
+- [Recovering names in bulk](recovering-names-in-bulk.md): lists for the heirs during the silence, look-ups that share their questions, and why no lease ends early.
 - [Shared state on a dense node](state-on-a-dense-node.md): feeds and presence by shard, recovery on every worker, and why the thread was not split.
 - [What a write costs](what-a-write-costs.md): hashed keys, one log and shared syncs, and the timeouts that made more work.
 - [Healing under load](healing-under-load.md): from 20 s to under 2, and why more threads would not have helped.

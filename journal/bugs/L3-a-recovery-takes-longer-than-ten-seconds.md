@@ -2,7 +2,7 @@
 
 **Found by** the search for bugs at `fd9fed19`, under the benchmark's load.
 
-**Not fixed**, but for the false signal to plain subscribers while all members are in reach.
+**Not fixed**, but for the false signal to plain subscribers.
 
 **How it showed.** At full size `zone-loss` recovered in 20.6 and 25.2 s, and `two-deaths` and `partition` sometimes took over 10 s, so their audits failed. Clients that were signing in were also told `NO_CONNECTION` of healthy rooms, 1,400 and 8,500 times.
 
@@ -11,14 +11,14 @@ also if its look-up has only stood in line.
 
 **Fix.** Of the signal, in part. A new relay keeps quiet while all members are in reach, its line of look-ups is moving and has not passed it (`LookUpLine`), and it has only plain subscribers. It looks again every 1.5 s, so a cut is still told within 5 s.
 Once its look-up is answered it has another 4.5 s to attach. At first it had 2 s, and the test below then had one suspension: in that crowd an owner's head came over 2.1 s after the look-up.
-That is the case of a crowd of subscriptions with no fault, or after a heal. It helps in none of the runs above: those have dead nodes, and the chat subscribes through forwarders.
+A member that is out of reach is excused once it is known to hold no name: the members in reach have no lease of it, and are a majority of every group (`LapsedMembers`). They are asked twice a second while one is missed.
+The chat subscribes through forwarders, which gain only from [quicker look-ups](../recovering-names-in-bulk.md).
 
 Only less work for each client shortens the recovery. By reading the relay's part of it, one thing was found that was thrown away: a search's result while another attempt was open ([O5](O5-a-relay-chases-a-topic-that-keeps-moving.md)). Its share was not measured, and is probably small.
 
-**Test.** `WaitingInLineTest` in `topics` makes 30,000 subscriptions over a slow network. With no fault none is suspended; that test was expected to fail until the fix. `norAfterTheDeathOfANode` is still expected to fail. The slow recovery has no test but the workloads.
+**Test.** `WaitingInLineTest` in `topics` makes 30,000 subscriptions over a slow network. None is suspended, with no fault or after a death; both tests were expected to fail until their fixes. They are suspended if only their own node misses a member. The slow recovery has no test but the workloads.
 
-**What failed on the way.** The rest was not built. While a member is out of reach, a relay cannot know whether that is its owner until its look-up has been made. It could rule that out if its peers told it that they do not reach that member either, and were a majority of every group.
-A forwarder's readers may still be live from an earlier forwarder, and must be told when they fall behind. To spare only the others needs a new kind of update. Moving late look-ups to the line of live work would put the whole crowd there.
+**What failed on the way.** A forwarder's readers may still be live from an earlier forwarder, and must be told when they fall behind. To spare only the others needs a new kind of update. Moving late look-ups to the line of live work would put the whole crowd there.
 
 **Cost.** A plain subscriber may hear nothing for as long as its look-up stands in line. A relay takes 8 more bytes. A client may still be told that a healthy room is out of reach; nothing is lost, and `live` follows by itself.
 
