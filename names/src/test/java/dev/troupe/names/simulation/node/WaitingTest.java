@@ -10,6 +10,7 @@ import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Pid;
+import dev.troupe.process.WorkClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +58,20 @@ class WaitingTest {
     simulation.runUntil(ofSeconds(5), () -> handled == 1);
     reached.forEach(cluster::await);
     assertThat(since(heal)).isLessThan(ofMillis(1_200));
+  }
+
+  @Test
+  void aLiveSendDoesNotStandBehindThoseOfARecovery() {
+    startCrowdOn(1);
+    cluster.await(room(2, -1).start(Placement.NEAR_CALLER));
+    cluster.node(1).simulated().pause(ofSeconds(2));
+    Runnable sendToAll = () -> IntStream.range(0, CROWD).forEach(id -> room(0, id).send(1));
+    cluster.node(0).simulated().execute(() -> WorkClass.RECOVERY.run(sendToAll));
+    simulation.runFor(ofMillis(50));
+
+    room(0, -1).send(1);
+
+    simulation.runUntil(ofMillis(150), () -> handled == 1);
   }
 
   @Test
