@@ -70,6 +70,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Waiting for slow replicas](waiting-for-slow-replicas.md): whom a remove and a `set` may do without.
 - [Naming stored types](naming-stored-types.md): a class may move, and its bytes stay.
 - [Deploying](deploying.md): the starter for Spring Boot, and a chart that scales down by itself.
+- [Sick machines](sick-machines.md): resting by a majority's leave, detours around a cut, and a target that is missed.
 - [Traces and timers](traces-and-timers.md): a wrapper that exists only within a trace, and copying Kotlin's collections.
 - [Any message type](any-message-type.md): codecs as services, and Kotlin's classes as records.
 - [Upgrading a folder](upgrading-a-folder.md): convert a copy, guess nothing, and commit with the first view.

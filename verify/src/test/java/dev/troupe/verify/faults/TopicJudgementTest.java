@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small histories of one topic, whose entity runs on node a and whose subscriber on node b. */
 class TopicJudgementTest {
@@ -74,6 +76,20 @@ class TopicJudgementTest {
     hear(22_100, 3);
 
     assertThat(verdict()).contains("a key was published twice");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBridgedCutExcusesALiveSubscriberOnlyIfItsNodesHaveMetAgain(boolean haveMet) {
+    record(50_000, "faults", new Fact.Hindered("a", "b", true, 30_000_000, 30_000_000, 50_000_000));
+    record(33_000, A, new Fact.Health(true, "c"));
+    record(33_000, B, new Fact.Told(1, "Suspended", "", 0));
+    record(haveMet ? 38_000 : 51_000, A, new Fact.Health(true, "b,c"));
+    record(39_000, B, new Fact.Told(1, "Live", at(EPOCH, 1), 0));
+    publish(40_000, 2, 0);
+    hear(40_100, 2);
+
+    assertThat(verdict()).contains(haveMet ? "holds" : "not suspended within 5 s");
   }
 
   @Test

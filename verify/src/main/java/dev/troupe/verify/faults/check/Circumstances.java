@@ -29,9 +29,6 @@ final class Circumstances {
   /** For so long after a fault, streams may still end or be missing. */
   static final long AFTERMATH = 10 * SECOND;
 
-  /** A stream ends 3 s after its last answer, and a detour is sought 5 s later. */
-  private static final long UNTIL_A_DETOUR = 7 * SECOND;
-
   /** Some machines sent others nothing for a span. */
   record Cut(Set<String> from, Set<String> to, Span certain) {
     boolean separates(String one, String other) {
@@ -81,7 +78,7 @@ final class Circumstances {
         .flatMap(cut -> beforeAnyDetour(one, other, cut.certain()));
   }
 
-  /** Two that had no stream before the cut may take a detour at once. */
+  /** A cut that a third node bridges counts until the two are seen to have met again. */
   private Stream<Span> beforeAnyDetour(Life one, Life other, Span cut) {
     if (history.nodes().stream()
         .filter(life -> presence(life).meets(cut))
@@ -89,9 +86,32 @@ final class Circumstances {
         .allMatch(third -> isApart(third, one, cut) || isApart(third, other, cut))) {
       return Stream.of(cut);
     }
-    return mayHaveParted(one, other, cut.from() - 2 * SECOND)
-        ? Stream.of()
-        : Stream.of(new Span(cut.from(), Math.min(cut.to(), cut.from() + UNTIL_A_DETOUR)));
+    // A detour around an earlier cut may still be in use.
+    var justBefore = new Span(cut.from() - 2 * SECOND, cut.from() - 1);
+    if (cuts.stream()
+        .anyMatch(
+            it ->
+                it.separates(one.machine(), other.machine())
+                    && it.certain().meets(justBefore)
+                    && reunion(one, other, it.certain()) < it.certain().to())) {
+      return Stream.of();
+    }
+    return Stream.of(new Span(cut.from(), reunion(one, other, cut)));
+  }
+
+  /** When one had the other in reach again within a cut, or else the cut's end. */
+  private long reunion(Life one, Life other, Span cut) {
+    boolean wasInReach = false;
+    for (Entry<Fact.Health> entry : history.all(Fact.Health.class)) {
+      if (entry.life() == one) {
+        boolean isInReach = names(entry.fact().reachable()).contains(other.machine());
+        if (isInReach && !wasInReach && cut.contains(entry.time())) {
+          return entry.time();
+        }
+        wasInReach = isInReach;
+      }
+    }
+    return cut.to();
   }
 
   private boolean isApart(String machine, Life node, Span span) {
