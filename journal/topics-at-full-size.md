@@ -23,7 +23,7 @@ and ending the pause of 3 s when repair is done, which is after 1.3 to 2 s.
 ## Two cores are not enough for heavy churn
 `churn-and-moves.json` with 2 cores a node fails, with the old chat and the new. The nodes use 1.9 cores from the warm-up on, so a death finds no slack, and signals come up to 15 s late with the old chat and later still
 with the new. No single cost stands out: workers 22 to 31% of the samples, the store and the state's thread together 22 to 31%, the compiler 14 to 21%, the network 10 to 12%. The new chat is worse off, since a join now asks the room
-for its head and makes a relay, and posters try again. Signals need a way past the queue, which is what [the scheduler to come](the-scheduler-to-come.md) is for.
+for its head and makes a relay, and posters try again. Signals need a way past the queue, which is what [classes of work](classes-of-work.md) are for.
 
 Those runs were useful all the same. They showed wrong answers that only overload brings out:
 - A session that learned of a leave late had read beyond the next join, and got those posts again. It now remembers where it was.
