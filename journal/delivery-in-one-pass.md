@@ -50,9 +50,43 @@ Two clusters of 3 nodes of 4 cores ran side by side on a 32-core EPYC for 12 s, 
 
 In the last two rows only the new side ran under a profiler. **We had expected the prototype's 0.73 and 0.55.** That also left out the chat's timing of its clients, and the turn around each call.
 
+## Later changes, each by itself
+Two nodes of 4 cores swapped variants every 0.43 s within one run, beside other work. The ratios are of CPU, one for each node, and each is good to about 0.03.
+
+| change | workload | ratios | |
+| --- | --- | --- | --- |
+| A pass counts a heavy message once against the budget. Before, each receiver of one from the network got a letter | `large-posts`, 300,000 | 0.92, 0.95 | kept |
+| A client whose `onEvent` never waits is not timed, which spares two clock reads. That is the gateway's, and the benchmark's unless it is a slow receiver | `scattered`, 1.6 million | 0.97, 0.94 | kept |
+| A frame from the network waits for a worker, so that one core claims and runs | the same | 1.01, 1.00 | dropped; it would also have needed a new bound on waiting frames |
+| A small topic's relay reads only the processes ahead, and leaves the rest to the pass | the same | 1.00, 0.97 | dropped; `PassBench`'s best rounds took 2.5 to 3.0 µs, against 2.2 to 2.3 |
+
+## The heap
+The aim was 800 B a process in `steady`, from about 1,570. **It is 1,160**, by a heap dump of one of three nodes at 10,000 messages a second, and nearly all of that gain is from forwarders without names.
+Smaller cursors, readers and watched clients saved 57 B, and the rows and their fields cost 44. In `scattered`, where a session is in more rooms, the heap grew by 130 B.
+
+| owner | B a process |
+| --- | --- |
+| topics' readers: cursors 79, rows 38, subscribers 32, readers 27, relays 26 | 202 |
+| processes 104, monitors 53, supervision 21 | 178 |
+| the chat's sessions and forwarders | about 185 |
+| each forwarder's subscription to its rooms in shared state, at both ends | about 145 |
+| presence | about 95 |
+| the benchmark's clients | 99 |
+| the JVM and statics | about 95 |
+| rooms, names and the rest | about 160 |
+
+No class has over a tenth, so 800 needs fewer objects and not smaller ones: a session, its reader and its cursors as one, and one subscription for all of a shard's forwarders.
+
+## Replay
+Nothing was changed for it. With 1,000 reconnects and 300,000 messages a node a second, on two nodes beside other work, only 79 posts were replayed in 15 s. The median took 2.2 ms and the worst 45, so the aim of a p99 of 2 ms is missed.
+Live posts had a p99 of 5.2 ms in that run, and sign-ins 7.8. A replay is a sign-in and one fetch, so those two must fall first.
+
 ## How it is checked
 - `PassTest` has a receiver throw, block, spin and be killed in the middle of a pass, on one real worker.
 - The simulator's scheduler splits passes at random. Its scenario `topics` has lent readers, and `LendingTest` has a leave and a death during a pass, and a lease that objects.
 - [`experiments/pass/stress`](../experiments/pass/stress) races a stand-in against a kill, a leave and another relay, and a pass against a watchdog, under jcstress.
+  Twelve million samples had no wrong outcome. With the burial's wait taken out, a post followed the news of the death in 0.7% of them.
+- 300 fresh seeds of `topics` passed, in which 120,000 messages went straight into sinks. Their forwarders hold no names: the lease is covered only by an attachment that objects as a lease does.
 
 **What failed on the way.** Making a turn's context only when needed put an allocation between a handler's `OutOfMemoryError` and its burial. `FullHeapTest` caught that.
+A stand-in that met an objection first only gave the message to the forwarder. But an entity's attachment notes its name as lost when it objects, so the stand-in now ends the process, as a send does.

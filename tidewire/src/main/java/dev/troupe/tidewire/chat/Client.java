@@ -48,6 +48,11 @@ public interface Client {
     return this;
   }
 
+  /** If {@link #onEvent} never waits, say no. The session then does not time those calls. */
+  default boolean mayBlockOnEvents() {
+    return true;
+  }
+
   /** Anything else that the session has to say. */
   void onNotice(Notice notice) throws Exception;
 

@@ -89,9 +89,13 @@ final class WatchedClient extends AtomicInteger implements Client {
 
   @Override
   public void onEvent(Event<Post> event) throws Exception {
-    long began = beginCall();
-    client.onEvent(event);
-    endCall(began);
+    if (client.mayBlockOnEvents()) {
+      long began = beginCall();
+      client.onEvent(event);
+      endCall(began);
+    } else {
+      client.onEvent(event);
+    }
   }
 
   @Override

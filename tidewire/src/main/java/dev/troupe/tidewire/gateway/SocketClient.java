@@ -78,6 +78,11 @@ final class SocketClient implements Client {
   }
 
   @Override
+  public boolean mayBlockOnEvents() {
+    return false;
+  }
+
+  @Override
   public Object eventTarget() {
     return outbox;
   }

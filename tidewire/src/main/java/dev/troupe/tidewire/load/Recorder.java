@@ -102,6 +102,11 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
   }
 
   @Override
+  public boolean mayBlockOnEvents() {
+    return isSlow();
+  }
+
+  @Override
   public void onNotice(Notice notice) throws InterruptedException {
     delayIfSlow();
     switch (notice) {
