@@ -15,6 +15,7 @@ import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ final class Change {
   private final BooleanSupplier hasRemainder;
   private final Context.Callback<Answer> onAnswer;
   private final Timer deadline;
+  private final CompletableFuture<Boolean> over = new CompletableFuture<>();
   private @Nullable Timer retry;
   private Stage stage = Stage.PREPARING;
 
@@ -96,12 +98,7 @@ final class Change {
         Verdicts.of(() -> chat.hooks().mayJoin(user, room)),
         allowed -> {
           if (allowed) {
-            var ready =
-                chat.rooms()
-                    .get(room)
-                    .head()
-                    .thenCombine(chat.users().get(user).reach(), (at, _) -> at);
-            self.onComplete(ready, this::save, unavailable);
+            self.onComplete(chat.rooms().get(room).head(), this::save, unavailable);
           } else {
             answer(new Refused(tag, Refusal.FORBIDDEN));
           }
@@ -177,6 +174,23 @@ final class Change {
   }
 
   private void save(@Nullable Position joinAt) {
+    self.onComplete(
+        chat.changes().enter(over),
+        hasTurn -> {
+          if (!hasTurn) {
+            answer(new Refused(tag, Refusal.OVERLOADED));
+          } else if (joinAt == null) {
+            begin(null);
+          } else {
+            self.onComplete(
+                chat.users().get(user).reach(),
+                _ -> begin(joinAt),
+                _ -> answer(new Refused(tag, Refusal.UNAVAILABLE)));
+          }
+        });
+  }
+
+  private void begin(@Nullable Position joinAt) {
     if (stage == Stage.PREPARING) {
       stage = Stage.SAVING;
       head = joinAt;
@@ -216,6 +230,7 @@ final class Change {
     if (stage != Stage.ANSWERED) {
       stage = Stage.ANSWERED;
       deadline.cancel();
+      over.complete(true);
       if (retry != null) {
         retry.cancel();
       }

@@ -77,6 +77,7 @@ public final class Chat {
   private static final Duration BETWEEN_DISMISSALS = Duration.ofMillis(1);
 
   private static final Duration TO_ENROLL = Duration.ofMinutes(1);
+  private static final int CHANGES_A_CORE = 256;
   private static final int MAX_SESSIONS = 5_000_000;
   static final String USER = "user";
   static final String ROOMS_OF = "rooms/";
@@ -109,6 +110,7 @@ public final class Chat {
   private final Attendance attendance;
   private final PastMemberships pastMemberships;
   private final SignInQueue signIns;
+  private final ChangeQueue changes;
   private final DynamicSupervisor<Client, SessionMessage> sessions;
   private volatile boolean isDraining;
 
@@ -142,6 +144,9 @@ public final class Chat {
     rooms = Room.declare(node, hooks, options, keepPosts);
     signals = node.topics("signals", Signals.Signal.class);
     backend = new Backend(node, this);
+    changes =
+        new ChangeQueue(
+            CHANGES_A_CORE * Runtime.getRuntime().availableProcessors(), node::nanoTime);
     signIns = new SignInQueue(node);
     memberLists = new MemberLists(this);
     attendance = new Attendance(node, this::presenceOf);
@@ -155,7 +160,7 @@ public final class Chat {
             Notebook.Notes.NONE,
             notes -> new User(this, notes),
             options.withoutRebalancing().withRevival());
-    announcements.serve();
+    announcements.serve(node);
     forwarders.watchNodes();
     sessions = node.supervise(sessionSupervisor(limit));
     node.spawn(new Backfill(this));
@@ -398,6 +403,10 @@ public final class Chat {
 
   Announcements announcements() {
     return announcements;
+  }
+
+  ChangeQueue changes() {
+    return changes;
   }
 
   SignInQueue signIns() {

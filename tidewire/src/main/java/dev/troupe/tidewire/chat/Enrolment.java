@@ -64,11 +64,26 @@ final class Enrolment implements Behavior<SessionMessage> {
   }
 
   private void save(Context<SessionMessage> self, @Nullable Position head) {
+    var over = new CompletableFuture<Boolean>();
+    self.onComplete(
+        chat.changes().enter(over),
+        hasTurn -> {
+          if (hasTurn) {
+            propose(self, head, over);
+          } else {
+            tryAgain(self);
+          }
+        });
+  }
+
+  private void propose(
+      Context<SessionMessage> self, @Nullable Position head, CompletableFuture<Boolean> over) {
     self.<UserMessage, Answer>ask(
         chat.users().get(user),
         reply -> new Propose(new Save(self.pid(), 0, room, head, reply)),
         Change.ANSWER_WITHIN,
         outcome -> {
+          over.complete(true);
           switch (outcome) {
             case Outcome.Replied<Answer>(Notice.Done _) -> done.complete(null);
             case Outcome.Replied<Answer>(Refused(var _, var why, var _))

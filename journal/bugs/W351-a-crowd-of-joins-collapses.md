@@ -1,0 +1,12 @@
+# W351. A crowd of joins is slow, since each starts its user
+
+**Found by** a hot room on the new forwarders. It was in no release.
+
+**How it showed.** 6,000 users joined one room on three cold nodes of one core. That had taken 2.9 s. Now one run took 19.5 s and another got under 800 in, and 1,100 posts failed in each.
+
+**Cause.** A join now starts its user and writes the room's list too. All began at once, missed their 3 s together, and were tried again. Their notes stood for over half a second, so each was also announced, by a blocking call to each node.
+
+**Fix**, of the collapse. A node has at most 256 changes for each core with their users, and refuses one as `overloaded` that has waited 1.5 s for its turn. Announcements share four messages a second.
+With 128 a core no post failed, and the bystanders' worst second fell from 10.5 to 1.3 s (2.0 before forwarders). **But the joins still took 20.6 s.**
+
+**Test.** `ChangeQueueTest`. The speed has none but the workloads.
