@@ -17,7 +17,7 @@ The entity that ran for good had given four things for nothing. Each needed a ne
 | **Both at once, and the saved state is cleared only when the user stops** | A read then holds for 4 s. That assumes of clocks what leases do, and a slower check reads again |
 | No check if the forwarder is running already | No round trip, and the prototype did so. But a client that was told `left` on one node could get the room again on another, from its join |
 
-**A live session hears of every change, or is told.** A change that all homes have comes by the subscription. If a note is still there after half a second, the user announces it to all nodes, and its name's seats pass that on to nodes that it cannot reach.
+**A live session hears of every change, or is told.** A change that all homes have comes by the subscription. If a note is still there after half a second, the user announces it to all nodes, which pass that on to those that it cannot reach.
 A forwarder interrupts its sessions while the user could run beyond a cut, or does not answer for 4 s. It keeps its feeds meanwhile. With no home in reach it asks the user every second.
 The prototype had a standing consultation, with monitors both ways. It missed a home that was in reach and yet lacked the change. Plain questions by name are less code.
 

@@ -37,7 +37,7 @@ final class KnownRooms {
   private static final Duration PATIENCE = Duration.ofSeconds(4);
 
   /** Noticing a cut has taken 3 s. */
-  private static final Duration PATIENCE_IN_A_CUT = Duration.ofMillis(1500);
+  private static final Duration PATIENCE_IN_A_CUT = Duration.ofMillis(750);
 
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(10), Duration.ofSeconds(1));
