@@ -30,3 +30,7 @@ A trace ends after 32 handlers. Otherwise a process that sends itself its next s
 | Refuse the short ones too | Fails early, but breaks programs, and leaves a `copyOf` at every use |
 | Trust whatever a Kotlin class holds | A `MutableList` is a `List`, so two processes could share one |
 | **Copy them in the send** | Chosen. 0.14 µs for 2 words and 2 µs for 1,000. Without Kotlin on the class path, a constant removes the test |
+
+## The release
+At `2805888c2`, `bin/verify release` passed in 13 minutes: the chart's chat, the wallets on Boot 4.2.0 and 3.5.16 with observations and timers on, and the POMs. Its first run found that the flattened POMs held the publisher's variables and not their values.
+At `b5919b847` all 23 cases from ordinary deployments passed.
