@@ -17,7 +17,7 @@ So on 2 cores it gains nothing, since the node's other threads fill the second c
 
 ## Relieve the thread, or split it
 The protocol's thread and the store's turn are already two stages. Splitting both by shard would need a store, a sync and a horizon for each part, and a new folder format. We made the work smaller first.
-At full size the thread was then 34 to 46% busy in a recovery, with one second at 78%, and the store under 40%. **So we did not split it.** At 2.5 million processes a node that may be needed.
+At full size the thread was then 31 to 50% busy in a recovery, with one second at 78%, and the store under 40%. **So we did not split it.** At 2.5 million processes a node that may be needed.
 
 ## Presence
 - **A shard's entries share a delta** (`Bundler`). They wait by shard (`PresenceLine`), so the longer the line, the larger the bundles, and the homes find that shard's tables in their caches. Recovery first waits 100 ms for company.
@@ -52,3 +52,38 @@ The bound on subscriptions now follows the heap. Tables that had a million entri
 
 **Wrong guess: slots would make a subscription much cheaper.** They did not. Its cost is spread over cache misses in the store, the rows' encoding and their decoding. The gain is in what a fault no longer walks, and in the read that is not made.
 A presence entry takes about 5 µs of the protocol's thread, mostly cache misses. The floor of 2 µs for a whole process is far away.
+
+## At full size
+Single runs on a quiet 32-core machine, with a profiler and a shortened calm after the fault. They include the forwarders, and the later ones the day's changes to names, delivery and sockets too. So they do not show what this page's changes gain by themselves. None lost a delivery.
+
+| `dense-death` | all live, s | missed; failed | audit |
+| --- | --- | --- | --- |
+| `54a85b3e` | 53.7 | 1.7 million; 1.3 million | fails nine rules |
+| forwarders; feeds and presence by shard | 10.8 | 303; 29,826 | **fails**: 8,464 retried posts, one failed post and 5 late gaps |
+| all of it | **9.4** | 117; 31,885 | **fails**: 2,209 retried posts |
+
+A survivor uses 7 to 7.7 of its 8 cores from 3 to 9 s, and no single thread is full. Meanwhile only about half of the calm deliveries are made, and the backlog of retries drains until 15 s.
+By reading, the door sheds in that time, so that new posts are still refused after the 10 s that the audit allows. Its window aims at a wait of 15 ms, which refusing posts cannot reach while recovery takes whatever they leave. That is the next thing to mend.
+
+## The heal
+| `partition`, seconds after the heal | all live | replicas agree | audit |
+| --- | --- | --- | --- |
+| `54a85b3e` | 10.8 | 1.9 | fails |
+| forwarders; look-ups do not wait for repair | 15.9 | **4.2** | fails three rules |
+| all of it; look-ups do not wait for repair | 7.3 | **4.2** | fails only P4's 3 s |
+
+**So look-ups still wait for repair**, and the [patch](../experiments/heals/look-ups-during-repair.patch) that ends their stall is not in the product. The runs had no control, so they do not show that the stall saves those 3 s. The workload now takes 3.2 of 4 cores in calm, where it took 2.3.
+
+By reading and a small profile, each noted change made about eight agreed reads in a cut, which could not succeed, and after the heal those polled the homes that were being repaired. A user now makes none while its note lacks only a home that is away. That was not measured by itself.
+
+Repair took only 0.4 s of the store's CPU in the 5 s after the heal. So it is bound by its rounds, each of which waits on the bulk lane behind the replay of a million readers. In the simulator, seven nodes had 315,000 rows written in a cut, and each delayed its packets by 40 ms:
+
+| | replicas agree, s | MB sent |
+| --- | --- | --- |
+| as it is | 3.1 | 22.9 |
+| each pull may fill a turn | 2.9 | 28.9 |
+| [and first the hints of shards that had no home on that side](../experiments/heals/larger-pulls-and-hints-first.patch) | 3.1 | 28.8 |
+| each pull may fill a turn, and name 128 shards | 3.9 | 30.3 |
+| as it is, on the live lane | 2.9 | 23.0 |
+
+We took none. That model has no replay, so it cannot judge the lane; but 2 MB on the live lane of a slow link would end its stream at each heal. A lane of repair's own, ahead of replay, is the likely cure.
