@@ -6,7 +6,7 @@
 
 **Cause.** A join now starts its user and writes the room's list too. All began at once, missed their 3 s together, and were tried again. Their notes stood for over half a second, so each was also announced, by a blocking call to each node.
 
-**Fix**, of the collapse. A node has at most 256 changes for each core with their users, and refuses one as `overloaded` that has waited 1.5 s for its turn. Announcements share four messages a second.
-With 128 a core no post failed, and the bystanders' worst second fell from 10.5 to 1.3 s (2.0 before forwarders). **But the joins still took 20.6 s.**
+**Fix**, of the collapse. A node has at most 128 changes for each core with their users, and refuses one as `overloaded` that has waited 1.5 s for its turn. Announcements share four messages a second.
+Then no post failed, and the bystanders' worst second fell from 10.5 to 1.3 s (2.0 before forwarders). **But the joins still took 20.6 s.** With 256 a core, 65 posts failed and a third of the joins did not get in.
 
 **Test.** `ChangeQueueTest`. The speed has none but the workloads.

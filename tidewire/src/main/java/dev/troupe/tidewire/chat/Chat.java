@@ -77,7 +77,7 @@ public final class Chat {
   private static final Duration BETWEEN_DISMISSALS = Duration.ofMillis(1);
 
   private static final Duration TO_ENROLL = Duration.ofMinutes(1);
-  private static final int CHANGES_A_CORE = 256;
+  private static final int CHANGES_A_CORE = 128;
   private static final int MAX_SESSIONS = 5_000_000;
   static final String USER = "user";
   static final String ROOMS_OF = "rooms/";
