@@ -90,3 +90,5 @@ Live posts had a p99 of 5.2 ms in that run, and sign-ins 7.8. A replay is a sign
 
 **What failed on the way.** Making a turn's context only when needed put an allocation between a handler's `OutOfMemoryError` and its burial. `FullHeapTest` caught that.
 A stand-in that met an objection first only gave the message to the forwarder. But an entity's attachment notes its name as lost when it objects, so the stand-in now ends the process, as a send does.
+
+**A false suspicion.** A run of nine nodes on three cores audited 29 repeats. All were of clients whose positions the benchmark had failed to carry away from a killed node, and none came of a loan.
