@@ -29,13 +29,29 @@ Three runs each, in turn, on 16 cores of a quiet machine, under a profiler. All 
 | `death --named 250000` | 4.54, 4.53, 4.77 | 4.48, 4.24, 4.38 | 3.8 |
 | `relays --named 100000` | 7.64, 7.42, 7.85 | 7.88, 6.78, 7.12 | |
 
-## What was turned down
+Two things were left. A claim waits up to 50 ms for its slowest seat, so one busy node held every heir to 4,096 claims a tick or two. And on the node with the 50,000 monitors, a live look-up waited 1.0 to 1.3 s behind theirs.
+Those now have a line of their own, which took that to 0.3 s. Each figure below is one run of `death`, with no profiler. A `whereIs` of a living name was made every 10 ms.
+
+| claims at once | a recovery's look-ups at once | seconds | slowest `whereIs`, s |
+| --- | --- | --- | --- |
+| 4,096 | 4,096 | 4.49, 4.59 | 0.30, 0.30 |
+| 16,384 | 512 | 4.38, 4.43 | 0.63, 0.78 |
+| **16,384** | **4,096** | **4.12** | **0.53** |
+| 65,536 | 1,024; 4,096 | 4.16, 4.13; 4.07 | 1.13, 0.91; 1.01 |
+| 65,536, and wardens that repeat after 1 s | 256 | 4.21 | 1.01 |
+| 4,096, with trap limits of 0 | 4,096 | 4.14 | 0.23 |
+| 16,384, with trap limits of 0 | 1,024 | 3.83, 3.74 | 0.37, 0.44 |
+
+We chose the bold row. A smaller window of look-ups gained nothing, and on a slow link would let more of them run out of time.
+**The target is missed** on a JVM with its defaults, as the drill runs. With the [trap limits](../docs/operations.md) that Tidewire's nodes have, it was met in one run of two. Most nodes also paused for 0.1 to 0.2 s to collect.
+
+## What was not built
 - **An heir for each shard.** With 512 shards and 29 survivors, the unluckiest would get about half as much again as the mean. An heir for each name is even, and every node can compute it without knowing who died. Only the lists go by shard.
 - **Claims made during the silence,** which the replicas would turn into grants at the lapse. By the profile that would save a survivor 0.3 s in the drill, and 0.15 s for the 33,000 rooms of a lost zone. It needs a second kind of grant and of lease, inside the argument for P3.
 - **Relays that send their attachments to the computed heir,** which would have to park them until it has won. The heirs have mostly won by the time a relay has told its subscribers, and then a look-up is one entry in a list.
 - **Splitting the thread by shard.** Leases belong to a pair of nodes, so either they or each thread's view of them would multiply. In the chat, names took 5% of a recovery's CPU on nodes of 2 cores.
 - **Ending a lease early.** Only a launcher that has reaped the process, or the next start on the same machine, has proof of a death. The first has no way to speak to the cluster. The second must first start a JVM and open its stores, which we expect to use up most of the 3 s; that was not timed. Neither helps after a silent death.
-- **A conversation of their own for claims.** A live claim and a recovery's must keep their order under one lease, so only look-ups would gain.
+- **A conversation of their own for claims.** It would let the window grow without delaying live look-ups. A live claim would still wait, since all pleas under one lease keep their order.
 
 ## Wrong guesses
 - We expected the first three changes to reach 3.8 s. They gave 0.25 s.

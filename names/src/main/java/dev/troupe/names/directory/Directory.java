@@ -28,6 +28,10 @@ public final class Directory {
   public static final Duration PATIENCE = Duration.ofMillis(4800);
 
   private static final int CLAIMS_AT_ONCE = 4096;
+
+  /** More end a recovery little sooner, and live look-ups wait behind all that are under way. */
+  private static final int CLAIMS_OF_A_RECOVERY = 16_384;
+
   private static final int FENCING_TRIES = 8;
 
   /** How long a live look-up waits for its replicas before it asks one more. */
@@ -56,7 +60,7 @@ public final class Directory {
     this.holder = holder;
     awaitedClaims = Backlog.live(site, CLAIMS_AT_ONCE);
     // Other nodes wait for these names, so the line does not wait for this node's workers.
-    otherClaims = Backlog.recovery(site, CLAIMS_AT_ONCE, Runnable::run);
+    otherClaims = Backlog.recovery(site, CLAIMS_OF_A_RECOVERY, Runnable::run);
   }
 
   public @Nullable Resident get(String name) {
