@@ -15,10 +15,10 @@ public final class ThreadPriorities {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriorities.class);
 
   /**
-   * This gives a tenth of an ordinary thread's share. No less, since the compiler holds locks of
-   * the JVM now and then.
+   * This gives four fifths of an ordinary thread's share. With a tenth, a node that is overloaded
+   * because its code is not compiled yet stays so (journal/a-posts-way-in.md).
    */
-  private static final int COMPILERS_NICENESS = 10;
+  private static final int COMPILERS_NICENESS = 1;
 
   private static final long SHORTEST_SLICE_NANOS = 100_000;
   private static final AtomicBoolean COMPILERS_LOWERED = new AtomicBoolean();
@@ -26,8 +26,8 @@ public final class ThreadPriorities {
   private ThreadPriorities() {}
 
   /**
-   * Lets the threads of the JVM's optimising compiler give way to all others, for the rest of its
-   * life. Those that the JVM adds later are started by these, and inherit it.
+   * Lets the threads of the JVM's optimising compiler give way a little, for the rest of its life.
+   * Those that the JVM adds later are started by these, and inherit it.
    */
   public static void lowerCompilers() {
     if (COMPILERS_LOWERED.compareAndSet(false, true)) {
