@@ -32,7 +32,7 @@ We rejected an index in the homes' memory, which would ask every node for each l
 - A user cannot start without a home of its rooms. If all three are beyond a cut, its clients are interrupted, where a user that was running went on. On the larger side of a cut of seven nodes that is one user in 35.
 - A change also needs a home of its room's list, and a list reads the whole set from three homes.
 - What others write through `Chat.roomsOf` reaches the lists by a message afterwards, which is lost if the writer's node stops first.
-- The calm is dearer; see below.
+- The calm is dearer; see below. **A crowd of joins is seven times slower** on cold nodes of one core: [W351](bugs/W351-a-crowd-of-joins-collapses.md).
 
 ## Figures
 
@@ -52,6 +52,11 @@ Each is one run, made in turn on 8 cores of a busy machine. One of four nodes of
 
 **We had expected the names to be the cost. By themselves, forwarders gained nothing at this size**, and neither had the prototype (5.6 and 7.1 s against 5.8). The gain came with the batches.
 The report's `sign_in_p99_ms` flatters those (1.3 against 3.0 s), since the load holds back all but 4,096 clients before it times them.
+
+Sign-ins in calm had a p99 of 8 to 14 ms in these runs, where we had aimed at 2. A look for notes waits behind the syncs of three seats.
+
+**At full size**, on a quiet machine with `--durable`, one run each: `node-death` took 5.3 s and `two-deaths` 8.8 s, and both passed their audits. `partition` took 15.9 s from the heal, where it had taken 10.8, and failed on P4.
+After that the checks of a heal went in batches too, and one that had timed out no longer started its user. A run with those two, without `--durable`, and with look-ups that did not wait for repair took [7.3 s](state-on-a-dense-node.md#the-heal), and failed on P4 too. Which change gained what is not known.
 
 In the profile of the third row, workers had 36% of the recovery, compilers 20%, state 15%, the network 11%, names 5% and the log 5%. Nothing in the workers stood out.
 
