@@ -102,6 +102,11 @@ final class Departure implements Health.Rest {
   }
 
   @Override
+  public boolean canBeSpared() {
+    return !names.isOnlyHost();
+  }
+
+  @Override
   public CompletableFuture<?> begin(Ailment ailment) {
     isResting = true;
     return CompletableFuture.completedFuture(ailment.inWords())

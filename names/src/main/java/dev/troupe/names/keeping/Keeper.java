@@ -62,6 +62,7 @@ public final class Keeper {
   private Question.Offer offered = new Question.Offer(List.of(), true);
   private long nextOffer;
   private boolean draining;
+  private volatile boolean isOnlyHost;
   private boolean closing;
   private Duration closingTimeout = Duration.ZERO;
   private boolean isLeaving;
@@ -257,6 +258,7 @@ public final class Keeper {
 
   public void tick() {
     market.tick();
+    isOnlyHost = kinds.keySet().stream().anyMatch(market::isLeftToThisNode);
     calm.tick();
     reviewer.tick();
     mover.tick();
@@ -281,6 +283,11 @@ public final class Keeper {
   /** Whether that node is in reach, and would take a process of this kind now. */
   public boolean isHostOf(String kind, NodeId node) {
     return market.hosts(node, kind);
+  }
+
+  /** Whether it has a kind that no other node in reach offers, among a majority. Thread-safe. */
+  public boolean isOnlyHost() {
+    return isOnlyHost;
   }
 
   boolean isClosing() {

@@ -164,6 +164,14 @@ final class Market {
         || !site.view().members().values().stream().map(Member::id).allMatch(heard::contains);
   }
 
+  /** Whether this node hears from a majority, and no other node in reach offers this kind. */
+  boolean isLeftToThisNode(String kind) {
+    return site.hasView()
+        && 2 * heard.size() > site.view().members().size()
+        && byKind.getOrDefault(kind, List.of()).stream()
+            .allMatch(it -> it.node.equals(site.self()));
+  }
+
   /** The members that offered to host this kind when their streams ended, and are not back. */
   List<String> absentHosts(String kind) {
     return absences.entrySet().stream()

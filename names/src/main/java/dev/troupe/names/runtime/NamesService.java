@@ -301,6 +301,11 @@ public final class NamesService implements Names, Resources, AutoCloseable {
             protocol.keeper.drain(problem -> afterWaitingSends(() -> end(request, problem))));
   }
 
+  /** Whether processes of some kind can start nowhere while this node is drained. Any thread. */
+  public boolean isOnlyHost() {
+    return protocol.keeper.isOnlyHost();
+  }
+
   /** Takes back one drain that has ended. With the last, the node hosts again unless it closes. */
   public synchronized void callOffDrain() {
     if (--drains == 0) {

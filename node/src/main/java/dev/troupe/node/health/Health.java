@@ -31,8 +31,11 @@ import org.jspecify.annotations.Nullable;
  * help.
  */
 public final class Health implements Protocol<HealthMessage> {
-  /** What a node does about being sick. Neither method may block. */
+  /** What a node does about being sick. No method may block. */
   public interface Rest {
+    /** Whether other nodes can do all of its work. */
+    boolean canBeSpared();
+
     /** Hands its work to the others. The future completes when that has ended, however it did. */
     CompletableFuture<?> begin(Ailment ailment);
 
@@ -156,7 +159,7 @@ public final class Health implements Protocol<HealthMessage> {
 
   private void askIfSick(Member member) {
     long now = host.nanoTime();
-    if (ailment instanceof Ailment own && mayRest && now - asksFrom >= 0) {
+    if (ailment instanceof Ailment own && mayRest && rest.canBeSpared() && now - asksFrom >= 0) {
       host.send(member.id(), Lane.URGENT, new Request(own, symptoms.syncNanos(), now));
     }
   }
@@ -170,7 +173,7 @@ public final class Health implements Protocol<HealthMessage> {
       sickAt = now;
       ailment = found;
     }
-    if (isResting && change.isDone() && (now - sickAt >= recovery || !hasMajority())) {
+    if (isResting && change.isDone() && (now - sickAt >= recovery || !isAllowed())) {
       isResting = false;
       returnedAt = now;
       change = rest.end();
@@ -210,7 +213,7 @@ public final class Health implements Protocol<HealthMessage> {
   }
 
   private void restIfAllowed() {
-    if (ailment instanceof Ailment own && !isResting && change.isDone() && hasMajority()) {
+    if (ailment instanceof Ailment own && !isResting && change.isDone() && isAllowed()) {
       boolean isRelapse = recovery > 0 && host.nanoTime() - returnedAt < LONGEST_RECOVERY;
       recovery = isRelapse ? Math.min(2 * recovery, LONGEST_RECOVERY) : TO_RECOVER;
       isResting = true;
@@ -222,6 +225,10 @@ public final class Health implements Protocol<HealthMessage> {
     withdrewAt = host.nanoTime();
     grants.clear();
     members.values().forEach(member -> host.send(member.id(), Lane.URGENT, new Withdrawal()));
+  }
+
+  private boolean isAllowed() {
+    return hasMajority() && rest.canBeSpared();
   }
 
   private boolean hasMajority() {

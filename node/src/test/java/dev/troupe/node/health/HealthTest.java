@@ -36,6 +36,7 @@ class HealthTest implements Scenario {
     final Set<String> poorLinks = new HashSet<>();
     Duration sync = QUICK;
     boolean isCatchingUp;
+    boolean isOnlyHost;
     boolean rests;
     int timesRested;
 
@@ -61,6 +62,11 @@ class HealthTest implements Scenario {
     @Override
     public CompletableFuture<Set<String>> poorLinks() {
       return CompletableFuture.completedFuture(poorLinks);
+    }
+
+    @Override
+    public boolean canBeSpared() {
+      return !isOnlyHost;
     }
 
     @Override
@@ -117,6 +123,24 @@ class HealthTest implements Scenario {
       assertThat(patients.getLast().health.patients()).isEmpty();
     }
     assertThat(sick.timesRested).isEqualTo(2);
+  }
+
+  /** N410. */
+  @Test
+  void theOnlyHostOfAKindGoesOnWorking() {
+    Patient sick = start(1, 5);
+    sick.isOnlyHost = true;
+    sick.sync = SLOW;
+    cluster.runFor(ofSeconds(30));
+    assertThat(sick.health.ailment()).isEqualTo(Ailment.DISK);
+    assertThat(sick.timesRested).isZero();
+    assertThat(patients.getLast().health.patients()).isEmpty();
+
+    sick.isOnlyHost = false;
+    cluster.runUntil(ofSeconds(2), () -> sick.rests);
+
+    sick.isOnlyHost = true;
+    cluster.runUntil(ofSeconds(2), () -> !sick.rests);
   }
 
   @Test
