@@ -56,6 +56,7 @@ We chose the bold row. A smaller window of look-ups gained nothing, and on a slo
 ## Wrong guesses
 - We expected the first three changes to reach 3.8 s. They gave 0.25 s.
 - An heir first looked up one name of each list to learn of the lapse. That waited for the dead holder to confirm, and would have been 5,000 look-ups a round after the loss of a zone.
+- The lists were first sent after 1.9 s, to spare a node that only stalls. `WaitingTest` demands near silence from 1.5 to 2.5 s after a kill, and failed. At 1.4 s a long stall costs one needless list of its names, and a dense node has more time.
 - A node with no seat has no lease as a replica, so nobody found it unresponsive, and it was made its own heir.
 - We expected cheaper look-ups to end the false `Suspended` of [L3](bugs/L3-a-recovery-takes-longer-than-ten-seconds.md). On that test's slow link, bytes are the limit, and no window helped.
 - Asks by name that failed during planned moves looked like a bug in names. Their reason was `MOVED`: the chat's user sent itself a message by its pid, which does not count as work. With `continueWith` none failed in four starved runs, against 110 in six.

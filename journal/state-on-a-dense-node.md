@@ -87,3 +87,8 @@ Repair took only 0.4 s of the store's CPU in the 5 s after the heal. So it is bo
 | as it is, on the live lane | 2.9 | 23.0 |
 
 We took none. That model has no replay, so it cannot judge the lane; but 2 MB on the live lane of a slow link would end its stream at each heal. A lane of repair's own, ahead of replay, is the likely cure.
+
+## Review
+A separate model review read the feeds, the bundles of presence, the fixes of L4 and L12 and the change to the scheduler, and found nothing. It ran 200 fresh seeds each of `state`, `membership`, `blank-seeds` and `stack`,
+and 60 seeds in which subscriptions came, went and caught up between cuts: all 13,928 calls of `catchUp` on open subscriptions completed, and none lacked an acknowledged write. It tried nothing on real nodes.
+The first test of `LateRepairTest` has a slower disk and the same assertions. `DeferredTasksTest` lost its claim that recovery keeps to half of the seats along with that rule, and checks the new one.
