@@ -94,3 +94,5 @@ So a stream among many now goes on the beat from one flush a millisecond.
 Lincheck covers `Baton` and `UseCount`. The sleep in epoll is native, so only `SharedEventLoopTest` covers that.
 
 **A separate model review** read these changes. It found [W340](bugs/W340-half-a-surrogate-pair-becomes-a-question-mark.md), and noted that gathered frames, at most 2 KiB a client, do not count as unread.
+It also paused nodes for 2 and 6 s through sockets, with three nodes on two cores. At 300 messages a node a second the audit passed. At 3,000 the nodes were 10 s behind before any pause, as `6de6b2c3` was too.
+Nothing was lost or repeated there, but the audit failed on 18 unexplained new epochs and two slow sign-ins, where `6de6b2c3` passed. Each ran once, and the cause was not traced. No test was loosened.
