@@ -128,6 +128,7 @@ final class SeatCommits {
         entries.put(request.shard(), new Entry(commit.name(), BALLOT, Packer.unpack(commit)));
       }
     }
+    entries.writeChanges();
     entries.sync();
   }
 

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** A table together with the changes that its next commit will make, all or none. */
+/** A table together with the changes that its next write will make, all or none. */
 final class Draft {
   private final Table table;
   private final NavigableMap<byte[], byte @Nullable []> changes =
@@ -61,12 +61,12 @@ final class Draft {
     return bytesTouched;
   }
 
-  /** Returns whether there was any change. */
-  boolean commit() {
+  /** See {@link Table#write}. Returns whether there was any change. */
+  boolean write() {
     if (changes.isEmpty()) {
       return false;
     }
-    table.commit(changes);
+    table.write(changes);
     changes.clear();
     return true;
   }

@@ -38,6 +38,7 @@ public final class Entries {
 
   private static final int SLOTS_AT_ONCE = 128;
 
+  private final Table table;
   private final Draft draft;
   private final Journal journal;
   private final Blocks blocks;
@@ -60,6 +61,7 @@ public final class Entries {
   /** Reads the journal, and writes nothing. */
   public Entries(Table table, long memoryBytes) {
     this.memoryBytes = Math.min(memoryBytes, MOST_MEMORY_BYTES);
+    this.table = table;
     draft = new Draft(table);
     journal = new Journal(draft);
     blocks = new Blocks(this, draft);
@@ -188,8 +190,13 @@ public final class Entries {
     return oldestChange() < below;
   }
 
-  /** Commits all that was changed, or none of it. Returns whether there was anything. */
-  public boolean sync() {
+  /** Returns once all that was written is on disk. Another thread may use the rest meanwhile. */
+  public void sync() {
+    table.sync();
+  }
+
+  /** Writes all that was changed, or none of it. Returns whether there was anything. */
+  public boolean writeChanges() {
     // In step with the journal. Slots that all waited for its limit would come due together.
     bytesToPass += heldBytes * journal.openBytes() / Math.max(1, memoryBytes * 2 / 3);
     bytesToPass = Math.min(bytesToPass, heldBytes);
@@ -201,7 +208,7 @@ public final class Entries {
       passOldest();
       journal.dropBelow(oldestChange());
     }
-    return draft.commit();
+    return draft.write();
   }
 
   /** How much has been read and written so far. */

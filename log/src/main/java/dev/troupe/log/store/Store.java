@@ -15,8 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs jobs on the disk, in order and off the protocol's thread. All that have gathered during one
- * sync share the next. It opens the disk for its first job, so a node without logs has none.
+ * Runs jobs on the disk, in order and off the protocol's thread. It is a pipeline: one thread runs
+ * and writes a batch of them while another syncs the batches before. It opens the disk for its
+ * first job, so a node without logs has none.
  *
  * <p>Invariant: a job's result is handed over only once all that it has seen is synced. After
  * damage, the owner is told before any job sees the empty store that takes its place.
@@ -25,6 +26,7 @@ public final class Store {
   private static final Logger LOG = LoggerFactory.getLogger(Store.class);
   private static final int BATCH_JOBS = 4096;
   private static final long BATCH_BYTES = 4 << 20;
+  private static final int MOST_UNSYNCED_BATCHES = 16;
   private static final int UNHURRIED_JOBS = 64;
   private static final long UNHURRIED_BYTES = 1 << 20;
   private static final long HUNG_NANOS = Duration.ofSeconds(20).toNanos();
@@ -39,13 +41,22 @@ public final class Store {
 
   private final Deque<Job<?>> unhurried = new ArrayDeque<>();
 
-  /** Only the batch that is running touches these two. */
+  /** The batches that are written, and wait for a sync. */
+  private final Deque<Batch> written = new ArrayDeque<>();
+
+  /** While a batch is running, only that touches these two. */
   private @Nullable Entries entries;
 
   private boolean isDamaged;
 
   private volatile long batchBegan;
   private volatile boolean isBusy;
+  private volatile long syncBegan;
+  private volatile boolean isSyncing;
+
+  /** It is dealt with once both stages have stopped. */
+  private @Nullable StorageException failure;
+
   private boolean hasServed;
   private boolean isResting;
   private volatile boolean isFailing;
@@ -65,7 +76,7 @@ public final class Store {
     add(waiting, new Job<>(work, done, failed));
   }
 
-  /** The same for reads and repairs. Each sync takes only a few, so commits overtake them. */
+  /** The same for reads and repairs. Each batch takes only a few, so commits overtake them. */
   public <T> void submitUnhurried(Function<Entries, T> work, Consumer<T> done, Runnable failed) {
     add(unhurried, new Job<>(work, done, failed));
   }
@@ -76,7 +87,7 @@ public final class Store {
       return;
     }
     queue.add(job);
-    if (!isBusy) {
+    if (!isBusy && failure == null) {
       batchBegan = host.nanoTime();
       isBusy = true;
       host.execute(this::runNext); // So that the rest of a message joins this batch.
@@ -85,34 +96,42 @@ public final class Store {
 
   /** Whether the last use of the disk has failed, or does not return. Thread-safe. */
   public boolean isFailing() {
-    return isFailing || (isBusy && host.nanoTime() - batchBegan > HUNG_NANOS);
+    long now = host.nanoTime();
+    return isFailing
+        || (isBusy && now - batchBegan > HUNG_NANOS)
+        || (isSyncing && now - syncBegan > HUNG_NANOS);
   }
 
   private void runNext() {
     batchBegan = host.nanoTime();
-    isBusy = !waiting.isEmpty() || !unhurried.isEmpty();
+    isBusy =
+        failure == null
+            && written.size() < MOST_UNSYNCED_BATCHES
+            && !(waiting.isEmpty() && unhurried.isEmpty());
     if (isBusy) {
       List<Job<?>> first = waiting.stream().limit(BATCH_JOBS).toList();
       List<Job<?>> then = unhurried.stream().limit(UNHURRIED_JOBS).toList();
-      host.offload(() -> run(first, then), this::onSynced, this::onFailed);
+      host.offload(
+          () -> run(first, then),
+          this::onWritten,
+          thrown -> {
+            isBusy = false;
+            onFailed(thrown);
+          });
+    } else {
+      failAllOnceStopped();
     }
   }
 
   private Batch run(List<Job<?>> first, List<Job<?>> then) {
-    try {
-      Entries open = open();
-      return new Batch(
-          run(open, first, BATCH_BYTES), run(open, then, UNHURRIED_BYTES), open.sync());
-    } catch (StorageException failure) {
-      entries = null;
-      isDamaged |= failure.isDamaged();
-      throw failure;
-    }
+    Entries open = open();
+    return new Batch(
+        open, run(open, first, BATCH_BYTES), run(open, then, UNHURRIED_BYTES), open.writeChanges());
   }
 
-  private static List<Runnable> run(Entries open, List<Job<?>> jobs, long bytes) {
+  private static List<Result> run(Entries open, List<Job<?>> jobs, long bytes) {
     long enough = open.bytesTouched() + bytes;
-    List<Runnable> results = new ArrayList<>(jobs.size());
+    List<Result> results = new ArrayList<>(jobs.size());
     for (int i = 0; i < jobs.size() && open.bytesTouched() < enough; i++) {
       results.add(jobs.get(i).run(open));
     }
@@ -130,33 +149,85 @@ public final class Store {
     return entries;
   }
 
-  private void onSynced(Batch batch) {
+  private void onWritten(Batch batch) {
+    batch.first().forEach(_ -> waiting.remove());
+    batch.then().forEach(_ -> unhurried.remove());
+    written.add(batch);
+    syncNext();
+    runNext();
+  }
+
+  private void syncNext() {
+    while (!isSyncing && failure == null && written.peek() instanceof Batch oldest) {
+      if (!oldest.hasWritten()) {
+        handOver(written.remove());
+        continue;
+      }
+      int count = written.size();
+      syncBegan = host.nanoTime();
+      isSyncing = true;
+      host.offload(
+          () -> {
+            oldest.entries().sync();
+            return count;
+          },
+          this::onSynced,
+          thrown -> {
+            isSyncing = false;
+            onFailed(thrown);
+          });
+    }
+  }
+
+  private void onSynced(int batches) {
+    for (int i = 0; i < batches; i++) {
+      handOver(written.remove());
+    }
+    isSyncing = false;
+    syncNext();
+    if (!isBusy) {
+      runNext();
+    }
+  }
+
+  private void handOver(Batch batch) {
     if (isFailing && (batch.hasWritten() || !batch.first().isEmpty())) {
       isFailing = false;
       LOG.info("The disk of the logs works again");
     }
     hasServed |= batch.hasWritten() || !batch.first().isEmpty();
-    batch.first().forEach(_ -> waiting.remove());
-    batch.then().forEach(_ -> unhurried.remove());
-    runNext();
-    batch.first().forEach(Runnable::run);
-    batch.then().forEach(Runnable::run);
+    batch.first().forEach(result -> result.done().run());
+    batch.then().forEach(result -> result.done().run());
   }
 
-  private void onFailed(Exception failure) {
-    if (!(failure instanceof StorageException ofDisk)) {
-      throw new IllegalStateException("The store of the logs has thrown", failure);
+  private void onFailed(Exception thrown) {
+    if (!(thrown instanceof StorageException ofDisk)) {
+      throw new IllegalStateException("The store of the logs has thrown", thrown);
     }
-    if (ofDisk.isDamaged()) {
+    failure = failure == null || ofDisk.isDamaged() ? ofDisk : failure;
+    failAllOnceStopped();
+  }
+
+  private void failAllOnceStopped() {
+    if (failure == null || isBusy || isSyncing) {
+      return;
+    }
+    entries = null;
+    if (failure.isDamaged()) {
+      isDamaged = true;
       LOG.error("The logs are damaged, so they are set aside and fetched again", failure);
       onLost.accept(hasServed);
     } else if (!isFailing) {
       LOG.error("The disk of the logs fails, so other nodes must store what is saved", failure);
     }
+    failure = null;
     isFailing = true;
-    isBusy = false;
     isResting = true;
     host.schedule(BEFORE_REOPENING, () -> isResting = false);
+    while (written.poll() instanceof Batch batch) {
+      batch.first().forEach(result -> result.failed().run());
+      batch.then().forEach(result -> result.failed().run());
+    }
     for (Deque<Job<?>> queue : List.of(waiting, unhurried)) {
       while (queue.poll() instanceof Job<?> job) {
         job.failed().run();
@@ -165,12 +236,15 @@ public final class Store {
   }
 
   /** The results of the jobs of either queue. */
-  private record Batch(List<Runnable> first, List<Runnable> then, boolean hasWritten) {}
+  private record Batch(
+      Entries entries, List<Result> first, List<Result> then, boolean hasWritten) {}
+
+  private record Result(Runnable done, Runnable failed) {}
 
   private record Job<T>(Function<Entries, T> work, Consumer<T> done, Runnable failed) {
-    Runnable run(Entries entries) {
+    Result run(Entries entries) {
       T result = work.apply(entries);
-      return () -> done.accept(result);
+      return new Result(() -> done.accept(result), failed);
     }
   }
 }

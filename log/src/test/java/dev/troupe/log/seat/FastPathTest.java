@@ -118,6 +118,7 @@ class FastPathTest {
 
   private static List<Object> rowsOf(Entries entries, MemoryStorage disk) {
     entries.writeSomeBelow(Long.MAX_VALUE);
+    entries.writeChanges();
     entries.sync();
     List<Object> rows = new ArrayList<>();
     disk.scan(

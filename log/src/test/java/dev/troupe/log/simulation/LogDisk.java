@@ -10,8 +10,14 @@ import dev.troupe.log.store.Entries;
 import dev.troupe.log.wire.Entry;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
+import dev.troupe.state.disk.StorageException;
+import dev.troupe.state.disk.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class LogDisk extends MemoryStorage implements SimulatedStore {
   private static final int MOST_SHARDS = 512;
 
+  private final SortedMap<byte[], byte @Nullable []> written =
+      new TreeMap<>(Arrays::compareUnsigned);
   private @Nullable Entries recovered;
   private long recoveredVersion;
   private boolean isNearlyFull;
@@ -29,10 +37,68 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   }
 
   @Override
+  public Table open() {
+    var _ = super.open();
+    written.clear();
+    return new Cached();
+  }
+
+  /** Its reads see what is written. Only a sync puts that on the disk. */
+  private final class Cached implements Table {
+    private final MemoryStorage cache = new MemoryStorage();
+
+    Cached() {
+      cache.copyFrom(LogDisk.this);
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      check();
+      return cache.get(key);
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+      check();
+      cache.scan(from, to, visitor);
+    }
+
+    @Override
+    public void check() {
+      LogDisk.this.check();
+    }
+
+    @Override
+    public void commit(SortedMap<byte[], byte @Nullable []> changes) {
+      write(changes);
+      sync();
+    }
+
+    @Override
+    public void write(SortedMap<byte[], byte @Nullable []> changes) {
+      check();
+      if (condition() == Condition.FULL) {
+        throw new StorageException("the disk is full", false, null);
+      }
+      cache.commit(changes);
+      written.putAll(changes);
+    }
+
+    @Override
+    public void sync() {
+      LogDisk.this.commit(written);
+      written.clear();
+    }
+  }
+
+  @Override
   public void crash(RandomGenerator random) {
     if (random.nextBoolean()) {
       dropUnsynced();
+    } else if (condition() == Condition.SOUND) {
+      commit(written);
     }
+    written.clear();
   }
 
   @Override

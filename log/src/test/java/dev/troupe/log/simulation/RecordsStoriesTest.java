@@ -133,9 +133,9 @@ class RecordsStoriesTest {
     Machine ahead = cluster.machine(2);
     ahead.crash();
     var entries = new Entries(LogDisk.of(ahead), 0);
-    entries.sync();
+    entries.writeChanges();
     entries.blocks().expireSome(keptFor.multipliedBy(2).toMillis());
-    assertThat(entries.sync()).isTrue();
+    assertThat(entries.writeChanges()).isTrue();
     ahead.start();
     simulation.runFor(ofSeconds(15));
 

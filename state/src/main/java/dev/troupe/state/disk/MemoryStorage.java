@@ -67,7 +67,7 @@ public class MemoryStorage implements Storage, Table {
     if (!unsynced.isEmpty()) {
       // As RocksDB does with what it finds in its log.
       failIf(condition != Condition.SOUND);
-      sync();
+      keepUnsynced();
     }
     failIf(condition == Condition.DAMAGED);
     return this;
@@ -143,10 +143,10 @@ public class MemoryStorage implements Storage, Table {
     failIf(condition == Condition.DAMAGED || condition == Condition.FULL);
     unsynced.putAll(changes);
     failIf(condition == Condition.NOT_SYNCING);
-    sync();
+    keepUnsynced();
   }
 
-  private void sync() {
+  private void keepUnsynced() {
     version++;
     for (var change : unsynced.entrySet()) {
       byte[] value = change.getValue();

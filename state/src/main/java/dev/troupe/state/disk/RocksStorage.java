@@ -38,7 +38,7 @@ import org.rocksdb.WriteOptions;
 
 /**
  * A RocksDB in one directory, which takes up to 200 MB of native memory. One thread uses it at a
- * time; the lock only keeps {@link #close} from freeing it under that thread.
+ * time, and one more may {@link #sync}. The locks keep {@link #close} from freeing it under them.
  */
 public final class RocksStorage implements Storage, Table {
   private static final long MIB = 1 << 20;
@@ -53,7 +53,11 @@ public final class RocksStorage implements Storage, Table {
   private final @Nullable Path outsideMark;
   private final BooleanSupplier mayOpen;
   private final @Nullable BulkFamilies bulk;
-  private @Nullable RocksDB database;
+
+  /** Guards the marks, and keeps the database open. Take it after the storage's own lock. */
+  private final Object syncing = new Object();
+
+  private volatile @Nullable RocksDB database;
   private @Nullable Watermark synced;
   private @Nullable Watermark syncedOutside;
   private @Nullable Milestones milestones;
@@ -229,10 +233,12 @@ public final class RocksStorage implements Storage, Table {
   }
 
   private void mark(long sequence) throws IOException {
-    requireNonNull(synced).set(sequence);
-    lastSynced = sequence;
-    if (syncedOutside != null) {
-      syncedOutside.set(sequence);
+    synchronized (syncing) {
+      requireNonNull(synced).set(sequence);
+      lastSynced = sequence;
+      if (syncedOutside != null) {
+        syncedOutside.set(sequence);
+      }
     }
   }
 
@@ -481,10 +487,34 @@ public final class RocksStorage implements Storage, Table {
   }
 
   @Override
-  public synchronized void commit(SortedMap<byte[], byte @Nullable []> changes) {
+  public void commit(SortedMap<byte[], byte @Nullable []> changes) {
+    apply(changes, true);
+  }
+
+  @Override
+  public void write(SortedMap<byte[], byte @Nullable []> changes) {
+    apply(changes, false);
+  }
+
+  @Override
+  public void sync() {
+    try {
+      synchronized (syncing) {
+        RocksDB open = database();
+        long written = open.getLatestSequenceNumber();
+        open.syncWal();
+        mark(written);
+      }
+    } catch (IOException | RocksDBException failure) {
+      release();
+      throw failed("sync", failure);
+    }
+  }
+
+  private synchronized void apply(SortedMap<byte[], byte @Nullable []> changes, boolean syncs) {
     RocksDB open = database();
     try (var batch = new WriteBatch();
-        var options = new WriteOptions().setSync(true)) {
+        var options = new WriteOptions().setSync(syncs)) {
       for (var change : changes.entrySet()) {
         byte[] value = change.getValue();
         if (value == null) {
@@ -495,7 +525,9 @@ public final class RocksStorage implements Storage, Table {
       }
       requireNonNull(milestones).addTo(batch);
       open.write(options, batch);
-      mark(open.getLatestSequenceNumber());
+      if (syncs) {
+        mark(open.getLatestSequenceNumber());
+      }
     } catch (IOException | RocksDBException failure) {
       // A later commit must not follow a milestone that may be missing.
       release();
@@ -514,18 +546,20 @@ public final class RocksStorage implements Storage, Table {
     return database;
   }
 
-  private void release() {
-    if (database != null) {
-      database.close();
-      database = null;
-    }
-    if (synced != null) {
-      synced.close();
-      synced = null;
-    }
-    if (syncedOutside != null) {
-      syncedOutside.close();
-      syncedOutside = null;
+  private synchronized void release() {
+    synchronized (syncing) {
+      if (database != null) {
+        database.close();
+        database = null;
+      }
+      if (synced != null) {
+        synced.close();
+        synced = null;
+      }
+      if (syncedOutside != null) {
+        syncedOutside.close();
+        syncedOutside = null;
+      }
     }
   }
 

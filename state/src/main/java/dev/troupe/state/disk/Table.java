@@ -22,4 +22,12 @@ public interface Table {
    * @param changes a null value deletes its key
    */
   void commit(SortedMap<byte[], byte @Nullable []> changes);
+
+  /** As {@link #commit}, but a crash may undo the last of these writes, back to a {@link #sync}. */
+  default void write(SortedMap<byte[], byte @Nullable []> changes) {
+    commit(changes);
+  }
+
+  /** Returns once all earlier writes are synced. Another thread may use the table meanwhile. */
+  default void sync() {}
 }

@@ -213,6 +213,23 @@ class RocksStorageTest {
   }
 
   @Test
+  void theMarkVouchesForWritesOnlyOnceTheyAreSynced(@TempDir Path own) {
+    var bulk = RocksStorage.forBulk(own.resolve("logs"), (byte) 1);
+    Table table = bulk.open();
+    var changes = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
+    changes.put(new byte[] {1}, new byte[] {2});
+
+    table.write(changes);
+    assertThat(table.get(new byte[] {1})).containsExactly(2);
+    assertThat(RocksStorage.progressOf(own.resolve("logs"))).isZero();
+
+    table.sync();
+    assertThat(RocksStorage.progressOf(own.resolve("logs"))).isPositive();
+    bulk.close();
+    assertThatThrownBy(table::sync).isInstanceOf(StorageException.class);
+  }
+
+  @Test
   void aFolderThatCannotBeMadeIsAFailureButNoDamage() throws IOException {
     Files.createFile(folder.resolve("state"));
 
