@@ -106,7 +106,9 @@ final class User implements Behavior<UserMessage>, Memberships.Listener {
 
   @Override
   public void onIdle(Context<UserMessage> self) {
-    notes.close(self, self::stop);
+    if (mayStop()) { // A stop that was called off is tried again later.
+      notes.close(self, self::stop);
+    }
   }
 
   @Override
@@ -125,12 +127,16 @@ final class User implements Behavior<UserMessage>, Memberships.Listener {
   private void look(Context<UserMessage> self) {
     Duration left = LINGER.minusNanos(chat.nanoTime() - usedAt);
     self.sendAfter(left.isPositive() ? left : LINGER, new Local.Look());
-    if (!left.isPositive()
-        && memberships.isSettled()
-        && listing.isSettled()
-        && proposals.isSettled()) {
+    if (mayStop()) {
       self.idleTimeout(Duration.ZERO); // Only a stop in onIdle loses no message.
     }
+  }
+
+  private boolean mayStop() {
+    return chat.nanoTime() - usedAt >= LINGER.toNanos()
+        && memberships.isSettled()
+        && listing.isSettled()
+        && proposals.isSettled();
   }
 
   /** An announcement may be lost with its stream, so it is repeated, ever more seldom. */
