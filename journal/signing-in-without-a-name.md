@@ -77,3 +77,6 @@ To keep users out of the ledger would spare two writes, but nobody would then fi
 
 `CongestedForwardingTest`, `InvitationsTest`, and the cases for the colocator, the digest of lists and the longer grace went with their code. Tests that crashed a user to interrupt its sessions now crash the forwarder.
 Two demand less, for the first two costs above: `ChallengeTest` answers one ping first, and `JoinInACutTest` keeps its users running, beside a new case for one that is not. A separate model review found the changed tests as strict otherwise. The fuzzer's client has since had to learn to answer pings too.
+
+**Review on real nodes.** A separate model review made 1,755 joins and leaves on five nodes, while it killed 170 users and 120 forwarders, and often waited until the user was about to stop. After each `done`, a new sign-in on any node had the right rooms,
+and so had the user's other connection; all 1,740 complete lists of members were right. It cut no network, and read `Announcements` and `Reach` only.

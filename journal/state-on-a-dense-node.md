@@ -25,6 +25,8 @@ At full size the thread was then 31 to 50% busy in a recovery, with one second a
 - **The chat writes them behind its sign-ins.** One process takes 512 a turn, and each turn waits in the line of recovery. No rate had to be chosen. The price is that a crowd shows as online only after it has signed in.
 - Presence has its own bound on writes in flight. Before, a crowd of 250,000 had joins refused.
 
+The simulator's scenarios write presence as live work. With three writes in four made to wait for company, 250 fresh seeds each of `state` and `zones` passed.
+
 | option | why not |
 | --- | --- |
 | Bundle what is in the window of 2,048, in the order of arrival | That is four entries for each of 512 shards |
