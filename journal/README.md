@@ -50,6 +50,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 
 **Saved state**
 - [Durable topics](durable-topics.md): one topic with a queue in front, history, and an exporter that runs at the owners.
+- [Durable posts at speed](durable-posts-at-speed.md): gathering, a pipelined store, cheap openings, leaves with a position, and heads that go.
 - [One log for each name](one-log-for-each-name.md): no leader, no trusted disk, and four of five after a power cut.
 - [Blocks and pages](blocks-and-pages.md): the records of a log, their repair and expiry, and dropping empty heads.
 - [Reminders](reminders.md): they lie in the head, and any seat has the process started.

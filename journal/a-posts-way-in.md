@@ -57,3 +57,6 @@ It is not 0 because the audit counts no work of a lowered priority when it judge
 The usual inlining set back 666,000 where ours set back 219,000, in one run each. Profiles from an ahead-of-time cache were not tried.
 
 `serve` now asks for huge pages, as the benchmark and the chart did. That was not measured again; a prototype had given 0.93.
+
+**Review.** A separate model review read the tickets, the frame's buffer, the owner's decision, text, the index, the submitter and the ledger's writer. It found no wrong answer and no weaker test, and noted that a repeat or a refusal now encodes its message first.
+100 fresh seeds each of `topics` and `durable-topics` passed, and so did the audit of two runs at 100,000 durable posts a second. It did not read the batches of posters.

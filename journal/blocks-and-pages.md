@@ -17,7 +17,7 @@ Among three nodes each stores every commit, and a row for each head and block ha
 | Each seat expires blocks by itself | A holder that commits a higher first offset: idle rooms would have to be started for it |
 | At its budget a node has posts refused | Dropping the oldest would break the age that was promised, and an exporter's "at least once" |
 | One full home is enough to refuse | Passing it over: it would fetch the blocks anyway, or never settle |
-| In a group of three, a home that missed the last post gets it with the next post, merge or sweep | Comparing all heads after each cut. The promise there is two disks. The first form of the simulator's last check demanded three, and failed 2 of 400 seeds; it now demands two there, and that each home is whole below its own head |
+| In a group of three, a home that missed the last post gets it with the next post, merge or sweep | Comparing all heads after each cut. The promise there is two disks. The first form of the simulator's last check demanded three, and failed 2 of 400 seeds; it then demanded two, and [now three after a post or a sweep](durable-posts-at-speed.md#checks) |
 
 ## Dropping heads
 

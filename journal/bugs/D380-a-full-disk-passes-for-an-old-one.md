@@ -12,5 +12,5 @@ Keeping such a start out of the cluster was rejected: with all disks full, no no
 
 **Tests.** `FileDiskTest#overwritingAtTheSameLengthNeedsNoNewFile`. Every scenario with logs now fails on a recorded loss within the promise, unless a group was down to two seats, or membership judged a sound folder to be old. It counts the latter.
 
-**Limit.** A sound folder still cannot prove itself if its disk hung for a whole start, or was full and copies on write. The tenth seed had a folder that was rolled back once and judged old twice, probably since it learned of that only after its admission. That was not traced further.
+**Limit.** A sound folder still cannot prove itself if its disk hung for a whole start, or was full and copies on write. A power cut in that write can damage the file; the saved view is then the only proof. The tenth seed had a folder that was rolled back once and judged old twice, probably since it learned of that only after its admission. That was not traced further.
 Each costs a warning and a gap, and only beside two lost disks of five, or one of three.

@@ -4,6 +4,7 @@ import dev.troupe.process.Context;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.Backoff;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -26,6 +27,7 @@ final class Omitted {
   private final Client client;
   private final Context.Callback<String> onLeft;
   private final Set<String> rooms;
+  private final Set<String> leftAgain = new HashSet<>(0);
   private int checks;
 
   Omitted(Chat chat, Client client, Set<String> rooms, Context.Callback<String> onLeft) {
@@ -38,6 +40,17 @@ final class Omitted {
   /** The session reads these rooms, and so tells of their leaves itself. */
   void forget(Set<String> joined) {
     rooms.removeAll(joined);
+  }
+
+  /** The client's own leave of the room is done, so no post may precede the notice any more. */
+  void onOwnLeave(String room) {
+    if (rooms.contains(room)) {
+      leftAgain.add(room);
+    }
+  }
+
+  boolean wasLeftAgain(String room) {
+    return leftAgain.contains(room);
   }
 
   /** Goes on until it is settled for each room. */

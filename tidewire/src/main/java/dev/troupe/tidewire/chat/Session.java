@@ -357,7 +357,9 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private void onLeftWhileAway(Context<SessionMessage> self, String room) throws Exception {
     Position reached = client.positions().orElse(Map.of()).get(room);
-    if (reached != null && chat.pastMemberships().areKept()) {
+    if (reached != null
+        && chat.pastMemberships().areKept()
+        && !Objects.requireNonNull(omitted).wasLeftAgain(room)) {
       remainders(self).add(room, reached);
     } else {
       tellLeft(room, reached);
@@ -466,7 +468,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
               room,
               reader,
               () -> hasRemainder(room),
-              it -> onChanged(self, room, it));
+              it -> onChanged(self, room, join, it));
       changes = changes.isEmpty() ? new HashMap<>() : changes;
       changes.put(room, change);
       change.onForwarder(forwarder);
@@ -478,8 +480,11 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     }
   }
 
-  private void onChanged(Context<SessionMessage> self, String room, Answer answer)
+  private void onChanged(Context<SessionMessage> self, String room, boolean join, Answer answer)
       throws Exception {
+    if (!join && answer instanceof Notice.Done && omitted != null) {
+      omitted.onOwnLeave(room);
+    }
     changes.remove(room);
     changes = changes.isEmpty() ? Map.of() : changes;
     client.onNotice(answer);

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.state.SharedMap;
+import dev.troupe.state.State;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -15,6 +18,7 @@ import org.junit.jupiter.api.Test;
 class RemaindersTest {
   private static final String ROOM = "attic";
 
+  private volatile CompletableFuture<Boolean> homesAgree = CompletableFuture.completedFuture(true);
   private final Node node =
       Node.builder()
           .unsafeSingleCopy()
@@ -22,7 +26,11 @@ class RemaindersTest {
           .start()
           .awaitReady(PATIENCE);
   private final Chat chat =
-      new Chat(node, new RestartLimit(3, Duration.ofSeconds(1)), Chat.KEEP_POSTS, Hooks.none());
+      new Chat(
+          withSlowAgreement(),
+          new RestartLimit(3, Duration.ofSeconds(1)),
+          Chat.KEEP_POSTS,
+          Hooks.none());
   private final Person host = new Person(chat, "host", ROOM);
   private final Person phone = new Person(chat, "ada", ROOM);
   private final Person desk = new Person(chat, "ada", ROOM);
@@ -90,6 +98,34 @@ class RemaindersTest {
     phone.next(Notice.Left.class);
 
     assertThat(phone.events).isEmpty();
+  }
+
+  /** W411. */
+  @Test
+  void noneComesAfterTheClientsOwnLeaveIsDone() {
+    host.say(ROOM, "late");
+    change(new Request.Leave(1, ROOM));
+    homesAgree = new CompletableFuture<>();
+
+    phone.signIn(chat);
+    phone.send(new Request.Leave(2, ROOM));
+    phone.next(Notice.Done.class);
+    homesAgree.complete(true);
+    phone.next(Notice.Left.class);
+
+    assertThat(phone.events).isEmpty();
+  }
+
+  private Node withSlowAgreement() {
+    Detour.Change late =
+        read -> ((CompletableFuture<?>) read.call()).thenCombine(homesAgree, (agreed, _) -> agreed);
+    State state =
+        Detour.of(
+            State.class,
+            node.state(),
+            "map",
+            map -> Detour.of(SharedMap.class, map.call(), "readAgreed", late));
+    return Detour.of(Node.class, node, "state", _ -> state);
   }
 
   private void change(Request request) {
