@@ -86,7 +86,7 @@ Live posts had a p99 of 5.2 ms in that run, and sign-ins 7.8. A replay is a sign
 - The simulator's scheduler splits passes at random. Its scenario `topics` has lent readers, and `LendingTest` has a leave and a death during a pass, and a lease that objects.
 - [`experiments/pass/stress`](../experiments/pass/stress) races a stand-in against a kill, a leave and another relay, and a pass against a watchdog, under jcstress.
   Twelve million samples had no wrong outcome. With the burial's wait taken out, a post followed the news of the death in 0.7% of them.
-- 300 fresh seeds of `topics` passed, in which 120,000 messages went straight into sinks. Their forwarders hold no names: the lease is covered only by an attachment that objects as a lease does.
+- 400 fresh seeds of `topics` passed. In the first 300, 120,000 messages went straight into sinks. Their forwarders hold no names: the lease is covered only by an attachment that objects as a lease does.
 
 **What failed on the way.** Making a turn's context only when needed put an allocation between a handler's `OutOfMemoryError` and its burial. `FullHeapTest` caught that.
 A stand-in that met an objection first only gave the message to the forwarder. But an entity's attachment notes its name as lost when it objects, so the stand-in now ends the process, as a send does.
