@@ -92,3 +92,7 @@ Live posts had a p99 of 5.2 ms in that run, and sign-ins 7.8. A replay is a sign
 A stand-in that met an objection first only gave the message to the forwarder. But an entity's attachment notes its name as lost when it objects, so the stand-in now ends the process, as a send does.
 
 **A false suspicion.** A run of nine nodes on three cores audited 29 repeats. All were of clients whose positions the benchmark had failed to carry away from a killed node, and none came of a loan.
+
+**A separate model review** read the pass, the stand-in, the rows and the smaller cursor, and found no wrong answer and no weakened test.
+On a real node it ran 349 rounds of four senders to 100 receivers that slept, called and spun, with 11,866 kills. No survivor lost a message or was interrupted, nothing was reordered, and no two turns overlapped.
+That used `sendAll`, and no loan. Another 120 fresh seeds of `topics` passed.
