@@ -76,3 +76,4 @@ Two traps were seen beforehand. One clock that is far ahead would delete live lo
 The simulated disk now keeps writes apart until their sync, and `log-answered-before-the-sync` fails each of three seeds. The benchmark's client takes posts of a room that its sign-in omitted, from its kept position; the audit is unchanged.
 
 **Review.** A separate model review read all but the pipeline, and found no wrong answer and no weaker test. An outside check found [W411](bugs/W411-a-post-follows-the-clients-own-leave.md).
+After that review, 300 fresh seeds each of `logs` and `records` passed, and 15 of `durable-topics`. It ran no real nodes. By reading only, a stored leave ends where the room was when its session took it up, even if the user had been removed a moment before.

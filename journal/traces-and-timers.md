@@ -34,3 +34,5 @@ A trace ends after 32 handlers. Otherwise a process that sends itself its next s
 ## The release
 At `2805888c2`, `bin/verify release` passed in 13 minutes: the chart's chat, the wallets on Boot 4.2.0 and 3.5.16 with observations and timers on, and the POMs. Its first run found that the flattened POMs held the publisher's variables and not their values.
 At `b5919b847` all 23 cases from ordinary deployments passed.
+
+**Review.** A separate model review read what the hooks cost when off: one test for null in each send, turn and fan-out, and no allocation. None of it reached 0.5% in its profiles of `steady`.
