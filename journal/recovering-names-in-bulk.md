@@ -60,3 +60,8 @@ We chose the bold row. A smaller window of look-ups gained nothing, and on a slo
 - A node with no seat has no lease as a replica, so nobody found it unresponsive, and it was made its own heir.
 - We expected cheaper look-ups to end the false `Suspended` of [L3](bugs/L3-a-recovery-takes-longer-than-ten-seconds.md). On that test's slow link, bytes are the limit, and no window helped.
 - Asks by name that failed during planned moves looked like a bug in names. Their reason was `MOVED`: the chat's user sent itself a message by its pid, which does not count as work. With `continueWith` none failed in four starved runs, against 110 in six.
+
+## Review
+
+A separate model review read these changes and found no bug. The changed tests are as strict: `CrowdsTest` counts each name of a list as one summons.
+`names`, `keeping` and `resources` each passed 120 fresh seeds, from 7350000. It tried nothing on real nodes.
