@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
 import dev.troupe.cluster.simulation.SimulatedProcesses;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.names.Named;
 import dev.troupe.names.Placement;
@@ -19,6 +20,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
 import dev.troupe.process.Undelivered;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -296,6 +298,45 @@ class OrderStoriesTest {
 
     cluster.simulation().runFor(ofSeconds(6));
     assertThat(heard).containsExactly("work", "farewell");
+  }
+
+  @Test
+  @KnownBug("N412")
+  void theEndOfASenderIsToldWithinFiveSecondsThoughACutFollowsItsWait() {
+    assertEndIsToldInTime(ofSeconds(2));
+  }
+
+  @Test
+  void control_itIsIfThatCutIsShort() {
+    assertEndIsToldInTime(ofMillis(500));
+  }
+
+  private void assertEndIsToldInTime(Duration ofCut) {
+    var room = cluster.node(0).kept("room", "a");
+    Pid<Object> sender =
+        cluster
+            .node(0)
+            .processes()
+            .spawn(
+                (self, _) -> {
+                  room.send("farewell");
+                  self.stop(Reason.NORMAL);
+                });
+    Pid<Object> watcher =
+        cluster.await(cluster.node(0).kept("watcher", "a").start(Placement.on("n1")));
+    watcher.send(sender);
+    cluster.simulation().runFor(ofSeconds(1));
+    Network network = cluster.simulation().network();
+    List<Machine> own = List.of(cluster.machine(0));
+    var _ = network.cut(List.of(own, IntStream.range(2, 7).mapToObj(cluster::machine).toList()));
+
+    sender.send("end");
+    cluster.simulation().runFor(ofMillis(3_400));
+    Network.Damage cut = network.cut(List.of(own, List.of(cluster.machine(1))));
+    cluster.simulation().after(ofCut, cut::heal);
+    cluster.simulation().runFor(ofMillis(1_600));
+
+    assertThat(heard).containsExactly(Reason.NORMAL);
   }
 
   @Test
