@@ -11,21 +11,48 @@ The five promises, the main job and SAV-1 to SAV-10 are [unchanged](../docs/prom
 | --- | --- |
 | A cut is signalled before it is routed around, and the loss of the third node is another cut | The library's checker, as changed below |
 | A stream loses and repeats nothing on a detour, or on its way back | P1 in that checker and in `bin/verify faults` |
-| No promise depends on a rest, and the node comes back by itself | All checks, with lost packets and slow disks |
+| No promise depends on a rest, and the node comes back by itself | Both checkers and `bin/verify faults`, with lost packets |
 | A `complete` list has every change that was `done` before the request | The chat's checker, as changed below |
 | A client gets a room's posts up to its user's leave | The same |
 | An older folder opens whole, and no list is `complete` before it is right | [Upgrades](#upgrades) |
 
 ## The runs
 
-RUNS
+Each began with five real nodes and the default settings. Every run is listed. Up to three ran at once, on separate cores and one disk.
+
+| Check | Commit | Seed | Cores | Verdict |
+| --- | --- | --- | --- | --- |
+| The library's checker: a bridge, a cut pair and loss | `a70735ab` | 51106 | 8 | **Failed** P2 28 times, all on detours. Passed by the changed judge |
+| Those, slow links and deaths: 9 faults, 2 rests | `d2dc7099` | 51202 | 6 | **Failed** P2 55 times. 54 were on detours, and one is [N412](bugs/N412-a-cut-after-last-sends-makes-a-signal-late.md) |
+| Any faults: 9 | `d2dc7099` | 51205 | 6 | **Failed** P2 30 times, all on detours. Passed by the changed judge |
+| Planned faults: 10 | `6abf2456` | 51302 | 6 | Passed: 1,069,606 cases |
+| The chat's strict checker: 6 faults, 1 rest | `a70735ab` | 51101 | 8 | **Failed.** One post followed a leave's `done`, which is [W411](bugs/W411-a-post-follows-the-clients-own-leave.md), now mended. And a resting node closed 45 connections |
+| 8 faults | `d2dc7099` | 51201 | 3 | Passed by both judges: 183,578 deliveries |
+| 8 faults, with five lost disks | `6abf2456` | 51307 | 3 | **Failed** `members`, which is [S414](bugs/S414-lists-of-members-stay-incomplete.md). All else held: 162,521 deliveries |
+| Accepted against history: a kill of all with an empty and an old disk, a bridge and loss | `d2dc7099` | 51204 | 3 | Passed: 69,484 accepted posts |
+| Two kills of all, with an old disk | `d2dc7099` | 51208 | 3 | Passed: 20,596 |
+| `bin/verify faults`: two hung disks, a bridge, loss, a kill and a drain; 1 rest | `d2dc7099` | 51203 | 7 | Passed, but recovered in 111 s of the 120 |
+| Any faults, of which only a join began | `d2dc7099` | 51206 | 7 | **Failed** *Progress*, and *Topics* by one slow replay: [S413](bugs/S413-hints-never-end-under-load.md). Starved for 41% of the time |
+| A control: resets, at the whole load | `6de6b2c3` | 51303 | 6 | **Failed** *Progress* in the same way. Starved for 99% |
+
+**The library's judge had to be changed**, since it takes two nodes for apart as long as their link is cut. For 108 of the 112 watches that it wrongly faulted, the record has messages between those nodes within the watch's 5 s.
+For the other four it has them before and after, and the logs show that the stream stayed open. In the copy, a cut stops counting 6.5 s after it began, and only while some third node may reach both.
+
+**The chat's judge** has a copy too. It allows the closes 1001 and 1013 while a node's log says that it rests, and a rest only just after lost packets. It is stricter in two ways: a `complete` list has no time to lag, and `left` must follow the posts from before the leave.
+
+**Not tried:** a loss of power; F1 to F3; a rest from a slow disk under load, since the hung disks caused none; L12 on real nodes; traces under faults; the simulator; `bin/verify deadlines`. Neither changed judge was tried on falsified records.
 
 ## Upgrades
 
 Five nodes of an old build got 1,112 users in 62 rooms, some with odd names, who joined, posted and left. All nodes were stopped while 30 users were in mid-change, and started on the new build.
 Every list that called itself `complete` had to be exact, from the first moment, and had to agree with each user's `signed_in`. Then 120 users changed rooms, and the lists were read again.
 
-UPGRADES
+| From | Stopped by | Seed | On `a70735ab` |
+| --- | --- | --- | --- |
+| `6de6b2c3` | SIGKILL | 51102 | Passed: 2,441 memberships, and all 3,230 posts in both replay and history |
+| `54a85b3e` | SIGTERM | 51104 | Passed: 2,466 memberships. Its posts were only in memory, and each room told their loss |
+
+All lists were complete 11 and 12 s after the first sign-in, on 3 shared cores.
 
 **Programs.** The public classes of `54a85b3e`, `6de6b2c3` and `a70735ab` were compared with `javap`. Of what the manual and examples of `54a85b3e` name, only `Colocator` has gone since `6de6b2c3`. `Chat` has lost its constructor with `beforeAMove`, which they did not show.
 The changelog has the step for both. `Node` and `Names` have new abstract methods, which matters only to a class that implements them. No old program was compiled.
@@ -49,7 +76,7 @@ All that were changed or deleted from `6de6b2c3` to `a70735ab` were compared, an
 | L12, two tests; L4; L3 | Yes. They lost their marks and nothing else. L3 is still a known issue at full size, and L4's 3 s are still missed on full cores, under O4 |
 | L5 | **It does not pass unchanged.** It was deleted with two others and the grace that they timed. Its successor demands more, that a user's absence shows not at all, but on one node and with no member lost |
 | N39 | **It does not pass unchanged**, and no code could. The test now calls `retireKind` first. Until an application does, lists stay incomplete as before |
-| No test is marked `@KnownBug` now | So no test pins O4, L3 or W351 |
+| That left no test marked `@KnownBug` | So no test pins O4, L3 or W351 |
 | `Circumstances`, for bridged cuts | The first 5 s are demanded as before. **After that, no.** It takes the nodes' own word that they have met, demands no signal when the third node is then lost, and none for a bridged cut within 2 s of a detoured one. `DetoursTest` and the outside checker cover the second of these |
 | `detours=false` in `StallingServers` and `Shop` | Yes: the same assertions, on cuts that last. But these tests no longer run the default, so no test of the gateway sees a detour |
 | `Moves` in `bin/verify faults`, `InvitationsTest`, two cases of `MovingTest` | They went with `Colocator`. The first only counted |
