@@ -29,18 +29,22 @@ Each began with five real nodes and the default settings. Every run is listed. U
 | The chat's strict checker: 6 faults, 1 rest | `a70735ab` | 51101 | 8 | **Failed.** One post followed a leave's `done`, which is [W411](bugs/W411-a-post-follows-the-clients-own-leave.md), now mended. And a resting node closed 45 connections |
 | 8 faults | `d2dc7099` | 51201 | 3 | Passed by both judges: 183,578 deliveries |
 | 8 faults, with five lost disks | `6abf2456` | 51307 | 3 | **Failed** `members`, which is [S414](bugs/S414-lists-of-members-stay-incomplete.md). All else held: 162,521 deliveries |
+| 7 faults, with a rest and a kill of all | `6abf2456` | 51310 | 3 | **Failed** by S414 again, and a resting node closed 39 connections. All else held: 188,628 deliveries |
+| S414 with one client, twice | `6abf2456` | | 7 and 8 | It showed both times. The first script's `down` was not accepted; the second's ended it |
 | Accepted against history: a kill of all with an empty and an old disk, a bridge and loss | `d2dc7099` | 51204 | 3 | Passed: 69,484 accepted posts |
 | Two kills of all, with an old disk | `d2dc7099` | 51208 | 3 | Passed: 20,596 |
 | `bin/verify faults`: two hung disks, a bridge, loss, a kill and a drain; 1 rest | `d2dc7099` | 51203 | 7 | Passed, but recovered in 111 s of the 120 |
 | Any faults, of which only a join began | `d2dc7099` | 51206 | 7 | **Failed** *Progress*, and *Topics* by one slow replay: [S413](bugs/S413-hints-never-end-under-load.md). Starved for 41% of the time |
+| A control: that seed on the old build | `6de6b2c3` | 51206 | 7 | **Failed** the same two. Starved for 98% |
 | A control: resets, at the whole load | `6de6b2c3` | 51303 | 6 | **Failed** *Progress* in the same way. Starved for 99% |
+| Resets, at the whole load | `6abf2456` | 51304 | 6 | Passed, but was first whole after 114 s. Starved for 13% |
 
 **The library's judge had to be changed**, since it takes two nodes for apart as long as their link is cut. For 108 of the 112 watches that it wrongly faulted, the record has messages between those nodes within the watch's 5 s.
 For the other four it has them before and after, and the logs show that the stream stayed open. In the copy, a cut stops counting 6.5 s after it began, and only while some third node may reach both.
 
 **The chat's judge** has a copy too. It allows the closes 1001 and 1013 while a node's log says that it rests, and a rest only just after lost packets. It is stricter in two ways: a `complete` list has no time to lag, and `left` must follow the posts from before the leave.
 
-**Not tried:** a loss of power; F1 to F3; a rest from a slow disk under load, since the hung disks caused none; L12 on real nodes; traces under faults; the simulator; `bin/verify deadlines`. Neither changed judge was tried on falsified records.
+**Not tried:** most faults of `bin/verify faults`, since its runs spent their time waiting; a loss of power; F1 to F3; a rest from a slow disk under load, since the hung disks caused none; L12 on real nodes; traces under faults; the simulator; `bin/verify deadlines`. Neither changed judge was tried on falsified records.
 
 ## Upgrades
 

@@ -381,7 +381,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W340](W340-half-a-surrogate-pair-becomes-a-question-mark.md). Half of a surrogate pair reaches clients as a question mark
 - [W350](W350-a-forwarder-of-an-early-user-hears-no-changes.md). The forwarder of a user from format 2 hears no changes
 - [S413](S413-hints-never-end-under-load.md). Under steady load some node always has hints (*open*)
-- [S414](S414-lists-of-members-stay-incomplete.md). After a crash of all nodes and lost disks, no list of members is complete again (*open*)
+- [S414](S414-lists-of-members-stay-incomplete.md). After a crash of all nodes and a lost disk, no list of members is complete until `down` (*open*)
 - [W351](W351-a-crowd-of-joins-collapses.md). A crowd of joins is slow, since each starts its user (*open*)
 - [W352](W352-a-user-could-clear-notes-that-it-needs.md). A user could clear notes that it still needs
 - [W222](W222-memberships-of-format-2-are-not-read.md). The chat does not read its memberships of format 2
