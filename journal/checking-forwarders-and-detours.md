@@ -93,3 +93,20 @@ All that were changed or deleted from `6de6b2c3` to `a70735ab` were compared, an
 | `KotlinMessagesTest` | Yes. What was refused must now be copied, and the rest is still refused |
 | The benchmark's audit | The same for every older event, but that a room which `signed_in` omits may now get posts, from the kept position on and without a hole. `degrade` excuses signals as a cut does, even if only a disk is slow |
 | The benchmark's load | The same rates, sizes and due times, from other random draws. **But** its set-up starts no users, `crash` of a user strikes the forwarder, and runs with sockets get a touched heap from 5,000 users a node. So old and new figures differ by more than the library |
+
+## The cost of a post, and a death
+
+`6de6b2c3` and `d2dc7099` ran three times each in turn on 32 cores: `steady` at 500,000 for 15 s on 12 of them, and `node-death` for 30 s on 24. The host kept the cores waiting for 20 to 229 s a run, so compare the pairs.
+Every audit passed, and so did the 25 tests of `bin/verify deadlines` at `d2dc7099`. Part of the gain is the benchmark's own, as the last row above says.
+
+| | `6de6b2c3` | `d2dc7099` |
+| --- | --- | --- |
+| µs a post | 40.5; 55.2; 47.6 | 25.5; 35.0; 30.2 |
+| p99 in calm, ms | 4.2; 6.2; 4.4 | 4.1; 4.7; 4.3 |
+| Sign-in p99, ms | 3.9; 7.0; 5.6 | 4.0; 7.5; 5.3 |
+| Bytes a process | 1,628; 1,635; 1,634 | 1,469; 1,462; 1,453 |
+| Recovery, s | 6.2; 6.1; 5.8 | 5.0; 5.6; 5.6 |
+| Bystanders' worst second, ms | 594; 438; 369 | 444; 221; 154 |
+| Deliveries missed, with posts in memory | 0; 4; 0 | 0; 11; 5 |
+
+[W400](bugs/W400-a-direct-write-leaves-a-list-wrong.md) was mended after all these runs, and has had no review.

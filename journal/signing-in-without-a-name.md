@@ -31,7 +31,7 @@ We rejected an index in the homes' memory, which would ask every node for each l
 - A connection's first change after 5 s of rest waits for a pong.
 - A user cannot start without a home of its rooms. If all three are beyond a cut, its clients are interrupted, where a user that was running went on. On the larger side of a cut of seven nodes that is one user in 35.
 - A change also needs a home of its room's list, and a list reads the whole set from three homes.
-- What others write through `Chat.roomsOf` reaches the lists by a message afterwards, which is lost if the writer's node stops first.
+- Applications can no longer write through `Chat.roomsOf`: [W400](bugs/W400-a-direct-write-leaves-a-list-wrong.md).
 - The calm is dearer; see below. **A crowd of joins is seven times slower** on cold nodes of one core: [W351](bugs/W351-a-crowd-of-joins-collapses.md).
 
 ## Figures

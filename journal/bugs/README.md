@@ -387,6 +387,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W222](W222-memberships-of-format-2-are-not-read.md). The chat does not read its memberships of format 2
 - [W260](W260-ordinary-http-and-json-are-turned-away.md). Ordinary HTTP and JSON are turned away
 - [W261](W261-mistakes-are-ignored-or-misnamed.md). The server API and the JavaScript client ignore or misname some mistakes
+- [W400](W400-a-direct-write-leaves-a-list-wrong.md). A direct write to a user's rooms can leave a complete list wrong
 - [W411](W411-a-post-follows-the-clients-own-leave.md). A post comes after the client's own leave was done
 
 **Under the benchmark's load**

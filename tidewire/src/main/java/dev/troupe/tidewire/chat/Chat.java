@@ -19,6 +19,7 @@ import dev.troupe.process.supervision.DynamicSupervisor;
 import dev.troupe.process.supervision.DynamicSupervisorSpec;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.Presence;
+import dev.troupe.state.Shared;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
@@ -31,6 +32,7 @@ import dev.troupe.topics.Topics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -245,11 +247,12 @@ public final class Chat {
   }
 
   /**
-   * The rooms that a user is a member of, each with its position when the user joined. The user
-   * follows whatever is written here, and the lists of members do a moment later.
+   * The rooms that a user is a member of, each with its position when the user joined. Change them
+   * through {@link #enroll} or the {@link #backend}.
    */
-  public SharedMap<String, SharedSet<Position>, Set<Position>> roomsOf(String user) {
-    return OthersWrites.roomsOf(this, user);
+  public Shared<Map<String, Set<Position>>, SharedMap.Change<String, Set<Position>>> roomsOf(
+      String user) {
+    return storedRoomsOf(user);
   }
 
   /**
@@ -275,8 +278,7 @@ public final class Chat {
    */
   public Write preload(String user, String room) {
     return new JointWrite(
-        List.of(storedRoomsOf(user).at(room).add(Joins.LONG_AGO), memberLists.of(room).add(user)),
-        () -> {});
+        List.of(storedRoomsOf(user).at(room).add(Joins.LONG_AGO), memberLists.of(room).add(user)));
   }
 
   /**

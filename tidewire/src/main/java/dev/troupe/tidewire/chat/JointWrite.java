@@ -10,12 +10,10 @@ import java.util.concurrent.CompletableFuture;
 /** Writes that are made and retried together. It is acknowledged once all of them are. */
 final class JointWrite extends Write {
   private final List<Write> parts;
-  private final Runnable afterEachTry;
   private final CompletableFuture<WriteOutcome> outcome;
 
-  JointWrite(List<Write> parts, Runnable afterEachTry) {
+  JointWrite(List<Write> parts) {
     this.parts = parts;
-    this.afterEachTry = afterEachTry;
     outcome =
         parts.stream()
             .map(Write::outcome)
@@ -29,7 +27,6 @@ final class JointWrite extends Write {
               } else {
                 completeExceptionally(new WriteFailedException(result));
               }
-              afterEachTry.run();
             });
   }
 
@@ -40,12 +37,12 @@ final class JointWrite extends Write {
 
   @Override
   public Write retry() {
-    return new JointWrite(parts.stream().map(Write::retry).toList(), afterEachTry);
+    return new JointWrite(parts.stream().map(Write::retry).toList());
   }
 
   @Override
   public Write retrying(Duration patience) {
-    return new JointWrite(parts.stream().map(it -> it.retrying(patience)).toList(), afterEachTry);
+    return new JointWrite(parts.stream().map(it -> it.retrying(patience)).toList());
   }
 
   private static WriteOutcome together(WriteOutcome one, WriteOutcome other) {

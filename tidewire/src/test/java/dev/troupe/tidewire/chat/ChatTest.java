@@ -130,7 +130,7 @@ class ChatTest {
   @Test
   void aChangeThatTheUserHasNotMadeItselfTakesEffectToo() {
     Person sam = person("sam", "old");
-    chat.roomsOf("sam").remove("old").join();
+    chat.storedRoomsOf("sam").remove("old").join();
     assertThat(sam.next(Notice.class)).isEqualTo(new Left("old"));
     sam.events.clear();
     chat.preload("sam", "new").join();
@@ -280,19 +280,19 @@ class ChatTest {
     user.<Answer>ask(reply -> new UserMessage.Save(tom.session(), 2, "yard", head, reply), PATIENCE)
         .join();
 
-    assertThat(chat.roomsOf("tom").at("yard").read().join()).containsExactly(head);
+    assertThat(chat.storedRoomsOf("tom").at("yard").read().join()).containsExactly(head);
   }
 
   @Test
   void joiningAgainAndAgainStoresNoMoreAndMore() {
     Person uma = person("uma", "wing");
-    Position first = chat.roomsOf("uma").at("wing").read().join().iterator().next();
+    Position first = chat.storedRoomsOf("uma").at("wing").read().join().iterator().next();
     for (int i = 0; i < 10; i++) {
       uma.say("wing", "post " + i);
       uma.send(new Request.Join(i, "wing"));
       assertThat(uma.next(Notice.class)).isEqualTo(new Done(i));
     }
-    assertThat(chat.roomsOf("uma").at("wing").read().join()).containsExactly(first);
+    assertThat(chat.storedRoomsOf("uma").at("wing").read().join()).containsExactly(first);
   }
 
   @Test

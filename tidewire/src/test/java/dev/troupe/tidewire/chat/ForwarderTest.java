@@ -112,7 +112,7 @@ class ForwarderTest {
     node.kill(user);
     node.whenDown(user).join();
 
-    chat.roomsOf("ada").remove("hall").join();
+    chat.storedRoomsOf("ada").remove("hall").join();
 
     assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Interrupted(Reason.TIMEOUT));
     assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Left("hall"));

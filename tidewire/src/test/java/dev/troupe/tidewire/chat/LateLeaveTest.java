@@ -68,7 +68,7 @@ class LateLeaveTest {
   void noPostComesAgainIfTheUserHearsOfTheLeaveDuringTheJoin() {
     joinsMayStart = new CompletableFuture<>();
     CompletableFuture<Answer> joined = joinAgain();
-    chat.roomsOf("ada").remove(ROOM).join();
+    chat.storedRoomsOf("ada").remove(ROOM).join();
     await().during(Duration.ofMillis(500)).until(ada.notices::isEmpty);
     joinsMayStart.complete(true);
     joined.join();
@@ -81,7 +81,7 @@ class LateLeaveTest {
     joinsMayStart = new CompletableFuture<>();
     user.send(LEFT); // Its replica has the leave before the others.
     CompletableFuture<Answer> joined = joinAgain();
-    chat.roomsOf("ada").remove(ROOM).join();
+    chat.storedRoomsOf("ada").remove(ROOM).join();
     await().during(Duration.ofMillis(500)).until(ada.notices::isEmpty);
     joinsMayStart.complete(true);
     joined.join();
@@ -93,7 +93,7 @@ class LateLeaveTest {
   void noPostComesAgainIfTheJoinOvertakesTheReadThatConfirmsTheLeave() {
     readsMayEnd = new CompletableFuture<>();
     readsAnswered.drainPermits();
-    chat.roomsOf("ada").remove(ROOM).join();
+    chat.storedRoomsOf("ada").remove(ROOM).join();
     await().until(readsAnswered::tryAcquire);
     joinAgain().join();
     await().during(Duration.ofMillis(100)).until(ada.notices::isEmpty);

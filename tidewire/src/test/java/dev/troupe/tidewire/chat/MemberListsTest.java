@@ -44,20 +44,18 @@ class MemberListsTest {
   }
 
   @Test
-  void theListsFollowWhatOthersWriteToAUsersRooms() {
+  void theListsHaveADeploymentsChangesOnceTheyAreDone() {
     var chat = new Chat(node, RestartLimit.DEFAULT);
     chat.whenMembersAreListed().join();
     chat.preload("ada", "hall").join();
     chat.preload("bob", "hall").join();
     assertThat(membersOf(chat, "hall")).containsExactlyInAnyOrder("ada", "bob");
 
-    chat.roomsOf("ada").remove("hall").join();
-    chat.roomsOf("bob").clear().join();
-    chat.roomsOf("cy").at("hall").add(Joins.LONG_AGO).join();
+    chat.backend().removeMember("ada", "hall", PATIENCE).join();
+    chat.backend().removeMember("bob", "hall", PATIENCE).join();
+    chat.enroll("cy", "hall").join();
 
-    await()
-        .atMost(PATIENCE)
-        .untilAsserted(() -> assertThat(membersOf(chat, "hall")).containsExactly("cy"));
+    assertThat(membersOf(chat, "hall")).containsExactly("cy");
   }
 
   private static List<String> membersOf(Chat chat, String room) {

@@ -91,7 +91,7 @@ class RemaindersTest {
   @Test
   void aUserWhoWasRemovedGetsNothingMore() {
     host.say(ROOM, "secret");
-    chat.roomsOf("ada").remove(ROOM).join();
+    chat.storedRoomsOf("ada").remove(ROOM).join();
     desk.next(Notice.Left.class);
 
     phone.signIn(chat);

@@ -5,6 +5,7 @@ import static dev.troupe.tidewire.gateway.Talker.type;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.chat.StoredRooms;
 import dev.troupe.topics.Position;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -107,7 +108,11 @@ class LeftRoomsTest {
 
   /** Her user then sees what it would on homes that have missed the leave. */
   private void bringTheOldJoinBack() {
-    servers.server(0).chat().roomsOf("ada").at("hall").add(joinedAt).retrying(PATIENCE).join();
+    StoredRooms.of(servers.server(0).chat(), "ada")
+        .at("hall")
+        .add(joinedAt)
+        .retrying(PATIENCE)
+        .join();
   }
 
   private List<String> postsUpToANewOne(Talker talker) {
