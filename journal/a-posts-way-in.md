@@ -2,7 +2,7 @@
 
 A post cost 38 µs of CPU, and twice Pekko's capacity needs about 15. This page is about its way from `say` to the room's log and back, and about the compiler. [Delivery](delivery-in-one-pass.md) has its own.
 
-**All figures here are from a machine whose other cores were busy**, where the same code differed by 15% or more between runs. A comparison on a quiet machine was to give each group of changes its gain alone, but its host starved it, and no run ended. So the gains below are shares of profiles.
+**All figures but those of capacity are from a machine whose other cores were busy**, where the same code differed by 15% or more between runs. A comparison on a quiet machine was to give each group of changes its gain alone, but its host starved it, and no run ended. So the gains below are shares of profiles.
 
 ## A trap in the profile
 A profiler that samples on the kernel's tick of 4 ms is locked in phase with the posters' tick of 0.5 ms. It gave `say` 25%, the posters 20% and the network 3%.
@@ -60,3 +60,22 @@ The usual inlining set back 666,000 where ours set back 219,000, in one run each
 
 **Review.** A separate model review read the tickets, the frame's buffer, the owner's decision, text, the index, the submitter and the ledger's writer. It found no wrong answer and no weaker test, and noted that a repeat or a refusal now encodes its message first.
 100 fresh seeds each of `topics` and `durable-topics` passed, and so did the audit of two runs at 100,000 durable posts a second. It did not read the batches of posters.
+
+## Capacity
+These are **single runs of 10 to 12 s** at `a045f8803` on a quiet 32-core EPYC, two clusters of 3 nodes of 4 cores side by side. `benchmarks/peers/capacity` was cut off after three rates, and nothing was held for 5 minutes.
+Each cell has millions of messages a node a second, and the p99 in ms. **Twice Pekko is missed on `steady`, and not shown on `scattered`.**
+
+| | Troupe | Pekko with relays |
+| --- | --- | --- |
+| `steady` holds | 0.6: 4.9. 0.8: 5.0, on 2.1 cores | 0.6: 1.4. 0.8: 2.0, on 3.5 cores |
+| `steady` fails | 1.2: 6.0 on 2.6 cores, but 55,622 posts failed in the warm-up | 1.2: 54 |
+| `scattered` holds | 2.0: 5.4. 2.8: 9.0 | 0.8: 1.2. 1.2: 2.0 |
+| `scattered` fails | 3.6: 502 | 2.0: 77 |
+
+| | `54a85b3e` | now, at twice the rate |
+| --- | --- | --- |
+| `many-rooms` | 1.0: 5.6, holds | 4.3 to 5.6 in its last four seconds, on 2.2 cores. Our time limit ended it before its audit |
+| `no-locality` | 0.5: 9.9, holds | 21, with nothing refused: missed |
+| `large-posts` | 0.3: collapses | collapses too, and fails its audit, with 1.5 cores unused. Nothing was lost unsignalled |
+
+`heavy-churn`, `one-busy-room` and the default rate were not run.
