@@ -109,4 +109,4 @@ Every audit passed, and so did the 25 tests of `bin/verify deadlines` at `d2dc70
 | Bystanders' worst second, ms | 594; 438; 369 | 444; 221; 154 |
 | Deliveries missed, with posts in memory | 0; 4; 0 | 0; 11; 5 |
 
-[W400](bugs/W400-a-direct-write-leaves-a-list-wrong.md) was mended after all these runs, and has had no review.
+[W400](bugs/W400-a-direct-write-leaves-a-list-wrong.md) and [S401](bugs/S401-an-unsynced-write-outlives-an-earlier-one.md) were mended after all these runs. A further model review read the fixes of W400, W411, W352 and N410, and found no bug in them. S401's fix is the one that it proposed.

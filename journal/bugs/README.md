@@ -380,6 +380,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W281](W281-a-change-starves-while-its-user-keeps-moving.md). A join or leave starves while its user keeps moving
 - [W340](W340-half-a-surrogate-pair-becomes-a-question-mark.md). Half of a surrogate pair reaches clients as a question mark
 - [W350](W350-a-forwarder-of-an-early-user-hears-no-changes.md). The forwarder of a user from format 2 hears no changes
+- [S401](S401-an-unsynced-write-outlives-an-earlier-one.md). After a power cut, a seat's unsynced write can outlive an earlier one
 - [S413](S413-hints-never-end-under-load.md). Under steady load some node always has hints (*open*)
 - [S414](S414-lists-of-members-stay-incomplete.md). After a crash of all nodes and a lost disk, no list of members is complete until `down` (*open*)
 - [W351](W351-a-crowd-of-joins-collapses.md). A crowd of joins is slow, since each starts its user (*open*)

@@ -9,4 +9,6 @@
 **What lost.** Acknowledging the write only after the index would have left the same hole for a write of unknown outcome. Turning each write into a request to the user would have kept the type, but not a map's order of writes or its meaning of `add`.
 
 **Test.** `MemberListsTest#theListsHaveADeploymentsChangesOnceTheyAreDone`, which no longer lets a list lag. The write that caused the bug does not compile.
-`RemovedMemberTest` now removes through the backend. Other tests still write the stored map, which only the package can reach.
+Other tests still write the stored map, which only the package can reach.
+
+**A separate model review** found that having `RemovedMemberTest` remove through the backend, which passed 13 of 13 runs, made it weaker. That was undone. It also noted that `Chat.preload` makes its two writes without the user, so one that is not acknowledged must be repeated.

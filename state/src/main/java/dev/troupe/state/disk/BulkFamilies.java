@@ -3,6 +3,8 @@ package dev.troupe.state.disk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
@@ -38,6 +40,19 @@ final class BulkFamilies {
   /** {@code shortLived} is the first byte of their keys. */
   BulkFamilies(byte shortLived) {
     this.shortLived = shortLived;
+  }
+
+  /**
+   * With these, recovery stops where a write-ahead log has lost its end, so no unsynced write
+   * outlives an earlier one. The Java binding has no setter for that.
+   */
+  static Options newOptions() {
+    var named = new Properties();
+    named.setProperty("track_and_verify_wals", "true");
+    try (var whole = Objects.requireNonNull(DBOptions.getDBOptionsFromProps(named));
+        var family = new ColumnFamilyOptions()) {
+      return new Options(whole, family);
+    }
   }
 
   /** Closing the database closes the families. */

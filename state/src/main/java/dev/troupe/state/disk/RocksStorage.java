@@ -253,7 +253,7 @@ public final class RocksStorage implements Storage, Table {
     // The database takes its own references to all three.
     try (var cache = new LRUCache(128 * MIB);
         var filter = new BloomFilter(10);
-        var options = new Options()) {
+        var options = bulk == null ? new Options() : BulkFamilies.newOptions()) {
       options
           .setCreateIfMissing(isNew)
           .setTableFormatConfig(

@@ -274,7 +274,8 @@ public final class Chat {
 
   /**
    * Stores a membership without its user, to fill a cluster that has no clients yet. It checks
-   * nothing.
+   * nothing. Repeat it until it is acknowledged, or the room's list may differ from the user's
+   * rooms.
    */
   public Write preload(String user, String room) {
     return new JointWrite(
