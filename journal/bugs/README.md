@@ -1,7 +1,7 @@
 # Bugs
 
 One page for each bug that was proven at `fd9fed19`, or found while those were fixed: how it showed, its cause, its fix, its test and what the fix cost.
-Those marked *open* are wholly or partly among the [known issues](../../README.md#known-issues).
+Those marked *open* are wholly or partly among the [known issues](../../docs/known-issues.md).
 
 **Processes and supervisors**
 - [R1](R1-busy-processes-starve-mail-from-outside.md). Processes that always have work starve the network, the timers and kills
@@ -106,7 +106,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S220](S220-a-crash-forgets-a-stale-store.md). A crash just after a store is set aside forgets that, and so the salvage
 - [S221](S221-lost-logs-go-unnoticed.md). The loss of three seats' logs goes unnoticed
 - [S223](S223-a-returning-seat-deletes-the-only-copy.md). A seat that was given up and comes back deletes the only copy of a save
-- [S225](S225-a-second-cut-outlasts-a-write.md). A second cut makes a write end `Unknown`, although three nodes stay in reach (*open*)
+- [S225](S225-a-second-cut-outlasts-a-write.md). A second cut makes a write end `Unknown`, although three nodes stay in reach
 - [S240](S240-a-sweep-writes-over-the-only-copy.md). After a loss, a sweep writes over the only copy of a save
 - [S241](S241-one-wrong-clock-hides-records.md). One seat with a wrong clock makes a reader skip records
 - [S242](S242-a-deposed-holder-goes-on-after-a-sweep.md). A deposed holder of an empty log goes on after a sweep

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class DocumentsTest {
   private static final Pattern JAVA_BLOCK = Pattern.compile("(?ms)^```java\n(.*?)^```");
   private static final Pattern LINK = Pattern.compile("]\\((?!https?:|#)([^)#\\s]+)[^)]*\\)");
+  private static final Pattern KNOWN_BUG = Pattern.compile("@KnownBug\\([^\"]*\"(\\w+)\"");
   private static final Pattern TEST_NAME = Pattern.compile("`(\\w+Test(#\\w+)?)`");
 
   /**
@@ -63,6 +64,18 @@ class DocumentsTest {
 
     assertThat(named).isNotEmpty();
     assertThat(named).filteredOn(name -> tests.stream().noneMatch(it -> has(it, name))).isEmpty();
+  }
+
+  @Test
+  void everyMarkedBugIsAKnownIssue() {
+    String issues = Repository.read(Repository.ROOT.resolve("docs/known-issues.md"));
+
+    assertThat(Repository.files("Test.java"))
+        .filteredOn(test -> !test.startsWith(Repository.ROOT.resolve("knownbugs")))
+        .flatMap(test -> find(KNOWN_BUG, test))
+        .filteredOn(id -> !issues.contains("[" + id + "]"))
+        .as("marked bugs that docs/known-issues.md lacks")
+        .isEmpty();
   }
 
   /** The name is that of a class, and may go on with {@code #method}. */
