@@ -125,12 +125,12 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Checking forwarders, rests and detours](checking-forwarders-and-detours.md): every run, the upgrades, and whether the changed tests are as strict.
 - [Checking the promises from outside](checking-from-outside.md): a judge that must be sure, and what it found.
 - [Checking the fixes from outside](checking-the-fixes-from-outside.md): every run, and what still fails on saturated cores.
-- [Trying to break the system](trying-to-break-the-system.md): what testers found, also in the fixes.
-- [Trying to break it again](trying-to-break-it-again.md): the next testers' finds, and every run of the checkers.
-- [The last check](the-last-check.md): the third testers' finds, and every run after the last fix.
-- [The fourth testers](the-fourth-testers.md): their finds, and what their fixes broke.
-- [The fifth testers](the-fifth-testers.md): their finds, their fixes, and the runs on that code.
-- [The sixth testers](the-sixth-testers.md): the last fixes, one that was undone, and the runs on the last code.
+- [Trying to break the system](trying-to-break-the-system.md): what model reviews found, also in the fixes.
+- [Trying to break it again](trying-to-break-it-again.md): the next bug hunt's finds, and every run of the checkers.
+- [The last check](the-last-check.md): the third bug hunt's finds, and every run after the last fix.
+- [The fourth bug hunt](the-fourth-bug-hunt.md): its finds, and what their fixes broke.
+- [The fifth bug hunt](the-fifth-bug-hunt.md): its finds, their fixes, and the runs on that code.
+- [The sixth bug hunt](the-sixth-bug-hunt.md): the last fixes, one that was undone, and the runs on the last code.
 - [The locks and the bounds](locks-and-bounds.md): what the threads that keep a node alive may wait for, and how much each queue may hold.
 - [Drawing what the bugs needed](drawing-what-the-bugs-needed.md): large messages, slow disks, and the planted bugs that were missed.
 - [Checking the runtime against OTP](checking-the-runtime-against-otp.md): the tests found nothing, and reading did.

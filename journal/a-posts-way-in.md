@@ -16,7 +16,7 @@ The true profile is flat. Each cache line that a post meets for the first time c
 | A session has a `Submitter` only once it must be paced, and asks its reader once. A room's name is one string in the chat, the route and the topic | 3.1% | Also three objects and two arrays less for each session that has posted |
 | The owner decides in one effect and not two, and encodes into its thread's buffer | about 2% | A refused or repeated request is now encoded too |
 | Text is checked eight bytes at once, and a long one is copied once | 0.9% | |
-| Open tickets lie in a ring, and an acceptance is 25 bytes written by hand | about 2% | |
+| Open tickets lie in a ring, and an acceptance is 25 bytes written without the codec | about 2% | |
 | **The benchmark:** posters are drawn 32 at a time, in stages | 2.2%, then 1.3% | |
 | **The benchmark:** open posts are hashed by their time, and the ledger keeps its buffers | 1.7% | Its audit is unchanged |
 

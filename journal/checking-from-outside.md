@@ -125,7 +125,7 @@ write was acknowledged, and no disk lost. A story in the simulator showed it; th
 A `set` now names its node's older rows. That holds for what the node wrote since it started, and the Javadoc now says so.
 
 **Users never moved under faults.** They follow their sessions after 15 s of calm, and storms come after 5. Here they wait 2 s, and 18 more
-clients keep changing nodes. My reading of the move missed that a late `Hold` could repeat posts, which its author found.
+clients keep changing nodes. My reading of the move missed that a late `Hold` could repeat posts, which was found while writing it.
 
 **A planted bug was missed** at first: of five nodes no cut leaves three on both sides, so nothing was certainly concurrent. It now runs on six.
 

@@ -49,7 +49,7 @@ and seed 10 a hole in the first fix of [W8](bugs/W8-a-cut-off-node-never-answers
 that it cannot sign in, and the other allows a close only from a node that is down. A copy that allows that close in a cut passes the record. No later run needed it.
 
 ## Tests and checks that became looser
-Someone who did not make these changes read each. The bugs' pages name the other changed tests, which were judged to be as strict.
+A separate model review read each. The bugs' pages name the other changed tests, which were judged to be as strict.
 - Two planted bugs were missed by 20 seeds once new messages had shifted the seeds, and now get more: `topic-frame-begins-epoch` 120, and `topic-unchecked-predecessor` 60. The first was as rare before, and has since gone back to 20.
 - `EvolutionTest` demands unchanged bytes after a new field only of elements and keys, and `UnknownPartsTest` compares after defaults are filled in. Both follow the format of [C8](bugs/C8-a-changed-type-gives-a-wrong-value.md).
 - `ReturningTest` pauses for 1 ms between the bursts that set it up. Without that, 20 of 200 seeds were rightly refused, also before the fixes.

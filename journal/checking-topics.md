@@ -40,7 +40,7 @@ Four more failed (at c1f3cc9). Two were the system's fault.
 - **A drain that never ended** (4015068). A topic moves only when every seat has granted its name. One seat had left the group, the name was won, and the seat came back within 3 s. Only new seats were asked for their
   grants, so this one never was. Any name won in such a moment also had one grant too few to outlast two crashes (`LockStoriesTest`).
 - **Two deaths in a row** (4002099). The owner's node was paused, and 2.4 s later the forwarder's node died, just before it would have said so. The reader was suspended 3 s after that. We first called the check wrong, and gave
-  each link of the chain its own 5 s. A reviewer refused that, since it narrowed the promise. The reader now uses `Cluster.onOverdue`, as the chat does (`TwoFaultsInARowTest`), and the check is as it was.
+  each link of the chain its own 5 s. A model review refused that, since it narrowed the promise. The reader now uses `Cluster.onOverdue`, as the chat does (`TwoFaultsInARowTest`), and the check is as it was.
   It also demands the suspension within 5 s of the forwarder's own loss, which it had not.
 - **A feed that nobody watched** (4017006). The simulated reader went live on messages from a forwarder that it had given up, and that one then died unmonitored. The reader now monitors every forwarder that it listens to,
   and `docs/topics.md` tells applications so.

@@ -11,7 +11,7 @@ a quadratic cost would look like a dead node. Both exist to save memory, so `Has
 | The same for `Index` | Not built. It would give up the hash that a string caches, and the store has no random source |
 | Search 64 slots, and keep what finds no room in a `HashMap` | **`Index`**. No secret and nothing more for each entry. With 20,000 equal hashes, a put, a get and a remove take under 500 comparisons together |
 
-The other hand-made tables hold pids, dots and registered classes, which no client chooses. `HashMap` bears collisions only if its keys are
+The other custom tables hold pids, dots and registered classes, which no client chooses. `HashMap` bears collisions only if its keys are
 `Comparable`, which a record is not by itself.
 
 `Set.copyOf` and `Map.copyOf` probe linearly too. Decoded messages, and the values of shared sets and maps, now use a set and a map of our own, on a secret

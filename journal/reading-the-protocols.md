@@ -1,7 +1,6 @@
 # Reading the protocols for bugs
 
-State, names and remote processes had passed thousands of simulated seeds and the fault check on real nodes. Somebody who had written
-none of them then read them through, asking of each promise what it rests on. Each bug below has a test that fails without its remedy.
+State, names and remote processes had passed thousands of simulated seeds and the fault check on real nodes. A separate model review then read them through, asking of each promise what it rests on. Each bug below has a test that fails without its remedy.
 
 | Found | Why random faults had not | Remedy |
 | --- | --- | --- |

@@ -25,7 +25,7 @@ A message that comes back no longer excuses the holder's watches, and these must
 
 We first demanded that order of every holder. Seed 2000087 showed why not: a new holder had had the name for 29 ms, and the sender's node still had the old one cached.
 That message was lost on its way to the old holder, and the sender's monitor of the name fired. Seed 2008151 (at 93de915) was the same under the older rule of 15 s. So the check now
-asks the sender's node which holder it has cached, and holds that one's watches to the send. A reviewer found that this would excuse a cache that stayed stale for good, so it is believed for only 5 s.
+asks the sender's node which holder it has cached, and holds that one's watches to the send. A model review found that this would excuse a cache that stayed stale for good, so it is believed for only 5 s.
 
 Random seeds seldom reach the case. With the signal taken out again, 510 seeds of `node` passed. So did 40 that left one node at a time with a single link: the holder must also watch the sender, and for as long
 as the message waits. In the scenario `stranded` holders therefore watch all who write to them. It catches the planted bug `unfound-holder` in 2 of 40 seeds with nine nodes.

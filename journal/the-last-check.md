@@ -1,24 +1,24 @@
 # The last check
 
-[A fourth group of testers](the-fourth-testers.md) has since followed, with more fixes and runs.
+[A fourth bug hunt](the-fourth-bug-hunt.md) has since followed, with more fixes and runs.
 
-A third group of testers took the core, the chat and the operator's tools at `823ce348`, by [the same rules](trying-to-break-the-system.md). Meanwhile [the last group's leads](trying-to-break-it-again.md#leads-that-nobody-has-followed) were followed.
-Someone who had not written it then attacked each fix on real nodes, except that T37 and W35 were only read, D41 changed only the guide, and R17 came too late. Each bug has [a page](bugs/README.md).
+A third bug hunt took the core, the chat and the operator's tools at `823ce348`, by [the same rules](trying-to-break-the-system.md). Meanwhile [the last group's leads](trying-to-break-it-again.md#leads-that-nobody-has-followed) were followed.
+A separate model review then attacked each fix on real nodes, except that T37 and W35 were only read, D41 changed only the guide, and R17 came too late. Each bug has [a page](bugs/README.md).
 
 | Who | Finds | The worst |
 | --- | --- | --- |
 | The core | N56, T38 | Two overlapping drains lost the log of an idle topic (T38) |
 | The chat | W36, W37, W38, D46 | A list that said it was complete lacked members for good (W37) |
 | The operator's tools | D43, D44, D45 | `status` was well while a home lagged, so the guide's way of replacing folders lost acknowledged writes (D44) |
-| Five testers of the fixes | W39, W41, and a cost of N52's fix | The fix of W33 let a few users take all of a node's sockets (W39) |
+| Five model reviews of the fixes | W39, W41, and a cost of N52's fix | The fix of W33 let a few users take all of a node's sockets (W39) |
 | The benchmark | L14 | A workload that passed at `fd9fed19` fails |
 | CI | R17 | A sender stayed held back although its receivers were stuck |
 | The simulator | N57 | A call that a leaving holder turned away can wait for over 15 s |
 
-**Every group of testers has found new bugs, this one too.** So expect more.
+**Every bug hunt has found new bugs, this one too.** So expect more.
 
-## The testers' runs of the checkers
-No rule was excused. Other work ran on the machine's other cores. The testers' own checkers are left out; what they found is in the table above.
+## The reviews' runs of the checkers
+No rule was excused. Other work ran on the machine's other cores. The reviews' own checkers are left out; what they found is in the table above.
 
 | Commit | Check | Seeds | Verdict |
 | --- | --- | --- | --- |
@@ -35,7 +35,7 @@ No rule was excused. Other work ran on the machine's other cores. The testers' o
 Each failure of `close` was a 1013 for a sign-in during a fault, which [the protocol](../docs/protocol.md) allows and that rule does not know.
 
 ## After the last fix
-After `94b311c9` the main code changed only by the few lines of [R17](bugs/R17-a-sender-stays-held-back-for-stuck-receivers.md), which CI found later. Someone who had written none of it ran these checks on the code of that commit, with no rule excused or changed. None showed lost data or a wrong answer.
+After `94b311c9` the main code changed only by the few lines of [R17](bugs/R17-a-sender-stays-held-back-for-stuck-receivers.md), which CI found later. A separate model review ran these checks on the code of that commit, with no rule excused or changed. None showed lost data or a wrong answer.
 
 | Check | Seeds | Cores busy | Verdict |
 | --- | --- | --- | --- |
@@ -61,20 +61,20 @@ The other two runs failed `Progress` before any fault, as the cluster never beca
 
 ## A fault test that was wrong
 `RaceDrillTest` failed once in a full run of CI, with "two holders". The second had no token, had never acted, and was on the paused node. Its racer reads the clock after `register` has returned, so a pause in between gives a time after the name was lost.
-The resume's time was not logged, so that order is inferred. The drill now leaves out just that case: asked before the pause, timed after it, never acted, no token, and ended by `NAME_LOST`. Someone else judged it as strict, since a stale holder that acts is still caught.
+The resume's time was not logged, so that order is inferred. The drill now leaves out just that case: asked before the pause, timed after it, never acted, no token, and ended by `NAME_LOST`. A separate model review judged it as strict, since a stale holder that acts is still caught.
 
 ## A test that failed on shared cores
 `BusyNodeTest` failed once, when a call took over its second, in a run of CI whose cores were shared with the simulator. It was not changed. As a control it ran alone on eight idle cores, and passed five runs of five. It has [failed on shared cores before](busy-handlers.md).
 
 ## All changed tests, read again
-Someone who had written none of them read all 192 tests, checks and planted bugs that had been changed up to `823ce348`. No assertion was dropped, and no test was deleted without a successor. Sixteen files were weaker and three doubtful, and the journal had not plainly said so of these:
+A separate model review read all 192 tests, checks and planted bugs that had been changed up to `823ce348`. No assertion was dropped, and no test was deleted without a successor. Sixteen files were weaker and three doubtful, and the journal had not plainly said so of these:
 - `late-add` had got 60 seeds, and `hasty-move` planted a second bug. Both are as before again, as is `topic-frame-begins-epoch`, and all three are caught.
 - `offers-pile-up` also turns off the pacing of N4's fix, which probably hides the first half of that patch.
 - `bin/verify faults` now counts 1.4 cores for a node, since its load is heavier. So on some machines it halves a load that it ran whole before. `--mild`, which CI uses, is unchanged.
 - That check takes a slow disk for a fault near by, for the whole cluster. Only the faults that were added with slow disks are affected.
 - `SlowReplaysTest#norAQuickReader` allows 3 s where it had 2, as its link's random delays alone can take over 2 s ([T23](bugs/T23-stuck-readers-slow-the-replays-of-others.md)). It also counts the pages, and a second story allows 200 ms on a link without delays.
 
-Testers read the tests that were changed after that, and judged each as strict.
+Model reviews read the tests that were changed after that, and judged each as strict.
 
 ## Leads that nobody has followed
 - Just after a restart of all nodes, in a cut of two from three, `stop()` failed on the larger side for about a quarter of the ids, and said so. That was so before N56's fix too. It has since been traced, and needs no restart: a stop must be on most of its three homes, and 3 ids in 10 have two of those beyond such a cut ([a limit](../docs/names.md#limits)).

@@ -1,17 +1,17 @@
 # Trying to break it again
 
-New testers took the core, the chat and the operator's tools at `8194a745`, by [the same rules](trying-to-break-the-system.md). Others then attacked each group of fixes, and the fixes of those. Each bug has [a page](bugs/README.md) that says who found it.
+New model reviews took the core, the chat and the operator's tools at `8194a745`, by [the same rules](trying-to-break-the-system.md). Others then attacked each group of fixes, and the fixes of those. Each bug has [a page](bugs/README.md) that says who found it.
 
 | Who | Finds | The worst |
 | --- | --- | --- |
 | The core | 6 | With no fault, a move dropped what a process had sent to a slow receiver (N41) |
 | The chat | 8 | With one link cut, a client's healthy rooms stayed silent until the heal (W28) |
 | The operator's tools | 5 | A drain never ended beside a sender (D35). No confirmed write was lost |
-| Four testers of the fixes | 12 | A burst of normal ends was reported as `NO_CONNECTION` (N48) |
-| Five testers of the fixes of those | 12 | A list that said it was complete counted two subscribers as one (T35) |
+| Four model reviews of the fixes | 12 | A burst of normal ends was reported as `NO_CONNECTION` (N48) |
+| Five model reviews of the fixes of those | 12 | A list that said it was complete counted two subscribers as one (T35) |
 
-**Most of the later finds were caused by fixes.** The cure of W10 was worse than its bug and was undone, and so was one of S10. The last testers still found something, so the list is not complete.
-A tester of N51 and D37 found N54. The last changes of T35 and W31 were only read, and the latter's load measured. D31 and W26 were attacked only by reading.
+**Most of the later finds were caused by fixes.** The cure of W10 was worse than its bug and was undone, and so was one of S10. The last bug hunt still found something, so the list is not complete.
+A model review of N51 and D37 found N54. The last changes of T35 and W31 were only read, and the latter's load measured. D31 and W26 were attacked only by reading.
 
 ## Every run of the checkers
 The fixes went in as one commit, `823ce348`. The commits that these pages name between `8194a745` and that one were steps towards it, and are not in the history.
@@ -44,16 +44,16 @@ It has since been mended: a slowdown thins out only their posts and changes of n
 Two runs of seed 7531 at a sixteenth of the load failed on the way there. In one, a client had never come to ask for one of its joins. In the other, nobody asked for three names in the last 7.5 s, so the contests for names are now slowed by four at most.
 
 ## Tests that were changed
-Someone who had not changed them read each.
+A separate model review read each.
 - `TopicsTest#aSubscriberIsListedOnceWhileItMoves` demanded a complete list before the new run had subscribed, which was T31. It demands the same names in every list, and a complete one within 2 s.
 - `UpgradedEntitiesTest#fieldsThatOnlyStandInsHaveAreKeptToo` demanded an earlier run's value of a field that the last run had written. It now demands the last run's, and a single value.
-- Two stories of `SlowReplaysTest` lost their limit of 2 s, and a tester showed that a slower build then passed. They have limits on time again.
+- Two stories of `SlowReplaysTest` lost their limit of 2 s, and a model review showed that a slower build then passed. They have limits on time again.
 - `MovingALongLogTest` pins its topic first, and five stories of `UnfoundHolderTest` refuse the early fetch. They are as strict.
 
 ## A test that failed now and then
 `UncountedMailTest#exitsOfProcessesThatHadLinkedToTheReceiver` ran out of heap in a full run of CI. Alone on 16 cores it did so once in 18 runs, and once in 8 at `8194a745`. That heap held 134,680 visitors that were still running, and only 9 MB of letters.
 The test means to have 5,000 visitors at most, but each gave its permit back before it linked, so any number could wait for the receiver's lock. Each now gives it back after it has linked. The number of exits and the heap are unchanged.
-Someone else saw it still fail without the fix of R7, in five runs of five. It then passed 25 runs on 16 cores, but visitors that are dying still have no strict bound.
+A separate model review saw it still fail without the fix of R7, in five runs of five. It then passed 25 runs on 16 cores, but visitors that are dying still have no strict bound.
 Nothing in Troupe holds back a thread that spawns faster than its processes can finish.
 
 ## Tests that failed on four cores

@@ -1,6 +1,6 @@
 # Trying to break the system
 
-After [the first fixes](checking-the-fixes-from-outside.md), testers who had written none of the code tried to make real nodes lose confirmed data or answer wrongly. Three took the core, the chat and the operator's tools
+After [the first fixes](checking-the-fixes-from-outside.md), separate model reviews tried to make real nodes lose confirmed data or answer wrongly. Three took the core, the chat and the operator's tools
 at `83554cf6`. Then new ones read each group of fixes and tried to break it. A find had to repeat on unchanged nodes, and to pass without its trigger. Each has [a page](bugs/README.md) that says who found it.
 
 | Who | Finds | The worst |
@@ -8,10 +8,10 @@ at `83554cf6`. Then new ones read each group of fixes and tried to break it. A f
 | The core | 10 | Two versions' `set`s of one entry removed each other (S23) |
 | The chat | 6 | 500 slow clients that came back ran their node out of memory (W14) |
 | The operator's tools | 7 | After `confirm`, an agreed read lacked an acknowledged write (C12) |
-| Five testers of the fixes | 28 | A fix let 20,000 short jobs kill their node (N35) |
-| Four testers of the fixes of those | 9 | A fix removed entries that nobody had removed (S40) |
+| Five model reviews of the fixes | 28 | A fix let 20,000 short jobs kill their node (N35) |
+| Four model reviews of the fixes of those | 9 | A fix removed entries that nobody had removed (S40) |
 
-**The fixes brought in many of these.** Two cures were worse than their bugs and were undone: those of S25 and N37. The last testers still found something each, so we do not think that the list is complete.
+**The fixes brought in many of these.** Two cures were worse than their bugs and were undone: those of S25 and N37. The last bug hunt still found something each, so we do not think that the list is complete.
 Nobody has attacked the last small fixes on real nodes, beyond running the scripts that had shown their bugs: D27, D28, T28, T29, and the two undoings.
 
 ## Every run of the checkers
@@ -42,15 +42,15 @@ No rule was excused. Other work ran on the machine's other cores. `NodeEvent.Dow
 It was widened for seed 7522, where the record does not show that the user was beyond the cut.
 
 **The failure of seed 7511 was a mistake of `bin/verify faults`.** Its new hung disk demanded that another node restart and become ready meanwhile. The rest of that storm had restarted four of five voters, and then the cluster rightly waits for every voter.
-That demand now has a storm of its own, `RESTART_BESIDE_HUNG_DISK`, as the tester proposed. A hung disk and a restart still mix with all other faults, and the cluster must recover after them.
+That demand now has a storm of its own, `RESTART_BESIDE_HUNG_DISK`, as the model review proposed. A hung disk and a restart still mix with all other faults, and the cluster must recover after them.
 
 `bin/verify faults` caught planted copies of C1, S3, S2 and N2, in one run each. **It missed L1.** In five minutes of `bin/verify flood`, memory levelled off at 27 MiB and no probe failed.
 
 ## Tests that became weaker or narrower
-Someone who had not changed them read these. They judged the other changed tests that they read to be as strict.
+A separate model review read these. They judged the other changed tests that they read to be as strict.
 - `ComingBackTest`'s bound on fences is now expected to fail, since the fix of S9 gives it up for a right answer.
 - `ChangedKeysTest#aRemoveThatHasTakenEffectIsNeverRefused` got another cut, and then passed without the fix of S21. A second test has the old cut again. It accepts any outcome but a refusal, since the remove is now acknowledged by then. It was not run against the old code.
-- `ChangedTypesTest#zeroDoesNotBecomeAnEmptyTextInAKey` no longer decodes. A tester confirmed that behaviour on real nodes.
+- `ChangedTypesTest#zeroDoesNotBecomeAnEmptyTextInAKey` no longer decodes. A model review confirmed that behaviour on real nodes.
 - `AudienceTest` follows the new rule for blocked clients, and `BacklogOfAUserTest` has the case that it no longer covers.
 - A test of D14 that was expected to fail waits 40 s like its sibling, and not 10 s. Real nodes took under 3 s.
 

@@ -29,7 +29,7 @@ call's own pid. It would have timed out instead of failing. Found by rereading, 
 ## Links
 OTP's unlink ids were taken as they are; a seeded test of 1,500 interleavings fails if the id is ignored. One race is ours alone: a
 process changes its own set of links and only then tells the session, and a frame can arrive between. So the session sets the process's end
-again under its lock. The stress test with real threads never hit that window, even with the fix removed, so a test now plays it by hand.
+again under its lock. The stress test with real threads never hit that window, even with the fix removed, so a test now plays it step by step.
 
 Every call watches its target. Unwatching at once would add two frames and a packet to each call, so an unused watch stays for up to a second.
 

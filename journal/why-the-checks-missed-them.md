@@ -19,11 +19,11 @@ deadline was not checked at all.
 **The authors wrote the checks.** They shared the code's idea of what a promise covers. That reason did not go away:
 - The first check of the new write deadline could not fail. Only its planted bug showed that.
 - The test that replays fuzzed inputs could not fail either, because tests switch logging off.
-- Three checks were loosened while bugs were being mended, each with a plausible reason. A reviewer had all three made strict again, and the system was mended instead.
+- Three checks were loosened while bugs were being mended, each with a plausible reason. A model review had all three made strict again, and the system was mended instead.
 - A second outside check of the mended code found four more violations within half an hour. Two needed no fault.
 
 ## What we do now
-Each bug is put back as a patch in `verify/planted`, and `bin/plant` shows that the random checks catch it. A change to a fault test is read by somebody who did not make it. An excuse must name
+Each bug is put back as a patch in `verify/planted`, and `bin/plant` shows that the random checks catch it. A change to a fault test is read by a separate model review. An excuse must name
 the fault, the nodes and the time that it covers.
 
 ## What is still thin

@@ -1,6 +1,6 @@
 # C12. After `confirm` of a replacement from a snapshot, an agreed read lacks an acknowledged write and says `byAllHomes`
 
-**Found by** a tester of the operator's tools, on real nodes.
+**Found by** a model review of the operator's tools, on real nodes.
 
 **How it showed.** Three of seven nodes were cut off, acknowledged five adds, and were switched off. They were replaced from older snapshots. After `confirm`, `status` no longer listed the old starts,
 and all five keys read without their add, with `byAllHomes` true. An operator who went by the list would have destroyed the only copies.

@@ -1,6 +1,6 @@
 # C13. After crossed foundings, a first start binds the nodes to two clusters, and none gets ready
 
-**Found by** a tester, once, on five real nodes whose three cores were shared with some fifteen other JVMs.
+**Found by** a model review, once, on five real nodes whose three cores were shared with some fifteen other JVMs.
 
 **How it showed.** At the first start after `init`, one node held one founding and the other four another. Seconds later each side logged that the other's data folders were "from different clusters".
 No node was ready after 100 s. No data is at stake, since the cluster had never served.

@@ -22,4 +22,4 @@ The value of a row is no place for the kinds either, since a removal observes ro
 **Cost.** Format and protocol: five bytes for each field at its default, which count towards the limits on size, and which earlier builds cannot read. A boxed field that the writer lacks reads as zero or false, where it was null, and so does a null that an earlier build has stored. Use an `Optional` to tell. A row under an element or key with defaults takes 8 more bytes for each such field, and one for their length; rows that earlier builds wrote lack them, and are not checked.
 Such a key is encoded twice and parsed once for each use. Speed was not measured.
 
-**Review.** The first fix cured only boxes and characters, and the promise in messages.md had been weakened for the rest. The reviewer added `DEFAULT` and the brief form, and put the promise back for all but elements and keys. Those came later.
+**Review.** The first fix cured only boxes and characters, and the promise in messages.md had been weakened for the rest. The model review added `DEFAULT` and the brief form, and put the promise back for all but elements and keys. Those came later.

@@ -1,6 +1,6 @@
 # D16. Two versions of Troupe take each other's folders and streams, and misread them
 
-**Found by** a tester of the operator's tools, on real nodes.
+**Found by** a model review of the operator's tools, on real nodes.
 
 **How it showed.** An earlier build started on folders that a later one had written. A set's `contains` was false, a counter read 0, and a remove was acknowledged and removed nothing. In a rolling upgrade the handshake passed, and the new node was never admitted and did not say why.
 

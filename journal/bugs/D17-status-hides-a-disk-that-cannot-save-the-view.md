@@ -1,6 +1,6 @@
 # D17. `status` says nothing of a disk on which the view cannot be saved
 
-**Found by** a tester of the operator's tools, on real nodes.
+**Found by** a model review of the operator's tools, on real nodes.
 
 **How it showed.** Three of five disks were full. Their nodes logged that they could not save the view, so a restarted node was never admitted. `status` named no problem of theirs, and `disk_healthy` was 1.
 

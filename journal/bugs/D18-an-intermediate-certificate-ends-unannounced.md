@@ -1,6 +1,6 @@
 # D18. An intermediate certificate ends without a warning, and an expired one is no problem to `status`
 
-**Found by** a tester of the operator's tools, on real nodes.
+**Found by** a model review of the operator's tools, on real nodes.
 
 **How it showed.** Three nodes had a chain whose intermediate ended long before their own certificates. `status` said that all was well before and after. After a cut of 5 s no node could reach another. With their own certificates expired, `status` exited with 0 and allowed a restart.
 

@@ -1,6 +1,6 @@
 # D19. `down` says that nothing is at stake, although the nodes have the only copies of writes
 
-**Found by** a tester of the operator's tools, on real nodes.
+**Found by** a model review of the operator's tools, on real nodes.
 
 **How it showed.** A zone of three nodes was cut off, acknowledged five adds, and lost its power. `down` said that each of their shards had another home in reach, and once they were removed, that they stored no shard.
 

@@ -1,6 +1,6 @@
 # D20. A node whose network runs out of memory goes on, and says that it is live
 
-**Found by** a tester of the operator's tools, on real nodes.
+**Found by** a model review of the operator's tools, on real nodes.
 
 **How it showed.** With 3 MB of direct memory, a node closed and dialled its connections for minutes. A third of its writes were `Unknown`, and `/live` and `/ready` answered 200.
 [D15](D15-a-node-runs-out-of-direct-memory.md) refuses so small a limit, but an application that uses Netty too can take all of a larger one.

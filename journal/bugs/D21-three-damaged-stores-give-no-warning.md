@@ -1,6 +1,6 @@
 # D21. `status` gives no warning when all homes of a shard have set their stores aside
 
-**Found by** a tester of the operator's tools, by reading.
+**Found by** a model review of the operator's tools, by reading.
 
 **How it showed.** Three of five nodes started with damaged stores. They were all the homes of some shards, and `status` had no warning.
 

@@ -1,6 +1,6 @@
 # D22. A voter whose disk hangs keeps its vote, and `status` says that all is well
 
-**Found by** two testers of the operator's tools, on real nodes.
+**Found by** two model reviews of the operator's tools, on real nodes.
 
 **How it showed.** The disks of two voters of five hung. A third voter was restarted, and was not admitted until they thawed. On idle nodes `status` named no disk.
 

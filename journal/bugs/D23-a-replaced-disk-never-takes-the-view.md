@@ -1,6 +1,6 @@
 # D23. If its disk is replaced under a running node, the view can never be saved again
 
-**Found by** a tester of the operator's tools, by reading.
+**Found by** a model review of the operator's tools, by reading.
 
 **How it showed.** Once the folder `membership` was gone, each write to it failed.
 

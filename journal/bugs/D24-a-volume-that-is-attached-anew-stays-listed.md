@@ -1,6 +1,6 @@
 # D24. The guide does not say that a volume which is attached anew after a crash counts as another disk
 
-**Found by** a tester who tried to break the fix of [C12](C12-confirm-clears-a-start-that-has-not-handed-over.md), on real nodes.
+**Found by** an attempt to break the fix of [C12](C12-confirm-clears-a-start-that-has-not-handed-over.md), on real nodes.
 
 **How it showed.** Three nodes were killed, and their volumes were attached to the same machine under other device numbers. Their old starts stayed listed as not handed over, and no agreed read was `byAllHomes`.
 `status` said to start them on their disks, where they were. A full restore from backups that were taken one stopped node after another ended likewise. No answer was wrong, and nothing was lost.

@@ -1,6 +1,6 @@
 # D25. `down` says that nothing is at stake, although the third copy of a write was on a damaged store
 
-**Found by** a tester who tried to break the fix of [D19](D19-down-overlooks-writes-on-stand-ins.md), on real nodes.
+**Found by** an attempt to break the fix of [D19](D19-down-overlooks-writes-on-stand-ins.md), on real nodes.
 
 **How it showed.** Three stand-ins acknowledged five adds, and were killed. One came back and set its store aside. `down` of the other two gave no warning, and the adds were gone.
 

@@ -1,6 +1,6 @@
 # D26. An expired copy of the root in a chain is a lasting problem to `status`
 
-**Found by** a tester who tried to break the fix of [D18](D18-an-intermediate-certificate-ends-unannounced.md), on real nodes.
+**Found by** an attempt to break the fix of [D18](D18-an-intermediate-certificate-ends-unannounced.md), on real nodes.
 
 **How it showed.** The chains ended with an earlier certificate of the root. The nodes worked, but `status` said that they could neither reconnect nor restart.
 

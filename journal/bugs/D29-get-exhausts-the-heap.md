@@ -1,6 +1,6 @@
 # D29. `get` of a large map runs the node out of memory
 
-**Found by** a tester of the operator's tools, on real nodes.
+**Found by** a model review of the operator's tools, on real nodes.
 
 **How it showed.** `bin/troupe get KEY --limit 1` of a map with 6,000 values of 100 KB ended the node that was asked, in two runs of two.
 
@@ -8,7 +8,7 @@
 
 **Fix.** It stops with the slice that brings it to 8 MiB, and says that there is more.
 
-**Test.** `ReadsTest.aGlimpseOfLargeValuesReadsOnlyAFewMegabytes` failed without the fix. The tester's story on real nodes now passes.
+**Test.** `ReadsTest.aGlimpseOfLargeValuesReadsOnlyAFewMegabytes` failed without the fix. The review's story on real nodes now passes.
 
 **What failed on the way.** Nothing.
 

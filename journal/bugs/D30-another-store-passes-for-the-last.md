@@ -1,6 +1,6 @@
 # D30. Another store passes for the last one after a power cut, or in a running node
 
-**Found by** a tester of the fix of [D28](D28-a-replaced-store-is-put-back-unnoticed.md), by reading.
+**Found by** a model review of the fix of [D28](D28-a-replaced-store-is-put-back-unnoticed.md), by reading.
 
 **How it showed.** Only in tests of the store. A former store that was put back went unnoticed if `state.identity` was empty, as a power cut can leave it. It also did if a running node found it on opening its store again after a failure. The node then vouched for a disk that lacked writes.
 

@@ -1,6 +1,6 @@
 # D31. An expired link that is no longer needed is a lasting problem to `status`
 
-**Found by** a tester of the fix of [D27](D27-a-link-certificate-ends-unannounced.md), by reading. It then showed on real nodes.
+**Found by** a model review of the fix of [D27](D27-a-link-certificate-ends-unannounced.md), by reading. It then showed on real nodes.
 
 **How it showed.** Each chain still held the link to the authority's new key, although `tls.authority` had that key by now. When the link ended, `status` said that no node could reconnect or restart. After a cut they all reconnected.
 

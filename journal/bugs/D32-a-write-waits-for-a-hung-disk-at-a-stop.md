@@ -1,6 +1,6 @@
 # D32. A write has its outcome late if its node is stopped while its disk hangs
 
-**Found by** a tester of the operator's tools, on real nodes.
+**Found by** a model review of the operator's tools, on real nodes.
 
 **How it showed.** A data folder was frozen, and its node was stopped. The writes that were open had their outcome after 16 s, and not 5 s. Nothing was lost.
 

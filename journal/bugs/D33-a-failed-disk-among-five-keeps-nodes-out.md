@@ -1,6 +1,6 @@
 # D33. With one failed disk among five, nodes that restart together are not admitted
 
-**Found by** a tester of the operator's tools, on real nodes.
+**Found by** a model review of the operator's tools, on real nodes.
 
 **How it showed.** One node of five had a failed disk and ran on. Two or three others were restarted 12 s later, and were still waiting after 70 s. The cluster took no writes. Nothing was lost.
 
@@ -8,7 +8,7 @@
 
 **Fix.** If five voters would include one whose disk fails, three are chosen, unless two of them would be in one zone whose loss the five would bear.
 
-**Test.** `MembershipStoriesTest.oneOfFiveWhoseDiskHangsDoesNotKeepOutOthersThatRestartTogether` failed without the fix in both its cases. In the tester's stories on real nodes, no node waits for admission any more.
+**Test.** `MembershipStoriesTest.oneOfFiveWhoseDiskHangsDoesNotKeepOutOthersThatRestartTogether` failed without the fix in both its cases. In the review's stories on real nodes, no node waits for admission any more.
 With three restarted, some shards still cannot be read, since the failed disk may have their only current copy. That wait is [meant](../../docs/membership.md#when-it-waits-for-you). Nodes that restart before the vote has moved still wait ([L12](L12-voters-that-restart-beside-a-failing-disk-wait.md)).
 
 **What failed on the way.** At first three were chosen whatever their zones ([L13](L13-a-failing-disk-puts-most-voters-in-one-zone.md)).

@@ -1,6 +1,6 @@
 # D37. New fences and frames kept the old numbers of the wire and the folder
 
-**Found by** someone who had written none of those fixes, by reading their entries in the changelog. It was not shown on real nodes.
+**Found by** a separate model review, by reading their entries in the changelog. It was not shown on real nodes.
 
 **How it showed.** The fixes of S22 and S25 made fences and stamps longer, in a way that earlier builds misread. Such a build would still have taken their folders and streams, as in [D16](D16-two-versions-take-each-others-bytes.md).
 
@@ -10,6 +10,6 @@
 
 **Test.** `HostilePeerTest#theSecondVersionIsTurnedAway` and `NodeTest#soIsAFolderFromBeforeFencesKnewTheirVersion` failed without the fix.
 
-**What is left.** A tester found that folders from four commits with format 4 are read rightly. Seven commits from `33adb902` on wrote a `Lineage` that lacks a byte. Their folders are marked, and then stop the node.
+**What is left.** A model review found that folders from four commits with format 4 are read rightly. Seven commits from `33adb902` on wrote a `Lineage` that lacks a byte. Their folders are marked, and then stop the node.
 
 **Cost.** No rolling upgrade from earlier builds, and no way back on the same folders.

@@ -1,6 +1,6 @@
 # D41. A node that is added during a renewal of certificates lacks the new authority
 
-**Found by** a tester of the operator's tools.
+**Found by** a model review of the operator's tools.
 
 **How it showed.** A node that `add` prepared during a renewal trusted only the old authority, so it could not connect to nodes that already had their new certificates.
 

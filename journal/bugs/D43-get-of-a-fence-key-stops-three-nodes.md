@@ -1,6 +1,6 @@
 # D43. `get` of a key of fences stops three nodes
 
-**Found by** a tester of the operator's tools, on real nodes.
+**Found by** a model review of the operator's tools, on real nodes.
 
 **How it showed.** `bin/troupe get troupe/fence/rooms/ada` ended three nodes of five, six times of six, and told the operator to try again.
 
@@ -9,7 +9,7 @@ Other keys of fences, traces and baselines were looked for in the wrong shard, a
 
 **Fix.** `get` refuses those three kinds of key, and a home bears a short one.
 
-**Test.** `ReadsTest.aGlimpseOfTheRecordsThatLieWithAnotherKeyIsRefused` failed without the fix. In the tester's story on real nodes, no node exits now.
+**Test.** `ReadsTest.aGlimpseOfTheRecordsThatLieWithAnotherKeyIsRefused` failed without the fix. In the review's story on real nodes, no node exits now.
 
 **What failed on the way.** Nothing.
 

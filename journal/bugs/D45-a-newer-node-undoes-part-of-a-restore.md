@@ -1,6 +1,6 @@
 # D45. A node that joined after the backup undoes part of a restore
 
-**Found by** a tester of the operator's tools, on real nodes.
+**Found by** a model review of the operator's tools, on real nodes.
 
 **How it showed.** Five nodes were backed up, a sixth was added, and 100 keys were deleted. The five folders were put back, and all six nodes started. 53 of the keys were empty again.
 

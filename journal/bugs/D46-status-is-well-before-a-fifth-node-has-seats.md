@@ -1,6 +1,6 @@
 # D46. `status` is well before a fifth node has seats, so two stops halt the chat
 
-**Found by** a tester of the chat, on real nodes.
+**Found by** a model review of the chat, on real nodes.
 
 **How it showed.** One of five nodes was drained and started again, and `status` showed five members and no problem. Two others were stopped 1.5 s later, and 18 of 20 rooms were down until they were back, and then had a gap. After a wait of 4 s none was.
 

@@ -1,6 +1,6 @@
 # D48. `status` misses a backlog that lies in many shards
 
-**Found by** a tester of the fix of [D44](D44-status-is-well-while-a-home-lags.md), who saw one shard counted of many. It was confirmed in the simulator.
+**Found by** a model review of the fix of [D44](D44-status-is-well-while-a-home-lags.md), which saw one shard counted of many. It was confirmed in the simulator.
 
 **How it showed.** A home was cut off while 24 of its shards were written. With 2.5 MB in each, it counted 2 as lagging after its first answers, and only one more with each later one. So `down` could call it a current copy of the others.
 With one value of 900 KB in each, it counted none in the 11 s that it took to fetch them. `status` would have been well, as in D44.

@@ -1,6 +1,6 @@
 # D49. `down` of a member gives up its earlier starts without saying so
 
-**Found by** a tester of operations, who read the code. It was confirmed on four nodes in one JVM.
+**Found by** a model review of operations, which read the code. It was confirmed on four nodes in one JVM.
 
 **How it showed.** A node was replaced with an empty disk, so its old start was listed as not handed over. Its successor stopped too. `down n3` did not mention the old start, and `status` then said `All is well` and listed nothing. An operator might so discard a disk that should be kept. No loss was shown.
 

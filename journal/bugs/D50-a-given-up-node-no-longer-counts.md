@@ -1,6 +1,6 @@
 # D50. A node that was given up no longer counts as a missing disk, so an agreed read is wrongly `byAllHomes`
 
-**Found by** a tester of operations, on real nodes.
+**Found by** a model review of operations, on real nodes.
 
 **How it showed.** Among nine real nodes, a zone of three acknowledged an add beyond a cut. One of them was killed, and given up with `down`. An agreed read, which had been unsure, was then `byAllHomes` without the add. The other two still had it, and brought it back at the heal.
 A further `down` no longer warned that such writes may be lost either.

@@ -1,6 +1,6 @@
 # D53. A node that dies in its handover and is given up at once does not count as a missing disk
 
-**Found by** a tester of the fix of [D50](D50-a-given-up-node-no-longer-counts.md), in the simulator. It is a case that that fix left out.
+**Found by** a model review of the fix of [D50](D50-a-given-up-node-no-longer-counts.md), in the simulator. It is a case that that fix left out.
 
 **How it showed.** Among nine nodes, a zone of three acknowledged an add beyond a cut, and was removed. One of them reached the members again, and was killed before it had handed anything over. When `down` followed at once or after 0.5 s, an agreed read was `byAllHomes` without the add, which the other two still had. After 1.5 s it was unsure, as it should be.
 

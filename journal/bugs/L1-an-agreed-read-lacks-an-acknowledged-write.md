@@ -34,7 +34,7 @@ It vouches for a shard again once a conclusive roll call of its own has found no
 `HiddenWritesTest` has a stand-in and a home that are rolled back, which both failed without this, and crashes that do not add up.
 The cost: `byAllHomes` is false while two members are away and one is in doubt, or one is away and two are. If former members that count and members in doubt are three together, it stays false until the former ones return or are given up; see [S10](S10-a-disk-that-comes-back-undoes-a-remove.md).
 
-**Review.** Someone who did not write the fix broke it in two ways, and mended both. Each has tests that failed before.
+**Review.** A separate model review broke it in two ways, and mended both. Each has tests that failed before.
 - After three machines had died and been replaced, however far apart, `byAllHomes` stayed false until `down`, so the chat could never say `left` or `not_in_room`. After two lost disks, one absent member did the same.
   Now one or two former members are *excused* once two roll calls, 15 s apart and in one view, have found all members in reach and no holder of any shard. Members tell each other and newcomers whom they have excused.
   No member stands in for the homes of a listed node's write, so an excused node can never again have one alone (`FormerMembersTest`). That costs one more message, and such a write may end as unknown where it was acknowledged.

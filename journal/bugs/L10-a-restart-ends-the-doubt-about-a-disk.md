@@ -1,6 +1,6 @@
 # L10. An orderly restart ends a node's doubt about its disk, and an agreed read is wrongly `byAllHomes`
 
-**Found by** a tester who tried to break the fix of [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md), on real nodes.
+**Found by** an attempt to break the fix of [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md), on real nodes.
 
 **How it showed.** Three stand-ins acknowledged four adds. Two stayed off, and the third set its damaged store aside. `byAllHomes` was false, rightly. After that node was stopped and started, it was true, and the adds were missing.
 It was true at once if the node had stopped in order and its `state` was emptied.

@@ -1,6 +1,6 @@
 # L11. A drain ends the doubt about a node's disk
 
-**Found by** the tester who found [L10](L10-a-restart-ends-the-doubt-about-a-disk.md), by reading. A tester of the first fix showed the rest on real nodes.
+**Found by** the model review that found [L10](L10-a-restart-ends-the-doubt-about-a-disk.md), by reading. A model review of the first fix showed the rest on real nodes.
 
 **How it showed.** Three stand-ins acknowledged an add. Two stayed away, and the third lost its store. Then it left, or was removed for its silence and handed over. Only the two counted from then on, so an agreed read was `byAllHomes` without the add: on real nodes, for four keys of four.
 
@@ -13,7 +13,7 @@ An heir that goes passes it on, and one that restarts is in doubt itself. A remo
 A drain is still refused while the node is in doubt and others are away, after a wait of 10 s. That spares the members a doubt that they could not end.
 
 **Test.** `HiddenWritesTest.norIsItOnceThatStandInHasLeft` for a drain, and `DepartingInDoubtTest` for a removal and for a reader that joins later. All three failed without the fix.
-The case of a replaced node passed without it too, because its successor is in doubt under the same name. The tester's story on real nodes now passes. `RestartInDoubtTest` has the refusal.
+The case of a replaced node passed without it too, because its successor is in doubt under the same name. The review's story on real nodes now passes. `RestartInDoubtTest` has the refusal.
 
 **What failed on the way.** The first fix was the refusal alone. It missed a removal, and a store that is lost during the drain.
 To keep such a node listed as not having handed over was considered and not built: each replaced node that hands over after a crash would then have needed `down`.

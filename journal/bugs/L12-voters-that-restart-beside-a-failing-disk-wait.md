@@ -1,6 +1,6 @@
 # L12. Voters that restart beside one whose disk fails wait for that disk
 
-**Found by** the author of the fix of [D33](D33-a-failed-disk-among-five-keeps-nodes-out.md), by reading. It is what is left of that.
+**Found by** the work on the fix of [D33](D33-a-failed-disk-among-five-keeps-nodes-out.md), by reading. It is what is left of that.
 
 **How it showed.** In the simulator, the disk of one of five voters hung, and two others were restarted at once. They were not admitted within a minute. The same happens later on, if the failing node keeps its vote because it is alone in its zone ([L13](L13-a-failing-disk-puts-most-voters-in-one-zone.md)). By the code, one restart is enough in a cluster of three. Nothing is lost.
 

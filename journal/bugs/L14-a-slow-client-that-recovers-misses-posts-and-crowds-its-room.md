@@ -1,6 +1,6 @@
 # L14. A slow client that recovers misses posts, and has those of others refused
 
-**Found by** a tester who ran `shapes/busy-room-of-large-posts.json` before and after the fixes.
+**Found by** running `shapes/busy-room-of-large-posts.json` before and after the fixes.
 
 **How it showed.** The workload has a room of 40 with about 2,000 posts a second of 1 to 8 KB. A node dies at 3 s, and the 40 busiest sessions are slow from 8 to 16 s. On 16 quiet cores it passed four runs of four at `fd9fed19`, with nothing missed and about 20 overflows.
 At `823ce348` it failed four of four, with no overflow. Nothing was lost unsignalled, repeated or reordered.

@@ -1,6 +1,6 @@
 # N100. A successor's messages wait for a receiver that they are not for
 
-**Found by** a tester of the fix of [N92](N92-queued-last-sends-are-dropped-for-a-receiver-in-reach.md), in the simulator and on real nodes. That fix caused it.
+**Found by** a model review of the fix of [N92](N92-queued-last-sends-are-dropped-for-a-receiver-in-reach.md), in the simulator and on real nodes. That fix caused it.
 
 **How it showed.** A moving user said goodbye to a room and a hall, and then sent to the room's pid. The hall had its goodbye after 11 s, but the next run's message only after 24 s, when the room's stop hook ended.
 In the simulator a message waited in the same way behind one that had expired, and so had no fate after 15 s.

@@ -1,6 +1,6 @@
 # N101. A monitor that is made in a slow move fires `NO_PROCESS`
 
-**Found by** a tester of the fix of [N88](N88-a-monitor-runs-out-during-a-long-onidle.md), in the simulator. That fix caused it.
+**Found by** a model review of the fix of [N88](N88-a-monitor-runs-out-during-a-long-onidle.md), in the simulator. That fix caused it.
 
 **How it showed.** In 100 moves with stop hooks of 2 to 2.5 s, and delays of up to 40 ms, four monitors of the kept name fired `NO_PROCESS`. Each had been made while the process lived, and nothing failed.
 

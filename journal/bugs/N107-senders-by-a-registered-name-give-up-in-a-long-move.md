@@ -1,6 +1,6 @@
 # N107. Messages and monitors by a registered name give up in a move that has earned more time
 
-**Found by** a tester of the fix of [N94](N94-a-long-backlog-is-cut-off.md), on three simulated nodes. That fix and the one of [N95](N95-senders-keep-a-busy-process-from-catching-up.md) caused it.
+**Found by** a model review of the fix of [N94](N94-a-long-backlog-is-cut-off.md), on three simulated nodes. That fix and the one of [N95](N95-senders-keep-a-busy-process-from-catching-up.md) caused it.
 
 **How it showed.** A kept process with a registered name was drained with two minutes of work, while a message a second was sent by that name. In 12 of 16 runs, some 87 of those expired while the process lived.
 Five of the six monitors of the name that were made over a minute into the move fired `NO_CONNECTION`, although the process was in reach.

@@ -1,6 +1,6 @@
 # N113. A last send loses its place when another one is given up
 
-**Found by** a tester of the fix of [N100](N100-a-successor-waits-for-another-receiver.md), in the simulator. It shows in the same way without that fix.
+**Found by** a model review of the fix of [N100](N100-a-successor-waits-for-another-receiver.md), in the simulator. It shows in the same way without that fix.
 
 **How it showed.** A moving user said goodbye to a room in a long stop hook, and to a hall whose node had stalled. The room then got the next run's `join` before the `leave`. That happened in 6 of 150 simulated runs with random last sends, and no link was cut in any.
 

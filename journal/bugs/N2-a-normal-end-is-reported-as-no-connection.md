@@ -42,7 +42,7 @@ none came after a `cancel`, and none was `NO_CONNECTION`. In 281 cases an `Exit`
 all passed. The two changed stories had demanded the bug, and their successors still demand the signal within 5 s. The pacing of lobbies brought the wrong reason back with no fault, which is [N30](N30-a-paced-backlog-turns-a-normal-end-into-no-connection.md).
 What is left is shown by `BacklogByNameTest#noRowFollowsTheNewsOfTheJobsEndIfTheLinkStalls`, which is expected to fail.
 
-**At the brim.** A tester filled a node to the brim with unrelated offers. A watcher there got `NO_CONNECTION` after 21 of a job's 50 rows, and the rest followed. Before N47 it had got the true reason. `ManySlowConsumersTest#andBeyondTheBrim` is expected to fail.
+**At the brim.** A model review filled a node to the brim with unrelated offers. A watcher there got `NO_CONNECTION` after 21 of a job's 50 rows, and the rest followed. Before N47 it had got the true reason. `ManySlowConsumersTest#andBeyondTheBrim` is expected to fail.
 No fix is possible there either. When the signal is due, the rows are in the mailbox or they are not. To put them there regardless of the budget was built, and ended the node's other processes (N47).
 If they are not, the true reason would overtake them, and to wait for them would break P2's 5 s for as long as the receiver is slow. That leaves `NO_CONNECTION`. [A third node](N52-a-stop-drops-last-sends-for-a-half-full-node.md) can keep such rows, but cannot make room for them.
 

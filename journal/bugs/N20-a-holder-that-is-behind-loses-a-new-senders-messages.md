@@ -1,6 +1,6 @@
 # N20. A holder that is behind loses the messages of a new sender
 
-**Found by** a reviewer of the first fixes of names.
+**Found by** a model review of the first fixes of names.
 
 **How it showed.** The fix of [N4](N4-a-backlog-overflows-the-successor.md) brought it in. A holder had 650 messages in a mailbox for 1,000, and worked steadily. Another node sent it 200 by name, with no move and no fault, and 116 were dropped with `NO_CONNECTION`.
 

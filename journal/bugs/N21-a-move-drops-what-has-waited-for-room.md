@@ -1,6 +1,6 @@
 # N21. A move drops what has waited for room
 
-**Found by** a reviewer of the first fixes of names.
+**Found by** a model review of the first fixes of names.
 
 **How it showed.** The fix of [N4](N4-a-backlog-overflows-the-successor.md) brought it in. A holder had been taking a backlog for 12 s when it was moved. It needed under 6 s to finish and stop, and 75 of 300 messages were dropped.
 

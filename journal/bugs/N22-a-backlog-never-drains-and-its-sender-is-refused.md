@@ -1,6 +1,6 @@
 # N22. In a large cluster a backlog never drains, and its sender is refused
 
-**Found by** a reviewer of the first fixes of names.
+**Found by** a model review of the first fixes of names.
 
 **How it showed.** The fix of [N4](N4-a-backlog-overflows-the-successor.md) brought it in. Among 24 nodes, one sent 10,000 messages a second to a process with a mailbox for 1,000 that kept up easily. Some seconds after a move, `send` threw "Too many messages are waiting".
 

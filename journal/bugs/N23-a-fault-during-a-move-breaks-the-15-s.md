@@ -1,6 +1,6 @@
 # N23. A fault during a move keeps a message waiting beyond its 15 s
 
-**Found by** a reviewer of the first fixes of names.
+**Found by** a model review of the first fixes of names.
 
 **How it showed.** The fix of [N12](N12-a-long-stop-hook-drops-messages.md) brought it in. The names of a third node stalled for 25 s while a process was moved. A message from another node had no fate after 15 s.
 

@@ -1,6 +1,6 @@
 # N30. A backlog that is paced turns a normal end into `NO_CONNECTION`
 
-**Found by** a reviewer of the first fixes of names.
+**Found by** a model review of the first fixes of names.
 
 **How it showed.** A job sent 900 rows to a name that was not cached, and ended. The holder had a mailbox of 1,000, took 20 ms for each row, and watched the job. With no fault, its monitor gave `NO_CONNECTION` and rows followed it.
 If it was linked to the job it died.

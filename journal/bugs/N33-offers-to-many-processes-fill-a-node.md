@@ -1,6 +1,6 @@
 # N33. Offers to many slow processes of another node fill its budget
 
-**Found by** a tester of processes and names, on real nodes, with no fault.
+**Found by** a model review of processes and names, on real nodes, with no fault.
 
 **How it showed.** One thread offered 8 KB messages to 100 slow processes on another node, whose budget was 256 MiB. 265 MiB were accepted, and 21 to 26 of the receivers died of `MAILBOX_OVERFLOW`.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Each answer about room also carries the sender's share of what is left of half the node's budget, and `Credits` counts all offers to that node against it. A node that has none left grants 1 KiB at most, and only for a mailbox that is nearly empty.
 
-**Test.** `OffersDoNotOverflowTest#ifTheyAreForManySlowProcessesOfAnotherNode`, which failed without the fix. The tester's run now accepts 139 MiB, and nobody dies.
+**Test.** `OffersDoNotOverflowTest#ifTheyAreForManySlowProcessesOfAnotherNode`, which failed without the fix. The review's run now accepts 139 MiB, and nobody dies.
 
 **What failed on the way.** Nothing.
 

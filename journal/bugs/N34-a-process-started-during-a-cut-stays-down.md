@@ -1,6 +1,6 @@
 # N34. A kept process that was started during a partition stays down if its node dies before the heal
 
-**Found by** a tester of processes and names, on real nodes.
+**Found by** a model review of processes and names, on real nodes.
 
 **How it showed.** Five nodes were cut 3 to 2, and a `start()` on the larger side was confirmed. Its node was killed, and the cut healed. The process stayed down for 63 to 70 s, until the dead node was removed.
 
@@ -11,7 +11,7 @@
 - One member alone is missed, and the others have been in touch for 4 s.
 - No member has restarted or joined since 30 s before the trouble began. So no disk has been lost, and a confirmed stop has two copies in reach.
 
-**Test.** `StartedDuringACutTest`. `#thoseThatWereStartedDuringTheCutRunAgain` failed without the fix. Two more show that processes which were stopped stay down, also if two disks are lost. In the tester's run on real nodes, two processes now ran again after 4.9 s and one after 10.5 s. [N38](N38-a-revival-waits-for-a-dead-home.md) is the likely cause of that.
+**Test.** `StartedDuringACutTest`. `#thoseThatWereStartedDuringTheCutRunAgain` failed without the fix. Two more show that processes which were stopped stay down, also if two disks are lost. In the review's run on real nodes, two processes now ran again after 4.9 s and one after 10.5 s. [N38](N38-a-revival-waits-for-a-dead-home.md) is the likely cause of that.
 
 **What failed on the way.** Nothing.
 

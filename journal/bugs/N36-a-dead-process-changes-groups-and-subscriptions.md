@@ -1,6 +1,6 @@
 # N36. A dead process can still change the groups and subscriptions of others
 
-**Found by** a tester of the fix of [N31](N31-a-dead-process-stops-and-starts-others.md), on real nodes.
+**Found by** a model review of the fix of [N31](N31-a-dead-process-stops-and-starts-others.md), on real nodes.
 
 **How it showed.** A process was killed in a handler that ignored the interrupt. It then made a live process join and leave a group, subscribed it to a topic, and cancelled its subscription.
 

@@ -1,6 +1,6 @@
 # N37. One offer each to many busy processes fills their node
 
-**Found by** a tester of the fix of [N33](N33-offers-to-many-processes-fill-a-node.md), on real nodes with no fault.
+**Found by** a model review of the fix of [N33](N33-offers-to-many-processes-fill-a-node.md), on real nodes with no fault.
 
 **How it showed.** 3,000 processes were each in a long handler, with an empty mailbox. One thread offered each one message of 128 KB. 375 MiB were accepted against a budget of 256, and 1,030 processes died of `MAILBOX_OVERFLOW`, whether they were local or remote.
 
@@ -15,7 +15,7 @@ An offer to a name whose holder is not cached was also accepted before anything 
 - An offer by a local name now makes the same checks as one by pid.
 
 **Test.** `OffersDoNotOverflowTest#ifEachOfManyBusyProcessesGetsOne`, local and remote, and `#norIfItIsOfferedToANameThatIsNotCached` failed without the fix. `#norIfAllAreOfferedAtOnce` and `#anOfferThatWaitsForAFullNodeIsDeliveredLaterOrCountedAsDropped` are new, and so are
-two stories of `OffersDoNotDeadlockTest`, for the idle receiver and for the census. On real nodes the tester's run now accepts 224 MiB and nobody dies, and the pipelines of N40 pass in 0.3 s at most.
+two stories of `OffersDoNotDeadlockTest`, for the idle receiver and for the census. On real nodes the review's run now accepts 224 MiB and nobody dies, and the pipelines of N40 pass in 0.3 s at most.
 
 **What failed on the way.** The first cure refused every offer of 1 KiB or more past three quarters of the estimate. Pipelines deadlocked ([N40](N40-refusing-offers-to-idle-processes-is-a-deadlock.md)), and it was undone.
 

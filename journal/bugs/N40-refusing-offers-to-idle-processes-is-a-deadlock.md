@@ -1,6 +1,6 @@
 # N40. A pipeline deadlocks when a nearly full node refuses offers to idle processes
 
-**Found by** a tester of the cure of [N37](N37-one-offer-each-fills-a-node.md), on real nodes with no fault. That cure brought it in.
+**Found by** a model review of the cure of [N37](N37-one-offer-each-fills-a-node.md), on real nodes with no fault. That cure brought it in.
 
 **How it showed.** 1,000 busy workers had ten shared messages of 21 KB waiting, and offered their results to an idle sink. None of 11,000 results passed in 10 s. Before the cure all passed in under 0.4 s.
 
@@ -8,7 +8,7 @@
 
 **Fix.** That cure was undone. The [second](N37-one-offer-each-fills-a-node.md) exempts idle receivers, and goes by a census.
 
-**Test.** `OffersDoNotDeadlockTest`, which the tester wrote against the cure, and which failed with it. On real nodes all 11,000 results now pass in 0.4 s.
+**Test.** `OffersDoNotDeadlockTest`, which the model review wrote against the cure, and which failed with it. On real nodes all 11,000 results now pass in 0.4 s.
 
 **What failed on the way.** Nothing.
 

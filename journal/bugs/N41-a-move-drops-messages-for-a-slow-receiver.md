@@ -1,6 +1,6 @@
 # N41. A move or a passivation drops the messages that wait for a slow receiver
 
-**Found by** a tester of processes and names, on real nodes with no fault.
+**Found by** a model review of processes and names, on real nodes with no fault.
 
 **How it showed.** A kept producer sent 900 rows to a consumer whose name was not cached, and which took 40 ms for each. The producer was moved or passivated, and somebody called it. The consumer got 707 to 758 of the rows, and nothing told of the loss.
 
@@ -11,7 +11,7 @@
 - If they weigh too much for that, they go on waiting. They are not dropped while their lobby has paced them within the last 10 s and that holder is in reach. Those who wait for the successor get a reprieve meanwhile.
 - Last sends that are dropped count in `names_undelivered_total`, and are logged.
 
-**Test.** `SlowConsumerTest#theEndOfTheProducerLosesNoRow` and `#norIfTheRowsMustGoOnWaiting`. All seven cases failed without the fix. On real nodes the call is now answered in 0.4 s. When the tester's script ended, the moved producers' consumers had handled 793 to 799 rows, in step with the controls.
+**Test.** `SlowConsumerTest#theEndOfTheProducerLosesNoRow` and `#norIfTheRowsMustGoOnWaiting`. All seven cases failed without the fix. On real nodes the call is now answered in 0.4 s. When the review's script ended, the moved producers' consumers had handled 793 to 799 rows, in step with the controls.
 
 **What failed on the way.** At first only each mailbox's overdraft was bounded, and many together passed the node's budget ([N47](N47-fetches-together-pass-the-nodes-budget.md)).
 

@@ -1,6 +1,6 @@
 # N42. Offers by name overflow a holder that is moved with their sender
 
-**Found by** a tester of processes and names, on real nodes with no fault.
+**Found by** a model review of processes and names, on real nodes with no fault.
 
 **How it showed.** A kept producer offered rows to a slow kept consumer, and both were moved. After 20 to 27 s the consumer died of `MAILBOX_OVERFLOW`, and the rows in its mailbox were lost.
 
@@ -9,7 +9,7 @@
 **Fix.** A node remembers the holder to which a lobby has last handed an offer, for as long as that one is congested (`Routes.lastOffered`). Meanwhile no new lobby takes an offer on trust.
 An offer that has been accepted is not made to wait instead, since a reply for which the holder waits may be behind it.
 
-**Test.** `SlowConsumerTest#offersDoNotOverflowAConsumerThatIsMovedWithItsProducer`, local and remote, which failed without the fix. On real nodes nobody had died when the tester's script ended after 26 s, and 238 offers had been accepted, against 235 in the control.
+**Test.** `SlowConsumerTest#offersDoNotOverflowAConsumerThatIsMovedWithItsProducer`, local and remote, which failed without the fix. On real nodes nobody had died when the review's script ended after 26 s, and 238 offers had been accepted, against 235 in the control.
 
 **What failed on the way.** Nothing.
 

@@ -1,6 +1,6 @@
 # N43. A move drops the messages of a sender that was turned away
 
-**Found by** a tester of processes and names, on real nodes with no fault.
+**Found by** a model review of processes and names, on real nodes with no fault.
 
 **How it showed.** A kept process needed 15 to 20 s to finish its work, and was moved together with one that sent to it every 2 ms. Of 20 other senders, 3 to 8 lost messages, although the process ended with `Kept.MOVED`.
 
@@ -9,7 +9,7 @@ A node that was doing so missed the admission of all, and its messages expired b
 
 **Fix.** When a holder that is leaving turns messages away, their 10 s begin anew (`Lobby.onLeavingHolderServed`).
 
-**Test.** `HurriedMoveTest`, whose three cases failed without the fix. In the tester's run on real nodes, all 2,000 messages are now handled.
+**Test.** `HurriedMoveTest`, whose three cases failed without the fix. In the review's run on real nodes, all 2,000 messages are now handled.
 
 **What failed on the way.** Nothing.
 

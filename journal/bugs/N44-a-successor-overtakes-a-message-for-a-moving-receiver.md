@@ -1,6 +1,6 @@
 # N44. A successor overtakes its predecessor's message for a receiver that is moving too
 
-**Found by** a tester of processes and names, on real nodes with no fault.
+**Found by** a model review of processes and names, on real nodes with no fault.
 
 **How it showed.** Each user sent `leave` to its room as it stopped, and `join` as it started. In a drain of 300 users with their rooms, 20 to 35 rooms got the new `join` before the old `leave`.
 
@@ -8,7 +8,7 @@
 
 **Fix.** `LastSends` waits for such a holder too, for 2 s.
 
-**Test.** `MovingTogetherTest#aSuccessorDoesNotOvertakeAMessageForAReceiverThatIsBetweenTwoRuns`, which failed without the fix. In the tester's run on real nodes none is now overtaken: 300 in the drain, and 302 in single moves.
+**Test.** `MovingTogetherTest#aSuccessorDoesNotOvertakeAMessageForAReceiverThatIsBetweenTwoRuns`, which failed without the fix. In the review's run on real nodes none is now overtaken: 300 in the drain, and 302 in single moves.
 
 **What failed on the way.** At first the 2 s were counted wrongly ([N49](N49-given-up-last-sends-follow-the-successor.md)), and were also waited for the process's own name ([N50](N50-a-note-to-its-own-name-slows-a-drain.md)).
 

@@ -1,6 +1,6 @@
 # N47. The last sends of many producers together pass their receivers' budget
 
-**Found by** a tester of the fix of [N41](N41-a-move-drops-messages-for-a-slow-receiver.md), on real nodes with no fault.
+**Found by** a model review of the fix of [N41](N41-a-move-drops-messages-for-a-slow-receiver.md), on real nodes with no fault.
 
 **How it showed.** 20 kept producers each sent 150 rows of 128 KB to a slow consumer, and were passivated. 5 consumers died of `MAILBOX_OVERFLOW`, and their rows were lost.
 When 2,400 producers each had one offer accepted, 525 consumers died. Nobody died if the producers stayed, and the first story passed before that fix.
@@ -13,7 +13,7 @@ A watcher's fetch ([N30](N30-a-paced-backlog-turns-a-normal-end-into-no-connecti
 - For a watcher, whose signal is due, there is room up to the brim at seven eighths.
 - A fetch of less than 1 KiB needs none.
 
-**Test.** `ManySlowConsumersTest`. In all five cases of `#sentRowsEndNoConsumer` and `#norDoOfferedOnes` consumers died without the fix. In the tester's two stories on real nodes nobody dies now.
+**Test.** `ManySlowConsumersTest`. In all five cases of `#sentRowsEndNoConsumer` and `#norDoOfferedOnes` consumers died without the fix. In the review's two stories on real nodes nobody dies now.
 
 **What failed on the way.** Nothing.
 

@@ -1,6 +1,6 @@
 # N48. When a crowd ends at once, early fetches make its last words too late
 
-**Found by** a tester of the narrowing of [N2](N2-a-normal-end-is-reported-as-no-connection.md), on real nodes with no fault.
+**Found by** a model review of the narrowing of [N2](N2-a-normal-end-is-reported-as-no-connection.md), on real nodes with no fault.
 
 **How it showed.** 40,000 sessions each sent a goodbye to a room that monitored them and whose name was not cached, and all stopped at once. About 30,000 rooms got `NO_CONNECTION`, and then the goodbye. With the first fetch after 2 s, as it had been, none did.
 

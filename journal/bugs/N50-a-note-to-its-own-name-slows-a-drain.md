@@ -1,6 +1,6 @@
 # N50. A last message to the process's own name holds up a drain
 
-**Found by** a tester of the fix of [N44](N44-a-successor-overtakes-a-message-for-a-moving-receiver.md), on real nodes with no fault.
+**Found by** a model review of the fix of [N44](N44-a-successor-overtakes-a-message-for-a-moving-receiver.md), on real nodes with no fault.
 
 **How it showed.** Each of 2,500 kept processes left a note for its successor as it stopped. Their drain took 20.6 s, and had taken 1.7 s before that fix. With 12,000, a node that was told to stop gave up its drain after a minute. No note was lost.
 

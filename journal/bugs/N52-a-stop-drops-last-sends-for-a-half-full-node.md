@@ -1,6 +1,6 @@
 # N52. A stop drops last sends that wait for a half-full node
 
-**Found by** a tester of the fix of N47, on real nodes, in one run with a control.
+**Found by** a model review of the fix of N47, on real nodes, in one run with a control.
 
 **How it showed.** A kept producer sent 300 rows of 128 KB by name to a slow consumer, on a node that had half of its mailbox budget in use. The producer's node got SIGTERM and ended after 104 s. Only 260 rows were handled. Nobody watched, so signals were not checked.
 With the consumer's node empty it ended after 1.2 s, and all were handled. Before the fix of N41, 257 were.
@@ -22,7 +22,7 @@ So what is left when the close has waited its 42 s now goes to a third node (`Re
 
 **What failed on the way.** If the successor was moved in its turn, its own sends behind that place were taken for unreachable, and dropped after 7 s. They now count as waiting for a slow receiver (`#theSuccessorsOwnRowsAreNotDroppedIfItIsMovedAndWanted`), so that move waits for the rows.
 If the consumer was moved instead, those sends had to look for it again with a deadline that was past, and were dropped, as on three real nodes. They now get 3 s from the end of the place (`#norIfTheConsumerIsMoved`, which failed without that).
-At first they went to the third node as soon as the close began. With slow TLS that burst ended the stream in one run of two, and a tester got 53 of 63 rows, although the closing node could have stayed and delivered them at the receiver's pace.
+At first they went to the third node as soon as the close began. With slow TLS that burst ended the stream in one run of two, and a model review got 53 of 63 rows, although the closing node could have stayed and delivered them at the receiver's pace.
 Now it first does all its waiting, as before this fix, so only what it would drop goes that way. `#noneGoesThereWhileTheClosingNodeCanStillWait` failed without that. On three real nodes with slow TLS, 63 of 63 then arrived, and 90 of 90 where some were left for the third node, in one run each.
 They go sooner only if the receiver has had no room for 25 s, since after 30 s they would be forced on it. Without that exception the consumer of `LastSendsOfAClosingNodeTest` died of `MAILBOX_OVERFLOW`.
 
@@ -36,11 +36,11 @@ They go sooner only if the receiver has had no room for 25 s, since after 30 s t
 - Their receiver stays down for longer than the close waits, which is 47 s, and no drain has waited for them. No third node is asked for those.
 - Some are calls or tracked sends, whose outcome is on the closing node.
 
-**Cost.** A closing node can fill another to the brim, where that refuses heavy offers until its mailboxes have emptied. A tester then sent 56 MB more by plain sends, and both consumers there died of `MAILBOX_OVERFLOW`, in two runs of two; before the fix they lived, and the rows were lost instead. The rows also went in one burst, which could end a slow stream ([N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md)).
+**Cost.** A closing node can fill another to the brim, where that refuses heavy offers until its mailboxes have emptied. A model review then sent 56 MB more by plain sends, and both consumers there died of `MAILBOX_OVERFLOW`, in two runs of two; before the fix they lived, and the rows were lost instead. The rows also went in one burst, which could end a slow stream ([N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md)).
 The way by a third node is still such a burst. It makes a stop up to 6 s longer, and briefly counts towards that node's mailbox budget. The rows are lost if that node dies. If it is stopped in its turn, a successor that is already running can overtake them.
 The names have one more question on the wire.
 
-**Review of the hand-over.** A tester stopped real nodes beside slow consumers, with stalls of 27 to 30 s and with two nodes closing at once. All rows arrived in order, where `584bc4bc` delivered 53 of 90, except when the majority was lost or the producer was killed; both were signalled. Such a stop took up to 112 s.
+**Review of the hand-over.** A model review stopped real nodes beside slow consumers, with stalls of 27 to 30 s and with two nodes closing at once. All rows arrived in order, where `584bc4bc` delivered 53 of 90, except when the majority was lost or the producer was killed; both were signalled. Such a stop took up to 112 s.
 `LastSendsOfAClosingNodeTest#alsoIfTheConsumerTakesSomeAllTheTime` shows that `Departure.finishLastSends` begins the hand-over, and fails if it does not. The simulated tests begin it themselves.
 
 **Review of the test.** The new set-up of `LastSendsOfAClosingNodeTest` was read. It keeps the consumer down while the rows are sent, and still demands every row, once and in order, within the same time. In the first story the consumer still takes nothing until the node has closed, so that is as strict as before.

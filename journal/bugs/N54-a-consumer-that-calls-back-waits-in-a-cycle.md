@@ -1,6 +1,6 @@
 # N54. A consumer that calls back a passivated producer waits in a cycle
 
-**Found by** a tester of the fix of N51, on one real node. It also shows without that fix. It probably came with the fix of N41, before which the waiting rows were dropped.
+**Found by** a model review of the fix of N51, on one real node. It also shows without that fix. It probably came with the fix of N41, before which the waiting rows were dropped.
 
 **How it showed.** A kept producer sent 100 rows of 1 MB by name, and was passivated. The consumer called it back. With a timeout of 5 s it handled one row for each failed call. With 60 s it died of `MAILBOX_OVERFLOW` after 8 rows.
 Without the passivation all rows took 9 s. There was no fault. A crash of the producer did the same.

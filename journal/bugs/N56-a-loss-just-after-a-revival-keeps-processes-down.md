@@ -1,6 +1,6 @@
 # N56. Kept processes whose node dies just after the ledger revived them stay down for 70 s
 
-**Found by** the outside checker on real nodes (seed 10101), and then by a tester's directed run.
+**Found by** the outside checker on real nodes (seed 10101), and then by a model review's directed run.
 
 **How it showed.** Five nodes were restarted, and all 100 kept processes ran again. One node was killed 3 s later. Its 14 processes stayed down for 70.5 s, until that node was removed.
 
@@ -11,7 +11,7 @@ so they waited for calm once more. The loss also put off the reviews on the othe
 It runs the process only if the ledger agrees, and again on probation. The note is ordered against a stop as an affirmation is: only a valid holder sends it, about a grant that it has already, and a stop clears a majority.
 
 **Test.** `LostAfterARevivalTest`. Its stories of a loss and of a drain failed without the fix. The third, and `KeepingStoriesTest#norDoesSuchAProcessOutliveItsNode`, show that a stopped process stays down.
-In the tester's run the processes now ran again after 3.1 s.
+In the review's run the processes now ran again after 3.1 s.
 
 **What failed on the way.** Alone, the fix left 5 of the 14 down for 8 s, since their reads waited for the dead node. [N53](N53-a-leave-beside-a-stop-keeps-a-process-down.md) cured that.
 To make the replicas *sure* at once was not built: a process that a stale ledger had brought back would then outlive its node for good.

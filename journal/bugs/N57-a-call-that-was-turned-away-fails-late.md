@@ -1,6 +1,6 @@
 # N57. A call by name that a leaving holder turned away waits for over 15 s
 
-**Found by** a tester's run of the simulator with fresh seeds.
+**Found by** a model review's run of the simulator with fresh seeds.
 
 **How it showed.** `bin/verify sim --scenario stranded --seed 91000181` and `--scenario node --seed 91000177` fail with "P2: the CALL ... of ByName[name=room/2] has not fired within 5 s".
 The check gives a call by name 10 s to find a holder and 5 s for its signal. These two, and `stranded` 91000379, had neither a reply nor a failure after 15 s.
@@ -23,5 +23,5 @@ once it is out of reach, 4.5 s from when it last turned them away. Their own 10 
 **Cost.** A message that was turned away, and whose own 10 s are over, is dropped with a signal if the successor takes over 4.5 s to start. It had up to 10 s; one that was not turned away is sure of only 3.
 Each lobby that is turned away has one more watch. A backlog that was being paced when its holder moved still gets its 10 s anew, whatever happens next; no run has shown a late call for that.
 
-**What the fix broke.** A tester drained a process whose last message took 6.5 s to decode, and 4 to 8 messages that it had turned away were dropped, with a signal, in four runs of four. Their 4.5 s ran out before the holder's node called the decoding slow, at 5.5 s.
+**What the fix broke.** A model review drained a process whose last message took 6.5 s to decode, and 4 to 8 messages that it had turned away were dropped, with a signal, in four runs of four. Their 4.5 s ran out before the holder's node called the decoding slow, at 5.5 s.
 From 3.5 s that node now asks for one more second at each look, until it knows. `TurnedAwayTest#itOutwaitsALastMessageThatIsSlowToDecode` failed before. If a fault is the cause after all, a message can wait up to 2.5 s longer for its fate.

@@ -1,6 +1,6 @@
 # N60. A stop overtakes its caller's earlier message, which then starts the process again
 
-**Found by** a tester of the core, on real nodes with no fault.
+**Found by** a model review of the core, on real nodes with no fault.
 
 **How it showed.** A thread sent a message to a kept process and then stopped it. The stop was confirmed, but the process ran afterwards, with no later use: in all of 327 tries if it had not been running, and in 22 of 325 if it was being moved.
 
@@ -8,7 +8,7 @@
 
 **Fix.** A stop begins only once the messages that its caller has sent by that name have left or been dropped (`SendOrder.whenGone`). A process that is told to stop handles all that has left for it.
 
-**Test.** `SendThenStopTest`, in which both of those cases failed without the fix. In the tester's run on real nodes, none of 1,415 processes now runs after its stop.
+**Test.** `SendThenStopTest`, in which both of those cases failed without the fix. In the review's run on real nodes, none of 1,415 processes now runs after its stop.
 
 **What failed on the way.** Nothing.
 

@@ -1,6 +1,6 @@
 # N61. `bin/troupe whereis` says that nobody holds the name of a running kept process
 
-**Found by** a tester of the operator's tools, on real nodes with no fault.
+**Found by** a model review of the operator's tools, on real nodes with no fault.
 
 **How it showed.** `whereis k/p1` printed `holder nobody` on a node that had not declared that kind. So did `whereis admin` for a singleton, on any node.
 

@@ -1,6 +1,6 @@
 # N62. After a leave has failed, the node stays a member but hosts nothing
 
-**Found by** a tester of the operator's tools, on real nodes.
+**Found by** a model review of the operator's tools, on real nodes.
 
 **How it showed.** `bin/troupe drain` failed, since the only other host of a kind was down. The node kept its seats, but `status` went on saying that it was leaving, `/ready` was 503, and it took no kept process.
 When that other host died again, its processes ran nowhere. Nothing was lost. A restart of the node ends it, and so does another drain.

@@ -1,6 +1,6 @@
 # N72. Last sends are dropped although their receiver is in reach
 
-**Found by** a tester of the core, on five real nodes, with no fault.
+**Found by** a model review of the core, on five real nodes, with no fault.
 
 **How it showed.** A user and its room were moved at once, and one message waited for the user. If the user's stop hook took 6.5 s, 2 of 6 goodbyes arrived. If the room's took 9 s, none of 5 did. Both ended with `MOVED`.
 

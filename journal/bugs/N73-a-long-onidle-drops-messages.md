@@ -1,6 +1,6 @@
 # N73. An `onIdle` of over 10 s drops messages by name
 
-**Found by** a tester of the core, on five real nodes, with no fault.
+**Found by** a model review of the core, on five real nodes, with no fault.
 
 **How it showed.** A kept process blocked for 12 s in `onIdle`. All 5 messages that were sent to its name meanwhile came back with `NO_CONNECTION`, whether it then stopped or not.
 

@@ -1,6 +1,6 @@
 # N76. A node's first publish to a group is overtaken by its sender's later messages and its end
 
-**Found by** a tester of the core, on real nodes with no fault.
+**Found by** a model review of the core, on real nodes with no fault.
 
 **How it showed.** A process published 1 to a group, sent 2 to a member that monitored it, and ended. If that was its node's first publish to the group, the member got 2, then `Down`, and then 1, in 30 of 30 tries. A publish is the first again after one to two minutes without any.
 
@@ -17,7 +17,7 @@ On one machine 2,000 new groups took it 2 s instead of 0.2 s, and a stop hook wi
 
 **What was left.** The publish can still be overtaken if the wait runs out or is skipped, and it follows the `Down` of a publisher that is killed while it waits. The two marked tests show that. A plain thread or a callback is never held back, and must wait for the result itself.
 
-**Review.** A tester ran it on five real nodes, once with the fix and once without. No publish was lost or stuck in a crowd of 15,000 processes with a new group each, in callbacks, beside a frozen node or on the larger side of a cut. On a node that was cut off, the same number failed in both builds, and nobody was held for over 1.1 s.
+**Review.** A model review ran it on five real nodes, once with the fix and once without. No publish was lost or stuck in a crowd of 15,000 processes with a new group each, in callbacks, beside a frozen node or on the larger side of a cut. On a node that was cut off, the same number failed in both builds, and nobody was held for over 1.1 s.
 While 60,000 processes published at once, a local call took up to 2 s instead of 0.5 s. A closing node delivered all 3,000 first publishes of 1,000 stop hooks, and only 1,270 without the fix. Of one hook's 15,000 it delivered 11,808 in a close of 10 s, and 2,790 in one of 0.6 s without the fix. Tidewire uses no groups.
 
 **The last fix.** The publish is an entry of its sender's [outbox](../the-outbox.md), behind which all later sends wait, and a kill drops it. Its sender runs on, so groups are fetched together. The two marked tests pass.

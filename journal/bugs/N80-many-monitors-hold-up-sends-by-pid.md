@@ -1,6 +1,6 @@
 # N80. Thousands of waiting monitors hold up their maker's sends by pid for many seconds
 
-**Found by** a tester of the fix of [N71](N71-a-send-by-pid-overtakes-a-monitor-of-the-name.md), which caused it, on real nodes with no fault.
+**Found by** a model review of the fix of [N71](N71-a-send-by-pid-overtakes-a-monitor-of-the-name.md), which caused it, on real nodes with no fault.
 
 **How it showed.** A process monitored 2,000 registered names that its node had not cached, sent to 2,000 other processes on another node, and called one of them. That took 37 s, and 0.3 s before that fix. It depends on how soon the names are found: a try with 5,000 took 0.7 s.
 

@@ -1,6 +1,6 @@
 # N81. The end of the stop timeout drops last sends for a receiver in reach
 
-**Found by** a tester of the fix of [N72](N72-last-sends-are-dropped-for-a-receiver-in-reach.md), in the random run that had first shown that bug. It is older than that fix.
+**Found by** a model review of the fix of [N72](N72-last-sends-are-dropped-for-a-receiver-in-reach.md), in the random run that had first shown that bug. It is older than that fix.
 
 **How it showed.** A busy process ended with `UNFINISHED` 33 s after its start, and its last two messages were dropped 1.8 s later. Their receiver was between two runs.
 With a stop timeout of 2 s, stop hooks of 4.5 to 6.7 s and a room that was moving too, 40 of 48 goodbyes were lost on three real nodes.
@@ -15,4 +15,4 @@ With a stop timeout of 2 s, stop hooks of 4.5 to 6.7 s and a room that was movin
 
 **Cost.** Such a move or stop takes up to 4 s longer.
 
-**Review.** Another tester read the change and found no fault in it. In a rerun of the case on three real nodes all 192 goodbyes arrived, in order.
+**Review.** Another model review read the change and found no fault in it. In a rerun of the case on three real nodes all 192 goodbyes arrived, in order.

@@ -1,6 +1,6 @@
 # N87. In a move, a `receive` misses a message by a name that the process has registered
 
-**Found by** a tester of the fix of [N74](N74-a-move-loses-messages-by-a-registered-name.md), which caused it, on three real nodes with no fault.
+**Found by** a model review of the fix of [N74](N74-a-move-loses-messages-by-a-registered-name.md), which caused it, on three real nodes with no fault.
 
 **How it showed.** A handler waited 3 s in `receive` while its process was moved. The message, sent by the registered name, came back with `NO_PROCESS`, and the `receive` ran out, in 3 of 3 tries. Before N74 it arrived at once.
 
@@ -12,4 +12,4 @@
 
 **What failed on the way.** Nothing.
 
-**Cost.** A tester of this fix found [N90](N90-senders-keep-a-receiving-process-from-moving.md). A message by the kept name still waits for the successor, as it always did. By reading, a `receive` in `onIdle` gets nothing new by either name.
+**Cost.** A model review of this fix found [N90](N90-senders-keep-a-receiving-process-from-moving.md). A message by the kept name still waits for the successor, as it always did. By reading, a `receive` in `onIdle` gets nothing new by either name.

@@ -2,7 +2,7 @@
 
 **Mended** by [the design of addressing](../addressing.md). No try keeps a look-up waiting for over a second, so the monitor finds the living process (`AliasesTest#aMonitorThatIsMadeInASlowMoveTellsOfThatMove`). The rest of this page tells of the code before that.
 
-**Found by** a tester of the fix of N74, on real nodes. That fix caused it.
+**Found by** a model review of the fix of N74, on real nodes. That fix caused it.
 
 **How it showed.** A kept process had registered a name. A monitor of that name was made during an `onIdle` of 12 s, or during a move with a handler of 12 s. It fired `NO_CONNECTION`, although the process lived and was in reach.
 So did a monitor of the kept name itself in a slow move.

@@ -1,6 +1,6 @@
 # N89. Calls by names that are not cached time out beside a bulk sender
 
-**Found by** a tester of the second fix of [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md), on three real nodes with no fault.
+**Found by** a model review of the second fix of [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md), on three real nodes with no fault.
 
 **How it showed.** Two threads filled a link of 3 MB a second with sends by pid. Of 200 calls of 8 KB, each to another kept name that was not cached, 181 timed out after 5 s, and 199 if they were made at once. Before that fix none did, and they took 2.4 s.
 

@@ -1,6 +1,6 @@
 # N91. A node that joins gets less than its share
 
-**Found by** `RestartDrillTest`, which [failed once](../the-fifth-testers.md#after-the-last-fix) at `54d807c8`, on ten cores.
+**Found by** `RestartDrillTest`, which [failed once](../the-fifth-bug-hunt.md#after-the-last-fix) at `54d807c8`, on ten cores.
 
 **How it showed.** A node that joined took 96 of 400 kept processes, where 97 are demanded, and got no more in the minute that the test waits. Nothing was lost.
 

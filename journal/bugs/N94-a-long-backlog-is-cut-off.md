@@ -2,7 +2,7 @@
 
 **Mended** by [the design of addressing](../addressing.md). Work has all the time that it needs while it shrinks, so the five minutes are gone (`FinishingWorkTest#workThatShrinksHasAllTheTimeThatItNeeds`). A node that must exit still ends unfinished work, and signals that. The rest of this page tells of the code before that.
 
-**Found by** a tester, on real nodes with no fault. The figures here are from the test, on three simulated nodes.
+**Found by** a model review, on real nodes with no fault. The figures here are from the test, on three simulated nodes.
 
 **How it showed.** A process was drained with 600 messages of 100 ms in its mailbox. It was killed after 35 s, with 350 done. With 290 such messages and a stop hook of 8 s, it was killed in the hook. A watcher was told, and the guide said so, but the messages were lost with no fault.
 

@@ -2,7 +2,7 @@
 
 **Mended** by [the design of addressing](../addressing.md). Between tries all senders are let in, so a process that ever catches up is moved with nothing lost (`FinishingWorkTest`). One that never does, and needs answers by name, cannot be: that is a stated limit. The rest of this page tells of the code before that.
 
-**Found by** a tester, on real nodes with no fault. The figures here are from the test, on three simulated nodes.
+**Found by** a model review, on real nodes with no fault. The figures here are from the test, on three simulated nodes.
 
 **How it showed.** A process gave one job at a time to a callee, which answered by the process's name after 10 ms. It was drained with 100 jobs, which is about a second of work. It ended as `UNFINISHED` with 12 done.
 

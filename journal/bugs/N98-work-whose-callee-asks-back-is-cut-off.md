@@ -1,6 +1,6 @@
 # N98. In a move, work whose callee asks back, offers or tracks its answer is dropped
 
-**Found by** a tester, on real nodes with no fault. The figures here are from the test, on three simulated nodes.
+**Found by** a model review, on real nodes with no fault. The figures here are from the test, on three simulated nodes.
 
 **How it showed.** As in [N97](N97-work-that-needs-answers-by-name-is-cut-off.md), but the callee asked the process by name before it replied, or answered with `offer` or `sendTracked`. Each time 12 of 100 jobs were done.
 

@@ -1,6 +1,6 @@
 # O6. Orders that are retried crowd out `status` and `/metrics`
 
-**Found by** a tester of the operator's tools, on real nodes.
+**Found by** a model review of the operator's tools, on real nodes.
 
 **How it showed.** A drain waited for a full disk, and a script ordered it again and again through another node. From the 17th order on, `status` called the running node unreachable, and hid the problem of its disk.
 After 64 orders at a node's own endpoint, such as those of a `found` job that retries, `/metrics` and all commands were refused there too. Nothing was lost.

@@ -1,6 +1,6 @@
 # O7. A short stall makes the outcome of a write late
 
-**Found by** `FaultRunTest`, which [failed once](../the-fifth-testers.md#after-the-last-fix) at `54d807c8`, on eight cores.
+**Found by** `FaultRunTest`, which [failed once](../the-fifth-bug-hunt.md#after-the-last-fix) at `54d807c8`, on eight cores.
 
 **How it showed.** One of 44,522 writes had its outcome after 5.014 s, where 5 s are promised. Earlier runs on busy cores also saw 5.03 and 5.12 s.
 

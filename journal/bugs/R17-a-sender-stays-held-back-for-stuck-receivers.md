@@ -9,8 +9,8 @@ But a letter did so only if it changed the estimate, which counts each mailbox i
 
 **Fix.** While senders are held back and the estimate is past the limit, any letter for a mailbox that counts begins the census that is due (`MailboxBudget.isCensusDue`).
 
-**Test.** `HeldBackSenderTest` runs each task by hand, and failed without the fix. It asserts that its last message crosses no KiB, so that it goes on doing so. With it, all of 24 floods side by side ended within 12 s.
+**Test.** `HeldBackSenderTest` runs each task itself, and failed without the fix. It asserts that its last message crosses no KiB, so that it goes on doing so. With it, all of 24 floods side by side ended within 12 s.
 
 **What failed on the way.** Nothing.
 
-**Cost.** One more volatile read for each letter to a mailbox that counts. Speed was not measured. This fix came after [the last check](../the-last-check.md), and was covered by [the next one](../the-fourth-testers.md).
+**Cost.** One more volatile read for each letter to a mailbox that counts. Speed was not measured. This fix came after [the last check](../the-last-check.md), and was covered by [the next one](../the-fourth-bug-hunt.md).

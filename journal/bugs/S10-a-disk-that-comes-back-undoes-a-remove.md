@@ -48,4 +48,4 @@ To drop instead what a kept process wrote on a disk that is found to be rolled b
 Now a listed node counts for as long as it and the nodes in doubt are three together. `FormerMembersTest.andOneWhoseOtherStandInsWereBothRolledBackUnnoticed` failed without that, in both its cases.
 The cost: if two members crash together while a listed node still counts, `byAllHomes` is false, and they cannot be drained, until `down` is given that node. A power cut of the whole cluster makes every listed node count again. `status` asks for that `down` anyway.
 
-**Review.** Someone who did not write the fix read it before the counts were added, and showed that a rollback in place went unnoticed. Listing lost disks also kept `byAllHomes` false too often, which is mended; see [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md).
+**Review.** A separate model review read it before the counts were added, and showed that a rollback in place went unnoticed. Listing lost disks also kept `byAllHomes` false too often, which is mended; see [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md).

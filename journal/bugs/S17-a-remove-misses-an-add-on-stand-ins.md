@@ -19,6 +19,6 @@ Each change of view, and each stream that opens, costs a roll call. Other writes
 
 **Left.** As the guide has always said, a removal does not wait for a node that takes over 150 ms to answer it.
 
-**Review.** A stand-in at first waited only 100 ms for the members. Someone who did not write the fix held up the packets to a remover for 400 ms, and its acknowledged remove left the element for good:
+**Review.** A stand-in at first waited only 100 ms for the members. A separate model review held up the packets to a remover for 400 ms, and its acknowledged remove left the element for good:
 `HiddenWritesTest.aRemoveUndoesAnAddWhoseStandInsItWasSlowToHear`. The stand-in now waits for as long as the member counts as in reach. That costs time and copies where a cut has just begun and leaves the writer no home.
 In five simulated runs with 30 nodes, such a write took 3.0 s where it had taken 1.1 s, and was on 6 to 9 disks instead of 3, since the writer tries other nodes meanwhile.

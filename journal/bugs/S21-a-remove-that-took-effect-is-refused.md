@@ -1,6 +1,6 @@
 # S21. The remove of a record takes effect, and ends as `Refused`
 
-**Found by** a tester of shared state, on real nodes.
+**Found by** a model review of shared state, on real nodes.
 
 **How it showed.** A node removed a record from a set of 100,000, with `retrying`, and was cut off 0.25 s later. The first outcome was `Unknown` and the last `Refused`, but the element was gone.
 

@@ -1,6 +1,6 @@
 # S22. A kept process's `set` in a partition erases a newer version's fields
 
-**Found by** a tester of shared state, on real nodes.
+**Found by** a model review of shared state, on real nodes.
 
 **How it showed.** A kept process stored `owner=alice` on a node of version 2, and moved to one of version 1, which lacks that field. A cut separated it from the key's homes, and it changed the title. That was acknowledged, and after the heal the owner was empty.
 The same happened on the homes' side, if the earlier run's last value was only on stand-ins beyond the cut.
@@ -19,7 +19,7 @@ The fence spares an earlier run's row that is newer in the unknown parts, be it 
 - If the unknown parts come from two writers and differ, the register has a value with each.
 
 Another writer's `set` may replace the later row before the late one arrives. So while a node is away or has just come back, a `set` that replaces one such row of its own version inherits its lineage (`Legacy`), and takes in the late row in its place. So do the `set`s after that.
-A node that has missed two `set`s still shows the row before them, and the trace of its removal is gone by then. So a `set` that replaces several rows inherits the legacies that all of them have left. Before that a tester lost the field in 2 of 281 keys on real nodes, with writers that set it strictly in turn.
+A node that has missed two `set`s still shows the row before them, and the trace of its removal is gone by then. So a `set` that replaces several rows inherits the legacies that all of them have left. Before that a model review lost the field in 2 of 281 keys on real nodes, with writers that set it strictly in turn.
 A `set` inherits nothing from a row that a node which it asks has removed ([S48](S48-a-cleared-field-comes-back-in-a-cut.md)).
 
 An earlier run's `clear` leaves no row to spare. It needs a home and three disks, though. So a run's first `set` that would carry unknown parts is refused while one of the key's homes and three nodes in all are out of reach.
@@ -63,13 +63,13 @@ Copying the fields into a new row at the homes was not built: that row would out
 **Cost.** Availability: a kept process that has started or moved on a side without the key's homes cannot `set` such a register until the heal, upgrade or not. It could not read it either.
 If the register holds a field that it does not know, even one that was removed for good, it cannot either while a home and two more nodes are away. After the loss of a zone that lasts until the home is replaced, a minute by default. `overwrite` is not refused.
 Nodes that `status` lists as not handed over count as away until `down` is given them, since they may hold the `clear`. So with two of them listed, each step of a rolling restart refuses such `set`s.
-A tester saw that with one running version, 100 kept processes and a field that was removed for good: 43 were refused for a minute after the loss of a zone, and 23 when one more node was later stopped cleanly. Before the refusal none was.
+A model review saw that with one running version, 100 kept processes and a field that was removed for good: 43 were refused for a minute after the loss of a zone, and 23 when one more node was later stopped cleanly. Before the refusal none was.
 A row that has inherited grows by about 36 bytes for each legacy, and by a stamp with a lineage if no entity wrote it. A late row that only an heir takes in keeps its fence until the next `set` or `clear`. For the legacies the wire has version 5, and the data folder format 6.
 Format: the row and the fence of a kept process's `set` of a record each grow by about 25 bytes, 8 for each type in it, and 4 for each field and each constant of its enums. Earlier builds misread them. The value is parsed once more. A spared row stays until the next `set` or `clear`. Speed was not measured.
 While a node is away or has just come back, a removal writes one fence more for each other entity's record that it takes away, and a kept process's `set` of a record in an empty register asks one more round of questions.
 So in a cut another writer's `clear` of a large map takes twice as long: 6.8 s instead of 3.4 s for 2,500 keys of 8 KB. That is within the [deadline](../../docs/state.md#how-a-write-ends), which gives 5 s to each part of about 512 KB, and this one has some 40.
 Where a clearing leaves two values, an older version's `set` is refused until the newer one has written.
 
-**Review.** A tester ran the clearings on real nodes with one version, in cuts and beside frozen and killed nodes. No `set` or `clear` was refused, and no row was left 25 s after the heal.
+**Review.** A model review ran the clearings on real nodes with one version, in cuts and beside frozen and killed nodes. No `set` or `clear` was refused, and no row was left 25 s after the heal.
 In a cut, another writer's `clear` of a map took twice as long as before: 0.75 s for 10,000 entries, and 6.8 s for 2,500 with keys of 8 KB.
 A run with two versions gave the same values with the clearings as without, so only the simulator has shown what they mend. The constants in `Object` fields were only read.

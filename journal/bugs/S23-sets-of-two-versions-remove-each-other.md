@@ -1,6 +1,6 @@
 # S23. Concurrent `set`s of one entry by two versions remove each other
 
-**Found by** a tester of shared state, on real nodes.
+**Found by** a model review of shared state, on real nodes.
 
 **How it showed.** A map's key was a record that had gained a field, whose constructor replaced the default. Two versions set one entry within 4 ms of each other, twice. All was acknowledged, and in over 100 of 150 maps the entry was empty afterwards.
 

@@ -1,6 +1,6 @@
 # S24. An old version's `set` erases the new fields of a value whose key has changed too
 
-**Found by** a tester of shared state, on real nodes.
+**Found by** a model review of shared state, on real nodes.
 
 **How it showed.** Version 2 added a field to a map's key and one to its value, and set an entry. Version 1 read it, changed the title and called `set`. The value's new field was empty afterwards.
 

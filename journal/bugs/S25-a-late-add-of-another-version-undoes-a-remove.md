@@ -1,6 +1,6 @@
 # S25. A kept process's late add from another version undoes its remove
 
-**Found by** a tester of shared state, on real nodes.
+**Found by** a model review of shared state, on real nodes.
 
 **How it showed.** Version 2 added a field to a set's element, and its constructor replaced the default. A kept process on version 1 added an element just as its node was cut off. Its successor on version 2 removed it, which was acknowledged. After the heal it was back.
 
@@ -53,7 +53,7 @@ After a change of who is in reach, a node searches seven times more for each of 
 While a node is away or has just come back, a kept process's remove or `set` under a record whose constructor changes values waits for one more write. Each node that uses such a kind reads its reminders five times after a change of who is in reach, and searches for each whose owner is gone.
 There is one reminder for each process and place, like the fences. It goes 16 s after all nodes are back. If its code runs nowhere, a node with another fingerprint for that kind drops it after a calm hour. Without such a node it stays.
 
-**Review.** A tester ran the reminders on five and six real nodes. With two versions of a record and a restart of the remover's node, the late add stayed in 0 of 10 sets, and in 10 of 10 before.
+**Review.** A model review ran the reminders on five and six real nodes. With two versions of a record and a restart of the remover's node, the late add stayed in 0 of 10 sets, and in 10 of 10 before.
 A constructor that reads a setting lost an acknowledged add, which is [S49](S49-a-reminder-removes-what-a-setting-told-apart.md) and is fixed.
 With one version, 100 kept processes wrote while nodes were frozen, killed and drained. No write was refused, and all 500 sets were right.
 The 9,000 reminders of a killed node were gone about 45 s after all nodes were back. Until then each node spent about half a core on them, since each searches for all.

@@ -1,6 +1,6 @@
 # S29. A store whose file `CURRENT` names a missing manifest is never set aside
 
-**Found by** a tester of the operator's tools, on real nodes.
+**Found by** a model review of the operator's tools, on real nodes.
 
 **How it showed.** One bit of the number in `state/CURRENT` was flipped. The node tried to open its store every 2 s for ever, and never became ready.
 

@@ -1,6 +1,6 @@
 # S31. An entry that two versions set in turn is read as empty
 
-**Found by** a tester of shared state, on real nodes.
+**Found by** a model review of shared state, on real nodes.
 
 **How it showed.** Two versions of a record key each set one entry ten times a second. `readAgreed` was empty, with `byAllHomes`, in 27 of 220 calls, and `read` was empty too.
 

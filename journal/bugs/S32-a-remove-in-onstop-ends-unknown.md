@@ -1,6 +1,6 @@
 # S32. The remove of a record by a process that stops ends as `Unknown`
 
-**Found by** a tester of shared state, on real nodes.
+**Found by** a model review of shared state, on real nodes.
 
 **How it showed.** A kept process removed a record in `onStop`. That ended as `Unknown` in 10 of 10 tries, and an element that another version had added stayed.
 

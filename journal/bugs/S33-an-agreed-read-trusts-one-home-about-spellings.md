@@ -1,6 +1,6 @@
 # S33. After a heal, `readAgreed` of an entry lacks what another version has set
 
-**Found by** a tester of shared state, on real nodes.
+**Found by** a model review of shared state, on real nodes.
 
 **How it showed.** A home was cut off while another version set an entry under a record. After the heal, `readAgreed` on that home was empty with `byAllHomes`, 7 to 17 times in each of three runs.
 

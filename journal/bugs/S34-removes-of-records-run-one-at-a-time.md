@@ -1,6 +1,6 @@
 # S34. Removes of records whose constructor fills in a field run one at a time
 
-**Found by** a tester of shared state, on real nodes.
+**Found by** a model review of shared state, on real nodes.
 
 **How it showed.** With one version and no fault, 371 of 1,000 removes that were made at once ended as `Unknown`, and adds of other elements were held up or refused.
 

@@ -1,6 +1,6 @@
 # S35. A kept process's `set` without homes leaves its earlier value under another spelling
 
-**Found by** a tester of shared state, on real nodes.
+**Found by** a model review of shared state, on real nodes.
 
 **How it showed.** A kept process set an entry under a record to A, and moved to another version. While the key's homes were cut off it set B, which was acknowledged. After the heal the entry held both.
 

@@ -1,6 +1,6 @@
 # S36. A change of over 100,000 entries ends the subscriptions to any other entry of that map
 
-**Found by** a tester of shared state, on real nodes.
+**Found by** a model review of shared state, on real nodes.
 
 **How it showed.** A node that subscribed to one entry under a record was cut off while 200,000 others were written. After the heal the subscription had ended with "decoded too slowly".
 

@@ -1,6 +1,6 @@
 # S37. When many subscriptions to the entries of one map end, a home stalls
 
-**Found by** a tester of shared state, on real nodes.
+**Found by** a model review of shared state, on real nodes.
 
 **How it showed.** 100,000 processes each subscribed to their own entry of one map, and the subscriptions were closed. Writes to other keys then had their outcome after up to 80 s. The death of such a node stalled a healthy home too.
 

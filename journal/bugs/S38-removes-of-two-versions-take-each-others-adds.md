@@ -1,6 +1,6 @@
 # S38. Two versions that remove and add at once remove each other's add
 
-**Found by** a tester of shared state, on real nodes.
+**Found by** a model review of shared state, on real nodes.
 
 **How it showed.** Two versions each removed a record and, without waiting, added it again. All was acknowledged, and the set was empty in 80 to 96 of 100 tries.
 

@@ -1,6 +1,6 @@
 # S40. A home that comes back removes a kept process's entries that nobody removed
 
-**Found by** a tester of the fixes of shared state, on real nodes.
+**Found by** a model review of the fixes of shared state, on real nodes.
 
 **How it showed.** All four nodes ran one version, and one was killed or cut off. A kept process added `Uid(0)` to `Uid(3)` to one room of a map. It was moved, removed another room, and removed `Uid(0)`. All was acknowledged. When the node was back, the other three were gone from all homes. Plain `set`s under keys with an optional record did the same.
 

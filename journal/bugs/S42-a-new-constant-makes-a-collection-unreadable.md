@@ -1,6 +1,6 @@
 # S42. A new enum constant in one element or key makes the whole collection unreadable to an older version
 
-**Found by** a tester of the codec, by reading.
+**Found by** a model review of the codec, by reading.
 
 **How it showed.** In the simulator, version 2 added an element with a new constant to a shared set. On version 1 every read and page of that set then failed with `DecodeException`, and its subscriptions ended. So did those of a map with such a key, or with such a set in one entry.
 

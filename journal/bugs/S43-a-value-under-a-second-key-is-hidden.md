@@ -1,6 +1,6 @@
 # S43. An older version does not show a kept process's value under a second key
 
-**Found by** a tester of the fix of [S22](S22-a-fence-erases-a-newer-versions-fields.md), on real nodes. That fix caused it.
+**Found by** a model review of the fix of [S22](S22-a-fence-erases-a-newer-versions-fields.md), on real nodes. That fix caused it.
 
 **How it showed.** Version 2 added a field to a map's key. One kept process set two entries whose keys differ only in that field. Version 1 showed only the later value, and its `set` erased the other's unknown fields instead of being refused. There was no fault.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Only rows that are stored at one place are merged. A reader that shows a row under another spelling of its key marks it so.
 
-**Test.** `SparedValuesTest.valuesUnderKeysThatOnlyTheReaderTakesForOneBothStand` was seen to fail without the fix, for one run and for two. The tester's story passes on real nodes.
+**Test.** `SparedValuesTest.valuesUnderKeysThatOnlyTheReaderTakesForOneBothStand` was seen to fail without the fix, for one run and for two. The review's story passes on real nodes.
 
 **What failed on the way.** Nothing.
 

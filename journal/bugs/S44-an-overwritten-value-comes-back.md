@@ -1,6 +1,6 @@
 # S44. A value that a kept process has overwritten comes back beside another writer's
 
-**Found by** a tester of the fix of [S22](S22-a-fence-erases-a-newer-versions-fields.md), on real nodes. That fix caused it.
+**Found by** a model review of the fix of [S22](S22-a-fence-erases-a-newer-versions-fields.md), on real nodes. That fix caused it.
 
 **How it showed.** A kept process set a register beyond a cut, and set it again from an older version on the homes' side. Then another writer set it, or cleared and set it. At the heal the first value came back, with its stale fields.
 
@@ -8,7 +8,7 @@
 
 **Fix.** A store keeps a spared row only while a later row of its entity lies at its place, or has yet to arrive. It remembers these rows, also over a restart, and checks each again when that later row goes (`Spared`).
 
-**Test.** `SparedValuesTest.theEarlierValueDoesNotComeBackBesideAnotherWriters` and three tests of `SparedTest` were seen to fail without the fix. The tester's stories pass on real nodes.
+**Test.** `SparedValuesTest.theEarlierValueDoesNotComeBackBesideAnotherWriters` and three tests of `SparedTest` were seen to fail without the fix. The review's stories pass on real nodes.
 
 **What failed on the way.** Nothing.
 

@@ -1,6 +1,6 @@
 # S48. In a partition, a `set` after a `clear` brings back a field that the `clear` had seen
 
-**Found by** a tester of [S22](S22-a-fence-erases-a-newer-versions-fields.md)'s fix, on seven real nodes of two versions.
+**Found by** a model review of [S22](S22-a-fence-erases-a-newer-versions-fields.md)'s fix, on seven real nodes of two versions.
 
 **How it showed.** The new version stored `owner=bob`. A cut then separated its three nodes from the four old ones. On those, 0.3 s apart, the register was set, cleared and set again, each acknowledged. After the heal, 26 of 139 keys had the last title with `owner=bob`. Without the cut none of 150 had. No kept process took part.
 In the same way such a `set` inherited the legacies of a cleared row, and so took in a kept process's late field: in 111 of 201 keys.

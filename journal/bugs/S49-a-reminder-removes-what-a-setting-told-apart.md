@@ -1,6 +1,6 @@
 # S49. After a restart, a reminder removes an add that a setting had told apart
 
-**Found by** a tester of [S25](S25-a-late-add-of-another-version-undoes-a-remove.md)'s reminders, on five real nodes.
+**Found by** a model review of [S25](S25-a-late-add-of-another-version-undoes-a-remove.md)'s reminders, on five real nodes.
 
 **How it showed.** A set's element put its text in lower case only under a system property, which was on for all nodes but one. A kept process on that one added `Java` and `java`, and removed `java` while another node was down. All three writes were acknowledged.
 After a clean restart of its node the set was empty, by all homes. Before the reminders it held `Java`.
@@ -15,7 +15,7 @@ After a clean restart of its node the set was empty, by all homes. Before the re
 
 **Cost.** For such records the searches end with their node, as they did before the reminders. That includes harmless ones, such as a record with a constant `Set`, or one that calls a large library.
 
-**Review.** A second tester found another way to a false fingerprint on real nodes, which is mended: [S50](S50-a-replaced-jar-gives-a-false-fingerprint.md). With that, the case above still keeps `Java`.
+**Review.** A second model review found another way to a false fingerprint on real nodes, which is mended: [S50](S50-a-replaced-jar-gives-a-false-fingerprint.md). With that, the case above still keeps `Java`.
 By the code, the fingerprint also misses the default charset, a locale that is set later or only for formats, and a class that is only named, as in `EnumSet.allOf`. None of those was tried.
 
 Reminders, fingerprints and their tests have since been deleted: [notes](../notes-of-records.md) need none.

@@ -16,4 +16,4 @@ which is no more than the commit that crashed had to do. Of the other fences it 
 
 **Cost.** The store has one more entry, which is rewritten by each commit with a write of a kept process. It needs no sync of its own. Speed was not measured.
 
-**Review.** Someone who did not write the fix read it, and ran it once on real RocksDB, on busy cores. A store with 2.5 million fences in 24 shards opened in 3.8 s, and its first commit took under a millisecond. Opening still takes time in proportion to the fences.
+**Review.** A separate model review read it, and ran it once on real RocksDB, on busy cores. A store with 2.5 million fences in 24 shards opened in 3.8 s, and its first commit took under a millisecond. Opening still takes time in proportion to the fences.

@@ -1,6 +1,6 @@
 # S50. In an upgrade, a reminder removes an add that the old version had told apart
 
-**Found by** a tester of [S49](S49-a-reminder-removes-what-a-setting-told-apart.md)'s fix, on five real nodes.
+**Found by** a model review of [S49](S49-a-reminder-removes-what-a-setting-told-apart.md)'s fix, on five real nodes.
 
 **How it showed.** A new jar, whose record puts its text in lower case, was renamed over the old one while a node still ran the old version. A kept process there then added `Java` and `java`, and removed `java` while another node was down. All three writes were acknowledged.
 After that node's restart on the new version the set was empty, by all homes. It kept its element before [S25](S25-a-late-add-of-another-version-undoes-a-remove.md)'s reminders, and also if the jar was replaced only after the node had stopped.

@@ -1,6 +1,6 @@
 # T18. A subscriber whose page stood in line was not told
 
-**Found by** a reviewer of the first fixes of topics.
+**Found by** a model review of the first fixes of topics.
 
 **How it showed.** 60 topics each published 550 KB and one more post to a node behind a slow link. After 10 s some subscribers there had neither the post nor `Suspended`.
 

@@ -1,6 +1,6 @@
 # T19. Many lighter logs evicted a full heir's recent messages
 
-**Found by** a reviewer of the first fixes of topics.
+**Found by** a model review of the first fixes of topics.
 
 **How it showed.** Two stores were each filled by 50 medium topics in 50 s. After the logs of one had moved to the other, its own topics had lost keys of their last 10 s. So a drain could give a gap, or publish a retry twice.
 

@@ -1,6 +1,6 @@
 # T21. A plain topic on a node of an old version strips new fields
 
-**Found by** a tester, on real nodes of two versions.
+**Found by** a model review, on real nodes of two versions.
 
 **How it showed.** A node of version 2 published a record with a new field to 30 plain topics, and subscribed to them. In the third of them that a node of version 1 owned, the field arrived empty, with no signal.
 

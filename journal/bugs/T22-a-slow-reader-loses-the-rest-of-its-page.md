@@ -1,6 +1,6 @@
 # T22. A slow reader loses the rest of its page
 
-**Found by** a tester of the fix of [W15](W15-a-slow-replay-holds-up-live-rooms.md), on real nodes.
+**Found by** a model review of the fix of [W15](W15-a-slow-replay-holds-up-live-rooms.md), on real nodes.
 
 **How it showed.** A client came back after 50 or 55 s, 100 posts behind, and read 16 KB a second. It got 68 to 81 posts and a `gap`. Before that fix it got all.
 

@@ -1,6 +1,6 @@
 # T23. Stuck readers slow the replays of others
 
-**Found by** a tester of the fix of [W14](W14-slow-clients-that-catch-up-fill-the-heap.md), on real nodes.
+**Found by** a model review of the fix of [W14](W14-slow-clients-that-catch-up-fill-the-heap.md), on real nodes.
 
 **How it showed.** 300 readers of one topic were stuck in their pages. A healthy plain subscriber of another topic, with 8,000 messages of 4 KB a second, never caught up and got `Gap EVICTED`.
 

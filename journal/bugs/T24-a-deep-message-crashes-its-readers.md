@@ -1,6 +1,6 @@
 # T24. A deeply nested message crashes the readers that replay it
 
-**Found by** a tester of the fix of [W14](W14-slow-clients-that-catch-up-fill-the-heap.md), on real nodes.
+**Found by** a model review of the fix of [W14](W14-slow-clients-that-catch-up-fill-the-heap.md), on real nodes.
 
 **How it showed.** A chain of 98 to 100 records was accepted. Each `Reader` that fetched it died of `InvalidMessageException`.
 

@@ -1,6 +1,6 @@
 # T25. A complete list lacks a subscriber that moves with open writes
 
-**Found by** a tester of the fix of [L8](L8-a-list-of-members-lacks-someone-during-a-long-recovery.md), on real nodes.
+**Found by** a model review of the fix of [L8](L8-a-list-of-members-lacks-someone-during-a-long-recovery.md), on real nodes.
 
 **How it showed.** A kept subscriber made 1,000 writes and was moved. From 2.1 to 4.1 s later, lists were called complete and lacked it.
 

@@ -1,6 +1,6 @@
 # T26. A complete list lacks a subscriber whose new node stalls
 
-**Found by** a tester of the fix of [L8](L8-a-list-of-members-lacks-someone-during-a-long-recovery.md), on real nodes, in one run of 11.
+**Found by** a model review of the fix of [L8](L8-a-list-of-members-lacks-someone-during-a-long-recovery.md), on real nodes, in one run of 11.
 
 **How it showed.** A node was drained, and one that took its users was paused for 2.7 s. 516 lists were called complete and lacked a member.
 

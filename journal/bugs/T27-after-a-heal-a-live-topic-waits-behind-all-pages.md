@@ -1,6 +1,6 @@
 # T27. After a heal, a live topic waits behind a page of every other
 
-**Found by** a tester of the fix of [W15](W15-a-slow-replay-holds-up-live-rooms.md), on real nodes.
+**Found by** a model review of the fix of [W15](W15-a-slow-replay-holds-up-live-rooms.md), on real nodes.
 
 **How it showed.** A client on 1 Mbit/s was behind in 150 rooms when their node was cut off for 7 s. Just after the heal, the `gap` of a live room came after 25.8 s. Without the cut it took 2.1 s.
 

@@ -1,6 +1,6 @@
 # T28. A complete list lacks a subscriber whose node stalls just after its crash
 
-**Found by** a tester of the fix of T26, on real nodes.
+**Found by** a model review of the fix of T26, on real nodes.
 
 **How it showed.** A kept subscriber was killed, and 0.1 s later its node was paused for 2.3 s. For almost 4 s, lists lacked it and said that they were complete.
 
@@ -8,7 +8,7 @@
 
 **Fix.** A list is not complete until 6 s after a crash either, unless it has found the subscriber.
 
-**Test.** `ListingInARecoveryTest#whileItsNodeStallsAfterItsCrash` failed without the fix. In the tester's story on real nodes, the lists that lack it now say that they are incomplete.
+**Test.** `ListingInARecoveryTest#whileItsNodeStallsAfterItsCrash` failed without the fix. In the review's story on real nodes, the lists that lack it now say that they are incomplete.
 
 **What failed on the way.** The first test used a kind with a backoff, and passed without the fix.
 

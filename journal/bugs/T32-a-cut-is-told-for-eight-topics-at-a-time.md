@@ -1,6 +1,6 @@
 # T32. A reader hears of a cut for only eight topics at a time
 
-**Found by** a tester of the chat, on real nodes.
+**Found by** a model review of the chat, on real nodes.
 
 **How it showed.** With one link cut, a client came back with positions in 60 rooms beyond it. Its `gap`s came eight at a time, every 4.5 s, and its healthy rooms waited in the same line.
 
@@ -8,7 +8,7 @@
 
 **Fix.** A topic that has to wait for its turn has its relay attach at once, and stay attached until that turn comes (`Relay.expectFetch`). So the relay knows of a cut as soon as its node does, and answers the fetch at once.
 
-**Test.** `ReaderStoriesTest#aReaderHearsOfAllTopicsBeyondACutWithinFiveSeconds` failed before the first fix, with which the tester's story on real nodes passed too. That story was not run again.
+**Test.** `ReaderStoriesTest#aReaderHearsOfAllTopicsBeyondACutWithinFiveSeconds` failed before the first fix, with which the review's story on real nodes passed too. That story was not run again.
 `#aCutThatBeginsDuringASlowReplayIsToldForAllTopicsWithinFiveSeconds` was expected to fail until the second. `#theRelaysOfTopicsInLineRetireOnceTheReaderHasLeftThem` shows that no relay stays behind.
 
 **What failed on the way.** To tell the readers as soon as the owner is found to be beyond the cut changed nothing. The search for such a name does not end until the heal.

@@ -1,6 +1,6 @@
 # T33. A complete list counts a subscriber twice that has moved between two answers
 
-**Found by** a tester of the chat, on real nodes.
+**Found by** a model review of the chat, on real nodes.
 
 **How it showed.** A node was drained while one link stalled for a second at a time. Lists that were called complete gave a `total` of 373 to 377 for a room of 300.
 

@@ -1,6 +1,6 @@
 # T35. A complete list counts subscribers with the same local name as one
 
-**Found by** a tester of the fix of [T33](T33-a-complete-list-counts-a-mover-twice.md), on real nodes.
+**Found by** a model review of the fix of [T33](T33-a-complete-list-counts-a-mover-twice.md), on real nodes.
 
 **How it showed.** Each of three nodes had a subscriber with the local name `cache`. Every list said `total=1`, and that it was complete. It took no fault.
 
@@ -10,6 +10,6 @@
 
 **Test.** `ListingInARecoveryTest#thoseWithTheSameLocalNameOnSeveralNodesAreAllCounted` and `#alsoBesideOneWhoMoves` failed before.
 
-**What failed on the way.** At first one that had moved on to a third node by the last round was counted nowhere. A tester found that by reading, and `#oneWhoMovesTwiceDuringASurveyIsCountedOnceToo` showed it.
+**What failed on the way.** At first one that had moved on to a third node by the last round was counted nowhere. A model review found that by reading, and `#oneWhoMovesTwiceDuringASurveyIsCountedOnceToo` showed it.
 
 **Cost.** One more round trip to each node if a name repeats. Not measured.

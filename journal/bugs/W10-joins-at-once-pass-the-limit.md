@@ -19,7 +19,7 @@ Among five nodes in one JVM, the node of a user in 970 rooms was cut off during 
 **What failed on the way.** The first fix did not count unconfirmed joins.
 
 For later runs of the user, reservations were built: from 900 rooms on, a join first stored its room in a set, which a successor read and counted. That passed the story below.
-But a tester of it showed on real nodes that one kill or pause left reservations behind for good, and a user in 940 to 971 rooms was then refused every join. That is worse than the bug, so it was undone.
+But a model review of it showed on real nodes that one kill or pause left reservations behind for good, and a user in 940 to 971 rooms was then refused every join. That is worse than the bug, so it was undone.
 
 A [second try](../../experiments/reserved-joins) was built and run on one node. A reservation ended with its join, and a later run cancelled those that no home showed. It passed the story below too.
 From 900 rooms on, the bug stayed: a user in 899 rooms whose 101 joins were unconfirmed passed the limit after a restart. With every join reserved, that story passed as well, but each join takes two more writes and an agreed read: 20 ms in place of 3.4, on shared cores.

@@ -1,6 +1,6 @@
 # W12. A stranger's names of fields stall all clients of a node
 
-**Found by** a tester of the chat, on real nodes.
+**Found by** a model review of the chat, on real nodes.
 
 **How it showed.** A stranger with no token sent 3,500 messages with long names of fields. After that, messages of 20 bytes made bystanders' posts wait 2.5 to 6.8 s.
 

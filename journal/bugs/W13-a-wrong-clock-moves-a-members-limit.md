@@ -1,6 +1,6 @@
 # W13. With a wrong clock, a repeated join withholds posts, and numbers fall
 
-**Found by** a tester of the chat, on real nodes.
+**Found by** a model review of the chat, on real nodes.
 
 **How it showed.** A room's node was 5 minutes ahead, and died. A member repeated its join on one device. Another, which had been away for 2 s, got `invalid_position` and none of five retained posts. The posts' numbers had fallen.
 

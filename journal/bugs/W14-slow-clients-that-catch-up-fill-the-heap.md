@@ -1,6 +1,6 @@
 # W14. Slow clients that catch up fill the heap
 
-**Found by** a tester of the chat, on real nodes.
+**Found by** a model review of the chat, on real nodes.
 
 **How it showed.** Clients came back a megabyte behind, and read 20 KB a second or nothing. After 520 to 640 of them, a node with a heap of 512 MB ran out of memory and exited.
 

@@ -1,6 +1,6 @@
 # W15. A slow client's replay holds up its live rooms
 
-**Found by** a tester of the chat, on real nodes.
+**Found by** a model review of the chat, on real nodes.
 
 **How it showed.** A client on 1 Mbit/s came back 4 MB behind in eight rooms. When the node of another of its rooms was killed, the `gap` came after 34 s.
 
@@ -12,7 +12,7 @@ That left 6.7 to 7.6 s. A full socket takes more only in steps of some 60 KB, so
 Now, after a slow turn, all waiting pages go behind the other mail once (`ProcessReader.passesOver`). They keep their order, and so still take turns.
 
 **Test.** `SlowReplayTest` failed before the first fix, and `SlowReplaysTest#aLiveTopicWaitsForOneTurnOfAPageAndNotForOneOfEach` before the second.
-In the tester's story on real nodes the `gap` came after 2.3 s, and after 4.4 s when the node was cut off instead of killed (one run each).
+In the review's story on real nodes the `gap` came after 2.3 s, and after 4.4 s when the node was cut off instead of killed (one run each).
 
 **What failed on the way.** To drop the pages that were already on their way when a reader turned slow gave 7.3 s, so it was taken out again.
 

@@ -1,6 +1,6 @@
 # W16. Requests for a large room's members end streams
 
-**Found by** a tester of the chat, on real nodes.
+**Found by** a model review of the chat, on real nodes.
 
 **How it showed.** One user's 32 connections each asked 190 times for the members of a room of 3,000. Both streams to their node ended, and 6 of 10 bystanders got a `gap`. A stream also ended when each member asked once, all at the same moment.
 
@@ -11,9 +11,9 @@ And an answer waits for room on its stream, as a page does (`OwedLists`). So doe
 The topics' other answers are of a small fixed size, or took turns already.
 
 **Test.** Two stories of `ManyListsTest` failed before, with a stream that had ended. A third holds that no request gets an older survey.
-The tester's three cases (one burst, repeated bursts, each member once) pass on three real nodes, and no list was refused.
+The review's three cases (one burst, repeated bursts, each member once) pass on three real nodes, and no list was refused.
 
 **What failed on the way.** Nothing. A limit on a node's open surveys was not built: one silent node would fill it, and keep all other rooms from being listed.
 
-**Cost.** A request that meets an equal one waits for the next survey, 0.25 s at most. In the tester's bursts about half of the asking connections were closed as `too_slow`, since 190 lists now come almost at once.
+**Cost.** A request that meets an equal one waits for the next survey, 0.25 s at most. In the review's bursts about half of the asking connections were closed as `too_slow`, since 190 lists now come almost at once.
 Speed was not measured.

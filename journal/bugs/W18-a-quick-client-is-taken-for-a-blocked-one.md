@@ -1,6 +1,6 @@
 # W18. A quick client that catches up is taken for one that blocks
 
-**Found by.** The author of the fix of W16, in the tests. The fix of [L2](L2-a-user-that-catches-up-overflows-its-sessions.md) caused it.
+**Found by.** The work on the fix of W16, in the tests. The fix of [L2](L2-a-user-that-catches-up-overflows-its-sessions.md) caused it.
 
 **How it showed.** `BacklogOfAUserTest#orForTwelve` failed in 3 runs of 5 with `MAILBOX_OVERFLOW`.
 

@@ -2,7 +2,7 @@
 
 No room is withheld any more, since users have [notes](../notes-of-the-chats-users.md). `WithheldRoomTest` demands the post in both stories.
 
-**Found by.** A tester of the fix of [W5](W5-left-is-told-for-an-unconfirmed-leave.md), on real nodes. That fix caused it.
+**Found by.** A model review of the fix of [W5](W5-left-is-told-for-an-unconfirmed-leave.md), on real nodes. That fix caused it.
 
 **How it showed.** Of five nodes one was killed, or one link was cut. Later another node was paused for 4 s. From then on, 20 of 20 phones on that node heard nothing at all of a room that their users joined on other devices. It lasted until the first fault was over.
 

@@ -1,6 +1,6 @@
 # W20. A join is answered `done`, and then an older leave is told
 
-**Found by.** A tester of the fix of [L2](L2-a-user-that-catches-up-overflows-its-sessions.md), on real nodes.
+**Found by.** A model review of the fix of [L2](L2-a-user-that-catches-up-overflows-its-sessions.md), on real nodes.
 
 **How it showed.** A phone was thousands of posts behind. The laptop left a room, and then the phone joined it. The phone got `done`, `left` and `live`, in that order.
 

@@ -1,6 +1,6 @@
 # W21. A sign-in in parts goes on without a part that was refused
 
-**Found by.** A tester of the chat's fixes, on real nodes.
+**Found by.** A model review of the chat's fixes, on real nodes.
 
 **How it showed.** The middle one of three parts had a garbled position. The client got `error`, then `signed_in`, and then old posts of that part's other room again.
 Also, a member of 1,000 rooms with long, escaped names sent 430 KB of positions, and was closed as a flood each time.

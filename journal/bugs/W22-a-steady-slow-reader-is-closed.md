@@ -1,6 +1,6 @@
 # W22. A client that reads a replay steadily, but very slowly, is closed as too slow
 
-**Found by** a tester of the chat, by reading. A tester of the fix of [W15](W15-a-slow-replay-holds-up-live-rooms.md) then showed it on real nodes, with and without that fix.
+**Found by** a model review of the chat, by reading. A model review of the fix of [W15](W15-a-slow-replay-holds-up-live-rooms.md) then showed it on real nodes, with and without that fix.
 
 **How it showed.** Clients that read a replay at 2 to 3 KB a second were closed with 4004, though none of the conditions that the protocol lists for that held.
 

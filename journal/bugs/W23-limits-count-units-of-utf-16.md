@@ -1,6 +1,6 @@
 # W23. The limits on names and texts count units of UTF-16
 
-**Found by** a tester of the chat, on real nodes.
+**Found by** a model review of the chat, on real nodes.
 
 **How it showed.** 2,001 emoji were refused as over 4,000 characters, and a name of 33 as over 64.
 

@@ -1,8 +1,8 @@
 # W24. A text that is not UTF-8 does not end the connection
 
-**Found by** a tester of the chat, on real nodes.
+**Found by** a model review of the chat, on real nodes.
 
-**How it showed.** A text frame with invalid UTF-8 got an `error`. RFC 6455 demands a close, and the protocol promises 1002 for a frame that breaks it. That tester also saw UTF-16 accepted, which [W12](W12-names-of-fields-stall-the-gateway.md)'s fix has ended.
+**How it showed.** A text frame with invalid UTF-8 got an `error`. RFC 6455 demands a close, and the protocol promises 1002 for a frame that breaks it. That model review also saw UTF-16 accepted, which [W12](W12-names-of-fields-stall-the-gateway.md)'s fix has ended.
 
 **Cause.** Only the parser of JSON looked at the bytes.
 

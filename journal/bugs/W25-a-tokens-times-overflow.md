@@ -1,6 +1,6 @@
 # W25. A token's times overflow
 
-**Found by** a tester of the chat, on real nodes.
+**Found by** a model review of the chat, on real nodes.
 
 **How it showed.** A genuine token whose `exp` was -10^16 signed in, and one with 2^63-1 was refused. Either takes the secret to make.
 

@@ -1,6 +1,6 @@
 # W26. The demo's page waits for ever on a paused node
 
-**Found by** a tester of the chat, by reading, and then shown in a browser.
+**Found by** a model review of the chat, by reading, and then shown in a browser.
 
 **How it showed.** 90 s after its node had been paused, the page still said that it was connected to it.
 

@@ -1,6 +1,6 @@
 # W30. A node's pause makes a client that keeps to its rate a flood
 
-**Found by** a tester of the chat, on real nodes.
+**Found by** a model review of the chat, on real nodes.
 
 **How it showed.** A client sent 32 of its 50 frames a second while its node was stopped for 15 s. It then got `too_fast`, and was closed with 4003.
 

@@ -2,7 +2,7 @@
 
 **Mended** by [notes](../notes-of-the-chats-users.md): no room is withheld any more. All stories of `WithheldRoomTest` now demand the post. The rest of this page tells of the code that was deleted.
 
-**Found by** a tester of the fix of [W5](W5-left-is-told-for-an-unconfirmed-leave.md), on real nodes. That fix caused it.
+**Found by** a model review of the fix of [W5](W5-left-is-told-for-an-unconfirmed-leave.md), on real nodes. That fix caused it.
 
 **How it showed.** One of six nodes was cut off for 8 s, and one of its links stayed down. For 9 of 30 phones on it, a room that the user joined elsewhere was out of reach until that link healed, 85 s later. Its posts were evicted meanwhile, with a gap.
 
@@ -16,7 +16,7 @@
 
 **Cost.** What is left of W5 includes a node that was itself cut off while the two homes were away.
 
-**A cut that reaches one link later.** A tester of that fix cut the last link 3 s after the others, and 4 of 30 phones were left out as before. The node has then seen just what it sees in a true story of W5.
+**A cut that reaches one link later.** A model review of that fix cut the last link 3 s after the others, and 4 of 30 phones were left out as before. The node has then seen just what it sees in a true story of W5.
 So a session that withholds a room now asks its user to read the homes, at first after half a second and in the end every 10 s (`WithheldTest`). If all three answer, and agree with the user, the room is taken up (`FromUser.Vouched`).
 `WithheldRoomTest#andIfThatLinkFailedSecondsAfterTheOthers` failed before. It costs two more kinds of message, and those reads for as long as a room is withheld. At two a second, 354 such sessions tripled the CPU of an idle cluster. The slower pace was not measured.
 
@@ -28,4 +28,4 @@ So a session that withholds a room now asks its user to read the homes, at first
 
 A cure that trusted any two homes was built and undone. The page of [W5](W5-left-is-told-for-an-unconfirmed-leave.md) tells of that, and shows why a client that brings no `left` cannot be spared both bugs.
 
-**Review of `left`.** A tester found nothing broken by it on real nodes; see [W5](W5-left-is-told-for-an-unconfirmed-leave.md). This bug's own story was not repeated there.
+**Review of `left`.** A model review found nothing broken by it on real nodes; see [W5](W5-left-is-told-for-an-unconfirmed-leave.md). This bug's own story was not repeated there.

@@ -1,6 +1,6 @@
 # W32. A client that slowly reads what the kernels hold is closed as `silent`
 
-**Found by** a tester of the fix of [W22](W22-a-steady-slow-reader-is-closed.md), on real nodes.
+**Found by** a model review of the fix of [W22](W22-a-steady-slow-reader-is-closed.md), on real nodes.
 
 **How it showed.** Clients read a replay of 215 to 315 KB at 3 to 4 KB a second. Of 24, four or five got all posts and `live`, and then a close with 4005. At 8 KB a second none did. Nothing was lost.
 

@@ -1,6 +1,6 @@
 # W33. A pong costs a slow reader the code of its close
 
-**Found by** a tester of the fix of [W32](W32-a-slow-reader-of-buffered-posts-is-closed-as-silent.md), on real nodes. That fix caused it.
+**Found by** a model review of the fix of [W32](W32-a-slow-reader-of-buffered-posts-is-closed-as-silent.md), on real nodes. That fix caused it.
 
 **How it showed.** Twelve clients were 80 or 160 KB behind when their node was drained, and read 10 to 40 KB a second. Six saw their connection break before the last posts and the close with 1001. Before that fix none did.
 They keep their positions, so the next connection brings those posts.

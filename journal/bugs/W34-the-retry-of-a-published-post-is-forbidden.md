@@ -1,6 +1,6 @@
 # W34. The retry of a published post is refused as `forbidden`
 
-**Found by** a tester, by reading, and then proven by a test.
+**Found by** a model review, by reading, and then proven by a test.
 
 **How it showed.** A post with a key was published, and its author was then muted by `mayPost`. The retry got `refused`, so a client that had missed the first answer took a post for unsent that everybody had read.
 A hook that limits the rate of posts would do the same to a quick retry.

@@ -1,6 +1,6 @@
 # W35. The demo's page drops the posts of a room that `signed_in` omitted
 
-**Found by** a tester, by reading, and then proven by a test.
+**Found by** a model review, by reading, and then proven by a test.
 
 **How it showed.** `signed_in` omitted a room, as it may during a partition. The page forgot all that it had shown of it. When the room came back, the page showed neither its missed posts nor a gap, but kept their positions, so they never came again.
 The same happened to posts that were replayed for a room that the user had joined on another device.

@@ -1,6 +1,6 @@
 # W36. A join or leave on a connection that has closed undoes a later one
 
-**Found by** a tester of the chat, on five real nodes. It is what the fix of [W1](W1-a-change-on-the-wire-undoes-a-later-one.md) left open.
+**Found by** a model review of the chat, on five real nodes. It is what the fix of [W1](W1-a-change-on-the-wire-undoes-a-later-one.md) left open.
 
 **How it showed.** A node was paused for 1.2 s. A phone sent it a leave, and closed. The laptop's join on another node was then `done`. When the first node resumed, it saved the leave, for 22 of 120 users.
 
@@ -8,7 +8,7 @@
 
 **Fix.** The session says yes only after the gateway has read all that the kernel has from the client, and has found no close in it (`Client.isConnected`). That is done after the user's question, so a change that is made after the close has reached the node overtakes it, as in W1.
 
-**Test.** Both cases of `UnreadCloseTest#aLeaveThatIsDoneAfterACloseStands` failed without the fix. With it, the tester's story undid none of 120 joins.
+**Test.** Both cases of `UnreadCloseTest#aLeaveThatIsDoneAfterACloseStands` failed without the fix. With it, the review's story undid none of 120 joins.
 
 **A close that is still on the network.** The client's own network may deliver a change late, and the close later still. Only the client can show that it has not closed, by the pong to a numbered ping (`Challenges`).
 That is asked of it only if another connection has changed the same room since this one signed in or was last asked, or if the user has restarted, moved or been out of reach, and so cannot know (`Rivalries`). The pong shows that the close came after those changes.

@@ -1,6 +1,6 @@
 # W37. A complete list lacks members whose users' starts were never saved
 
-**Found by** a tester of the chat, on three real nodes.
+**Found by** a model review of the chat, on three real nodes.
 
 **How it showed.** Twenty new users signed in while one node was down. It came back, their joins were `done`, and they went offline. Half a second later one node was killed, or all three were restarted.
 From then on `members` listed none of them and said `complete`, until each signed in again.
@@ -10,7 +10,7 @@ only after 5 s and in a calm cluster. A join did not wait for that, so the repli
 
 **Fix.** A join is written only once the user's start is confirmed (`Chat.keepUser`), as an import was already. That comes before the write, since an unconfirmed join may take effect too.
 
-**Test.** `UnsavedUserTest`, which failed without the fix. The tester's two runs, with one kill and with a restart of all, now list all twenty.
+**Test.** `UnsavedUserTest`, which failed without the fix. The review's two runs, with one kill and with a restart of all, now list all twenty.
 
 **What failed on the way.** Nothing.
 

@@ -1,6 +1,6 @@
 # W38. Watches use up a node's subscriptions, and other sessions and users crash
 
-**Found by** a tester of the chat, on real nodes, with no fault.
+**Found by** a model review of the chat, on real nodes, with no fault.
 
 **How it showed.** 999 connections to one node each watched 1,000 users. The 750th user that then signed in got no answer, since its process crashed at each start. Another client's first `watch` crashed its session.
 

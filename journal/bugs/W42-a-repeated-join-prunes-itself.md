@@ -2,7 +2,7 @@
 
 Nothing is pruned any more: since users have [notes](../notes-of-the-chats-users.md), a repeated join stores the first position again. The staged test went with the pruning, and `JoinInACutTest` shows that such a join wins over an older leave.
 
-**Found by** a tester of the chat, on five real nodes.
+**Found by** a model review of the chat, on five real nodes.
 
 **How it showed.** A member's leave was `unconfirmed` in a cut. Two of its devices then joined at once on the larger side, and both got `done`. After the heal 3 of 20 such users were out of the room for good.
 

@@ -1,6 +1,6 @@
 # W43. Leaves on one device overflow the session of another that reads slowly
 
-**Found by** a tester of the chat, on three real nodes.
+**Found by** a model review of the chat, on three real nodes.
 
 **How it showed.** A user was in 1,000 rooms. While its phone read missed posts at 40 or 100 KB a second, its laptop left 130 or 190 rooms. The phone was closed with 1011. No post was lost.
 

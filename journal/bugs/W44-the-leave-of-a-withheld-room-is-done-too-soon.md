@@ -17,4 +17,4 @@ It did not show in 25 leaves of a withheld room on six nodes in one JVM, where t
 
 **Cost.** Such a leave is `unconfirmed` if the user takes over 3 s to believe it, like that of any other room.
 
-**Review.** A tester read the change, and found no fault. In the runs on real nodes that [W5](W5-left-is-told-for-an-unconfirmed-leave.md) tells of, every device ended in its user's rooms. They did not aim at the leave of a withheld room.
+**Review.** A model review read the change, and found no fault. In the runs on real nodes that [W5](W5-left-is-told-for-an-unconfirmed-leave.md) tells of, every device ended in its user's rooms. They did not aim at the leave of a withheld room.

@@ -1,6 +1,6 @@
 # W45. A client that has stopped reading holds up its user's move, and so its other clients
 
-**Found by** a tester of the chat, on five real nodes.
+**Found by** a model review of the chat, on five real nodes.
 
 **How it showed.** A phone stopped reading in a room with 50 posts a second, and its user was moved. For 30 s the same user's laptop had its joins refused as `unavailable`, and got posts up to 2 s late. A SIGTERM took 30 s in place of 2. Nothing was lost.
 
@@ -15,4 +15,4 @@
 **Cost.** A client that is over 1,500 messages behind still holds up the move, until its user has found that the client is to blame, which takes about 10 s, and the mark that it has renewed by then has timed out too.
 A successor does not know how far a session is behind, as after a crash. Speed was not measured.
 
-**Review.** A tester reran the case once on five real nodes, with a move towards the user's sessions. All 104 joins and leaves were done within 0.5 s, and the latest post took 0.18 s. The case with SIGTERM was not rerun. The two changed stand-ins only pass the new message on, and no assertion has changed.
+**Review.** A model review reran the case once on five real nodes, with a move towards the user's sessions. All 104 joins and leaves were done within 0.5 s, and the latest post took 0.18 s. The case with SIGTERM was not rerun. The two changed stand-ins only pass the new message on, and no assertion has changed.

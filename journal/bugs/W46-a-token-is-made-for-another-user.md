@@ -1,6 +1,6 @@
 # W46. `bin/tidewire token` makes a token for another user than the one named
 
-**Found by** a tester of the chat.
+**Found by** a model review of the chat.
 
 **How it showed.** The token for `@@ada` was one for `@ada`, and for `@name` the command took the user from the file `name`, if there was one. In a locale that is not UTF-8, users whose names differed only in letters beyond ASCII got tokens for one and the same user.
 

@@ -1,6 +1,6 @@
 # W47. In an outage the demo page shuffles its user's posts
 
-**Found by** a tester of the chat, on real nodes.
+**Found by** a model review of the chat, on real nodes.
 
 **How it showed.** Lines that one user wrote during an outage reached the room in another order.
 

@@ -39,7 +39,7 @@ To such a node, the story is the same as the death of the third home and two oth
 The other cure is to tell `left` only once two homes have the leave. Then nobody could be told it while two of its homes are dead. The first was not built.
 
 **The cure by two homes was built, and undone** (`be91c3d4`). A leave was believed only once two homes showed it, and a room without a position was withheld while its user reached fewer than two. That passed the marked tests of W5 and W31, and the chat's checker. But it failed in ordinary faults:
-- A tester found that the leave of a withheld room was `done` while the user stayed in it. That is [W44](W44-the-leave-of-a-withheld-room-is-done-too-soon.md).
+- A model review found that the leave of a withheld room was `done` while the user stayed in it. That is [W44](W44-the-leave-of-a-withheld-room-is-done-too-soon.md).
 - `two-deaths`, which had passed three runs of three, failed two of two with about 660 leaves or joins that were `unconfirmed`. One run ended with two rooms that were not live for a client, which was not traced.
 - In a plain cut, many users on the larger side reach only one home, so their new rooms were withheld. That is W31 again, in a far more common fault.
 - All five runs of `partition` and `sockets/partition` failed with "a member was told that it had left". By reading, no `left` was sent, and the benchmark's client took a withheld room for one that it had left. No ledger was looked at to confirm that.

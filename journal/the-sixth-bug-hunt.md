@@ -1,6 +1,6 @@
-# The sixth testers
+# The sixth bug hunt
 
-A sixth group of testers took `9fd07ff5`, by [the same rules](trying-to-break-the-system.md). Each bug has [a page](bugs/README.md).
+A sixth bug hunt took `9fd07ff5`, by [the same rules](trying-to-break-the-system.md). Each bug has [a page](bugs/README.md).
 
 | Who | Finds |
 | --- | --- |
@@ -9,12 +9,12 @@ A sixth group of testers took `9fd07ff5`, by [the same rules](trying-to-break-th
 | The chat | T40, W46, W47 |
 | The operator's tools | D50, D51 |
 | Reading | N92, N93 |
-| Testers of the fixes | N100, N101, N107, N113, D52, D53 |
+| Model reviews of the fixes | N100, N101, N107, N113, D52, D53 |
 
-N88, N93, N97 and D53 are wholly or partly open. Someone who had not written it attacked each fix, often only in the simulator, but for D52 and the undoing of N93's. D51 was only read.
+N88, N93, N97 and D53 are wholly or partly open. A separate model review attacked each fix, often only in the simulator, but for D52 and the undoing of N93's. D51 was only read.
 
 ## The runs
-People who had written none of the code ran these, on eight cores, while other work ran on the rest. They used a copy of the outside checker, since the original no longer compiles.
+Separate model reviews ran these, on eight cores, while other work ran on the rest. They used a copy of the outside checker, since the original no longer compiles.
 
 | Commit | Check | Seeds | Verdict |
 | --- | --- | --- | --- |
@@ -30,7 +30,7 @@ People who had written none of the code ran these, on eight cores, while other w
 **Two changes came after those: D52's fix, and the undoing of N93's.**
 
 The first records of 18106 are lost, so its 18 violations cannot be attributed for certain. The checker took a message as proof that a link stood, which was shown to be wrong, and the copy's rule was mended. Its STA-1 was probably a write by a process that had just been killed.
-The copy also runs `down` for the ids that a refused leave names, which makes it less strict than the original. That happened once at `94fc7c46`, and all 12 ids were checked by hand.
+The copy also runs `down` for the ids that a refused leave names, which makes it less strict than the original. That happened once at `94fc7c46`, and all 12 ids were checked one by one.
 
 The workloads and the planted bugs were not run again. The simulator made about 1,000 fresh runs, on several commits.
 
@@ -43,8 +43,8 @@ At `94fc7c46`, on 22 cores, all tests passed but two. Neither test was changed. 
 On the last code the tests ran only in parts. All of `verify` passed, and so did the simulator's 160 seeds of each scenario. `node` and `tidewire` were not run again.
 
 ## Tests that were changed
-- `MovingTest` expected the very loss of N96. Its second job is now longer, and its assertions are the same. Someone else checked that.
-- `GoodbyeToAMovingRoomTest#alsoIfASendToTheRoomsPidFollowsIt` proved nothing, and is stricter. The room of `AliasesTest` has a longer stop timeout. Someone else checked both.
+- `MovingTest` expected the very loss of N96. Its second job is now longer, and its assertions are the same. A separate model review checked that.
+- `GoodbyeToAMovingRoomTest#alsoIfASendToTheRoomsPidFollowsIt` proved nothing, and is stricter. The room of `AliasesTest` has a longer stop timeout. A separate model review checked both.
 - With N93's fix undone, four new cases became expected failures, and N101's new test got longer stop hooks. Nobody else has checked that.
 
 ## Leads that nobody has followed

@@ -1,20 +1,20 @@
-# The fifth testers
+# The fifth bug hunt
 
-A fifth group of testers took the core, the chat and the operator's tools at `1c540c1c`, by [the same rules](trying-to-break-the-system.md). Meanwhile the cures that were left to try were tried. Each bug has [a page](bugs/README.md).
+A fifth bug hunt took the core, the chat and the operator's tools at `1c540c1c`, by [the same rules](trying-to-break-the-system.md). Meanwhile the cures that were left to try were tried. Each bug has [a page](bugs/README.md).
 
 | Who | Finds | The worst |
 | --- | --- | --- |
 | The core | N70 to N77 | With no fault, a drain lost a process's last message and reported success (N72) |
 | The chat | W45 | A client that had stopped reading held up its user's other clients for 30 s |
-| The operator's tools | D49, by reading. That tester had only 20 minutes, and 2 cores for each run | `down` gave up an earlier start without saying so |
+| The operator's tools | D49, by reading. That model review had only 20 minutes, and 2 cores for each run | `down` gave up an earlier start without saying so |
 | The leads | N65, N66, W44 | A burst of messages that had waited ended a slow stream (N65) |
-| Testers of the fixes | N80 to N83, N87 to N90, S49, S50 | S25's cure removed an acknowledged add (S49) |
+| Model reviews of the fixes | N80 to N83, N87 to N90, S49, S50 | S25's cure removed an acknowledged add (S49) |
 
 **Seven of the core's eight finds needed no fault, and the outside checker caught none of them.** So expect more, above all where names, moves and the order of sends meet.
-That tester also showed five known bugs on real nodes, once each with a control: N44, N11, S25, N2 and D5.
+That model review also showed five known bugs on real nodes, once each with a control: N44, N11, S25, N2 and D5.
 
 ## What the fixes broke
-Someone who had not written it attacked each fix on real nodes, but for N62, N66, N83, N89, N90, D49, W44 and S50, which were only read. The stories of W5, W31 and S22 were not shown on real nodes, only that their fixes broke nothing there.
+A separate model review attacked each fix on real nodes, but for N62, N66, N83, N89, N90, D49, W44 and S50, which were only read. The stories of W5, W31 and S22 were not shown on real nodes, only that their fixes broke nothing there.
 
 | Fix | What it broke | Then |
 | --- | --- | --- |
@@ -25,7 +25,7 @@ Someone who had not written it attacked each fix on real nodes, but for N62, N66
 | N87 | Callers kept a process from moving (N90) | Mended |
 
 ## The runs
-People who had written none of the code ran these. Other work ran on the machine's other cores.
+Separate model reviews ran these. Other work ran on the machine's other cores.
 
 | Commit | Check | Seeds | Verdict |
 | --- | --- | --- | --- |
@@ -33,7 +33,7 @@ People who had written none of the code ran these. Other work ran on the machine
 | | The chat's checker | 15202 | **Failed** `close` again |
 | | A copy with that rule mended, and other loads and faults | 16201, 16203, 16204, 16205, 16208, 16209 | Passed |
 | | | 16206; 16207 | **Failed** `from-join`; `close` |
-| | The testers' own checkers | 16151, 16152, 16161, 16163, 16202 | Passed |
+| | The reviews' own checkers | 16151, 16152, 16161, 16163, 16202 | Passed |
 | | | 16162 | No verdict: its load overflowed its own mailboxes |
 | | | 16164 | **Failed**: 630 of 187,721 messages were lost, which led to N72 |
 | `fa150cbb` | The outside checker: light and planned; light | 17101; 17102 | Passed |
@@ -55,7 +55,7 @@ In 16206 a client was cut off while another device left and joined again. It got
 **Of the 86 planted bugs, 81 were run, before the last fixes.** The simulator caught all 64 that it had to, at `1c540c1c` or `df5e6c93`. Real nodes at `1c540c1c` caught 37 of 38, on six cores. They **missed** `late-add`, in a run whose nodes were starved for 83% of their time.
 The five that need six nodes or more were not run.
 
-The [workloads](../docs/performance.md#the-fifth-testers-fixes) have their own table.
+The [workloads](../docs/performance.md#the-fifth-bug-hunts-fixes) have their own table.
 
 ### After the last fix
 At `54d807c8` the outside checker passed 17121 (light and planned) and 17122 (default), and the chat's checker 17221. Real nodes caught the planted `counted-namesake`, and missed `agreed-without-stand-ins` on saturated cores.
@@ -64,12 +64,12 @@ The tests ran there in parts, without `SimulateTest`, and **two failed**. Neithe
 - `RestartDrillTest`, on ten cores: a node that joined took only 96 of 400 rooms, where 97 are demanded. It passed in one more run, on four.
 
 ## Tests that were changed
-Someone else read each, and found it as strict as before.
+A separate model review read each, and found it as strict as before.
 - `LastSendsOfAClosingNodeTest` had a race in its set-up, which could overflow the consumer before the close.
 - The stand-ins for a user in `AudienceTest` and `CongestedForwardingTest` pass on the answers to marks.
 - `UnconfirmedLeaveTest` and `WithheldRoomTest` can use a client that brings `left`.
 
-`ReachingTest` relied on the bug N75 to fill a cache. Its first replacement passed even without that cache, so the person who found that wrote the present one.
+`ReachingTest` relied on the bug N75 to fill a cache. Its first replacement passed even without that cache, so the review that found that wrote the present one.
 `BusyNodeTest` failed once at `fa150cbb`, with all three nodes on the same 4 cores, as [it did before](bugs/R11-a-busy-crowd-holds-up-idle-processes.md) on those. It was not changed.
 
 ## Leads that nobody has followed
