@@ -7,7 +7,7 @@ The first audit judged each session from its `Live` to its end. That let figures
 - `rolling-restart` had no bystanders, and reported their p99 as 0.0 ms.
 - An overflow, a refusal and a second of slow deliveries each counted as the overload that explained them.
 
-Now the unit is the client, across its sessions and nodes. [The benchmark's page](../docs/benchmark.md#the-rules) has the rules, and the tests in
+Now the unit is the client, across its sessions and nodes. [The benchmark's page](../benchmarks/README.md#the-rules) has the rules, and the tests in
 `tidewire.audit` plant a breach of each.
 
 ## Where a killed node's clients keep their positions

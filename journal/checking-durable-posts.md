@@ -1,7 +1,7 @@
 # Checking durable posts
 
 Posts on disk, reminders and the record of lost logs came together. A separate model review, which had written none of them, ran the outside checks and read the changed tests.
-[The promises](../docs/promises.md#the-verdict-on-each-promise) that it took from the manual are SAV-1 to SAV-10, each with its checks.
+[The promises](../verify/README.md#the-map-of-tests) that it took from the manual are SAV-1 to SAV-10, each with its checks.
 
 ## The runs
 
@@ -49,7 +49,7 @@ All that were changed or deleted from `d8134bce` to `55cdfb16` were compared, bu
 | --- | --- |
 | `StrandedWritesTest` makes another write first | Yes. Four mistakes were planted in the announcing of a write, before S225 and after. Both forms catch the same two. Each of the others removes only one of two paths to it |
 | The two guards in `horizon` | Yes. Each acts only where the scenario itself would have thrown, on an empty list |
-| Its operator also acts once a node has left in doubt | It acts in one more case, in which [the manual](../docs/membership.md#the-horizon) says that the horizon waits for `down`. So the old form demanded too much |
+| Its operator also acts once a node has left in doubt | It acts in one more case, in which [the manual](../docs/cluster.md) says that the horizon waits for `down`. So the old form demanded too much |
 | N291 | Yes. The 5 s run from the last look at which that successor lived and was in reach, as for any holder. Its test pins both sides to 0.1 s |
 | The [tests of notes](notes-of-records.md) | One is stricter. Two assert another result, as exactly, and it is the one without a cut. `KeyCodeTest` went with its mechanism |
 | One of those, after a restart of the remover's node | **No, by design.** What was left used to go by itself. Notes go only once a later run of the entity writes, since no other node may write its log |

@@ -156,4 +156,4 @@ passed, setting up in 5.3 and 7.0 s, and all processes ran elsewhere 3.3 and 3.4
 Still not checked from outside: a counter's `reset`, maps of anything but registers, and the deadlines at the benchmark's load.
 
 At the same commit, every public workload but `full-scale` was run again and passed its audit (`partition` and `rolling-restart` at `c47a77c`,
-which differs only in `verify`). The figures are in [performance](../docs/performance.md). `full-scale` needs 120 machines, and was not run.
+which differs only in `verify`). The figures are in [performance](past-benchmark-runs.md). `full-scale` needs 120 machines, and was not run.

@@ -5,7 +5,7 @@ for hundreds of milliseconds. With 2 cores a node the signals themselves waited 
 Three pacers (`Burials`, `SignalPacer` and a queue "behind") each held back one crowd, by a clock or by a count of tasks.
 
 ## The mechanism
-[Processes](../docs/processes.md#classes-of-work) has the rules. They need four small parts.
+[Processes](../docs/processes.md) has the rules. They need four small parts.
 
 - A `Rank` is a class and a count of hops in five bits. Each thread has one, each letter has one in what was padding, and each frame has one in the spare bits of its length.
 - A process without live mail *dozes*, as it already did in a large fan-out. It is listed in the queue of its most urgent letter, and more urgent mail lists it again or wakes it. Nothing is ever reordered or taken out of a queue.

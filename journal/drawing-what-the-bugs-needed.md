@@ -1,7 +1,7 @@
 # Drawing what the bugs needed
 
 `bin/verify faults` found hardly any of the bugs that others found by reading. Its messages were small and plain, its stop hooks quick, and its disks either fine or full.
-It now [draws more](../docs/promises.md#the-faults). `--mild` draws what it did before, and the tests and the older planted bugs use that.
+It now [draws more](../verify/README.md#the-faults). `--mild` draws what it did before, and the tests and the older planted bugs use that.
 
 **Slow and hung disks** need no hook in the node and no tool. The node's JVM asks Linux, through seccomp, to report each `fsync`, and lets it through late.
 

@@ -1,7 +1,7 @@
 # Faults at full size
 
 Every workload passed at a hundredth of its size at the first attempt. At 250,000 processes a node, `partition` collapsed and
-never came back, and `node-death` took 22 s to recover. The final figures are in [performance](../docs/performance.md). Those here are
+never came back, and `node-death` took 22 s to recover. The final figures are in [performance](past-benchmark-runs.md). Those here are
 single runs with 4 cores a node on a shared machine, and some are shortened.
 
 ## The first collapse

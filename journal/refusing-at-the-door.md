@@ -2,7 +2,7 @@
 
 **Problem.** [L15](bugs/L15-overload-collapses-the-chat.md): a storm of retries. A prototype's door alone needed over 18 s to get over a surge of 5 s.
 
-Unless said otherwise, three nodes of 4 cores were offered 2.1 million messages a second each, three times their capacity. Each figure is from one run, beside other runs. [The manual](../docs/benchmark.md#overload) has the latest.
+Unless said otherwise, three nodes of 4 cores were offered 2.1 million messages a second each, three times their capacity. Each figure is from one run, beside other runs. [The manual](past-benchmark-runs.md#overload) has the latest.
 
 ## Each step
 

@@ -1,6 +1,6 @@
 # Running on many machines
 
-The figures are in [docs/scale.md](../docs/scale.md). Every run was made once.
+The figures are in [journal/runs-on-many-machines.md](runs-on-many-machines.md). Every run was made once.
 
 ## Leases ride on data
 

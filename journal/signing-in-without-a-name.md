@@ -12,7 +12,7 @@ The entity that ran for good had given four things for nothing. Each needed a ne
 
 | Option | |
 | --- | --- |
-| Look for notes, then read | Right, but two round trips. The [prototype](../experiments/forwarders) did so |
+| Look for notes, then read | Right, but two round trips. The [prototype](../experiments/forwarders), which fits `a70d5533`, did so |
 | Both at once | A note could go between the two |
 | **Both at once, and the saved state is cleared only when the user stops** | A read then holds for 4 s. That assumes of clocks what leases do, and a slower check reads again |
 | No check if the forwarder is running already | No round trip, and the prototype did so. But a client that was told `left` on one node could get the room again on another, from its join |

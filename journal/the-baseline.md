@@ -15,4 +15,4 @@ measured after tuning had begun, from the tagged commit.
 
 **It did not pass everything.** `node-death` lost nothing but took 8-26 s to recover on a crowded machine, and `partition`
 collapsed and never recovered: look-ups for names out of reach were retried without bound. We tagged it all the same, because
-what mended those two was speed work. [Performance](../docs/performance.md) has what became of each figure.
+what mended those two was speed work. [Performance](past-benchmark-runs.md) has what became of each figure.

@@ -60,7 +60,7 @@ And a token function can return another user's token after a new login, so the c
 
 ## Timings
 
-[The table](../docs/performance.md#the-chats-interfaces) is from one run on 8 cores. Its medians: a sign-in 3.2 to 4.6 ms, a post through the API to another node's client 4.2 ms and a large one 4.5, a signal 0.9, an added member 12.3.
+[The table](past-benchmark-runs.md#the-chats-interfaces) is from one run on 8 cores. Its medians: a sign-in 3.2 to 4.6 ms, a post through the API to another node's client 4.2 ms and a large one 4.5, a signal 0.9, an added member 12.3.
 32 callers made 6,154 small posts a second, and 2,645 large ones. Whether the caller or the server set that limit was not found out.
 An earlier run on 2 shared cores had medians of up to twice those, and 2,464 small posts a second; it was stopped before its last row.
 

@@ -55,7 +55,7 @@ In 16206 a client was cut off while another device left and joined again. It got
 **Of the 86 planted bugs, 81 were run, before the last fixes.** The simulator caught all 64 that it had to, at `1c540c1c` or `df5e6c93`. Real nodes at `1c540c1c` caught 37 of 38, on six cores. They **missed** `late-add`, in a run whose nodes were starved for 83% of their time.
 The five that need six nodes or more were not run.
 
-The [workloads](../docs/performance.md#the-fifth-bug-hunts-fixes) have their own table.
+The [workloads](past-benchmark-runs.md#the-fifth-bug-hunts-fixes) have their own table.
 
 ### After the last fix
 At `54d807c8` the outside checker passed 17121 (light and planned) and 17122 (default), and the chat's checker 17221. Real nodes caught the planted `counted-namesake`, and missed `agreed-without-stand-ins` on saturated cores.

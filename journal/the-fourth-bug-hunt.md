@@ -51,7 +51,7 @@ The chat's checker passed 15201 and 15203, and **failed** `close` with 15202. [T
 **Only 17 of the 86 planted bugs were run**, at `b24d6836`. The simulator caught all 10 that it had to, and real nodes 16 of 17. The run of `fence-takes-anothers-add` failed `Progress` before any fault, with six nodes on six cores.
 `writes-wait-for-the-heal` used to break a whole cluster too, so that its own verdict never got to it. It now refuses only on a side of three. A model review judged that fair, and saw both `F3 long cut` and the simulator catch it.
 
-The [workloads](../docs/performance.md#the-fourth-bug-hunts-fixes) have their own table.
+The [workloads](past-benchmark-runs.md#the-fourth-bug-hunts-fixes) have their own table.
 
 ## Tests that were changed
 A separate model review judged each.

@@ -52,7 +52,7 @@ Two more random seeds had failed among the fixes. `resources` 56037, on five nod
 In the first the scenario was wrong. The cluster waited 21 s for its operator and 20 s more for a removal, so it was calm only 45 s after the healing. It then took a name to ask the ledger about it, and the scenario's resource
 needed that name for a random time of up to 20 s, past the 60 s at which the check called it unused. Now a resource that is made in the first 50 s is needed no longer than 59 s. The rule and its deadline are unchanged.
 
-The [workloads](../docs/performance.md#all-the-fixes-together) have their own table.
+The [workloads](past-benchmark-runs.md#all-the-fixes-together) have their own table.
 
 ## The planted bugs
 All 86 of `bin/plant` were run at `41c8df57`, before the last fixes. The simulator caught each of its 68. On real nodes, 41 of 43 were caught by the verdict that their patch names.
@@ -78,7 +78,7 @@ Model reviews read the tests that were changed after that, and judged each as st
 
 ## Leads that nobody has followed
 - Just after a restart of all nodes, in a cut of two from three, `stop()` failed on the larger side for about a quarter of the ids, and said so. That was so before N56's fix too. It has since been traced, and needs no restart: a stop must be on most of its three homes, and 3 ids in 10 have two of those beyond such a cut ([a limit](../docs/names.md#limits)).
-- One run of `partition` gave a client that was signing in a `NEW_EPOCH` that the audit could not explain. It fits a true gap in a recovery that was 0.2 s too slow for the audit; see [the runs](../docs/performance.md).
+- One run of `partition` gave a client that was signing in a `NEW_EPOCH` that the audit could not explain. It fits a true gap in a recovery that was 0.2 s too slow for the audit; see [the runs](past-benchmark-runs.md).
 - With no fault, on cores over 90% busy, two runs had 15 and 16 writes refused. There was no control.
 - Two leads about `status` were followed later, and both were true. It counted too few shards as lagging ([D48](bugs/D48-status-misses-a-backlog-in-many-shards.md), fixed). And it warns that writes may be lost if all pulse files are unreadable after a crash, [as it must](bugs/D47-an-unreadable-pulse-passes-for-the-first-lineage.md).
 - By reading: a subscription that races the release of an unused topic may get a needless `Gap` ([T39](bugs/T39-a-subscription-races-the-release-of-an-unused-topic.md), since fixed); a user with 1,000 long room names may be closed as `too_slow` at its sign-in; a join may end a crashed user's rest early.

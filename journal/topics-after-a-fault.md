@@ -18,7 +18,7 @@ If that is not the owner's, the owner says so in every head from then on, with i
 | option | |
 | --- | --- |
 | The relay fetches once, and pushes the page through the feeds | Not built. A forwarder does not know how full its readers' mailboxes are, so a heal could overflow a reader of many topics. And a page would cross the network once for each user, not once for each node |
-| Epochs that rise | Rejected by the model's authors: it costs two round trips, and tokens have been seen to fall |
+| Epochs that rise | Rejected while modelling: it costs two round trips, and tokens have been seen to fall |
 | **The head names the epoch that has ended** | Chosen. After a death nobody can post before they are live, so there is mostly nothing to fetch |
 
 A position that a client has brought is still checked by the owner, or a stale feed could lead a reader to before its join. That page now has the epoch's first messages, and the reader fetches again only if it dropped a frame meanwhile.

@@ -1,6 +1,6 @@
 # Topics at full size
 
-Topics passed their model, the simulator and the small workloads. This page tells what the large runs then showed. [Performance](../docs/performance.md#with-topics) has the figures.
+Topics passed their model, the simulator and the small workloads. This page tells what the large runs then showed. [Performance](past-benchmark-runs.md#with-topics) has the figures.
 
 ## A million members waited behind rooms of three
 After the death of its node, the room of a million was back only 16 s later. Its relays stood in the same line as 20,000 others on each node. A relay with 256 subscribers or more now goes

@@ -19,7 +19,7 @@ So the timers are apart from the observations: they count everything, need no re
 
 A trace ends after 32 handlers. Otherwise a process that sends itself its next step would stay in its first request's trace for life.
 
-[The figures](../docs/performance.md#the-librarys-integrations): a message within a trace costs about 2 µs, whether or not it is sampled, since Micrometer's `Observation` cannot tell that beforehand. The timers cost up to 0.3 µs a handler.
+[The figures](past-benchmark-runs.md#the-librarys-integrations): a message within a trace costs about 2 µs, whether or not it is sampled, since Micrometer's `Observation` cannot tell that beforehand. The timers cost up to 0.3 µs a handler.
 "Off" was not timed against the commit before the hooks; that it costs nothing rests on reading them.
 
 ## Kotlin's collections

@@ -14,7 +14,7 @@ sends one for each post that it gets. The same follows a death, a drain, or a cl
 | users follow, two runs | 4,130; 4,100 | 8,280; 7,990 | 4,610; 4,610 |
 
 **It did not confirm the latency.** On loopback a packet is cheap: a typical second's p99 was 4-5 ms before and after, with moves or without. At the end a node used 0.93 of its
-first 15 s' CPU without moves, and 0.85 and 0.94 with them: no more than runs differ. On the 120 machines [packets were the cost](../docs/scale.md), but we could not run there again.
+first 15 s' CPU without moves, and 0.85 and 0.94 with them: no more than runs differ. On the 120 machines [packets were the cost](runs-on-many-machines.md), but we could not run there again.
 
 ## Options
 

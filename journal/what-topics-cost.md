@@ -59,7 +59,7 @@ A cold node is slower too. At 250,000 it needed about 8 s to catch up, with a p9
 - Not built: a cursor's flags as bits (2.5 MB, but the protocol would be harder to read), a mirror's rows in one array (2.3 MB), and looking up a room's name when its relay attaches (that would start the entity, and keep a route for rooms that nobody posts to).
 
 ## On a quiet machine
-At full size the cost is larger than the small copies showed: `steady` took 0.76 to 0.89 cores a node at `9f8d8766`, against 0.54 to 0.60 at `653a2c0`. [Performance](../docs/performance.md#calm) has the other workloads.
+At full size the cost is larger than the small copies showed: `steady` took 0.76 to 0.89 cores a node at `9f8d8766`, against 0.54 to 0.60 at `653a2c0`. [Performance](past-benchmark-runs.md#calm) has the other workloads.
 We suspected what had been added for recovery, and turned those things off at `b3cf5ac2`. Each figure is one run of `steady` on 12 cores of a 32-core EPYC, with a second run beside it.
 
 | variant | cores a node | p99 in ms |

@@ -16,7 +16,7 @@ all faults had ended, so a node could refuse everything during a fault and pass.
 **The checks excused too much.** Any later write excused a missing value. The audit excused an undone join and a false `not_in_room`. State had 60 s to recover where 3 are promised, and a write's
 deadline was not checked at all.
 
-**The authors wrote the checks.** They shared the code's idea of what a promise covers. That reason did not go away:
+**The checks were written with the code.** They shared the code's idea of what a promise covers. That reason did not go away:
 - The first check of the new write deadline could not fail. Only its planted bug showed that.
 - The test that replays fuzzed inputs could not fail either, because tests switch logging off.
 - Three checks were loosened while bugs were being mended, each with a plausible reason. A model review had all three made strict again, and the system was mended instead.

@@ -9,7 +9,7 @@
 **Fix.** If five voters would include one whose disk fails, three are chosen, unless two of them would be in one zone whose loss the five would bear.
 
 **Test.** `MembershipStoriesTest.oneOfFiveWhoseDiskHangsDoesNotKeepOutOthersThatRestartTogether` failed without the fix in both its cases. In the review's stories on real nodes, no node waits for admission any more.
-With three restarted, some shards still cannot be read, since the failed disk may have their only current copy. That wait is [meant](../../docs/membership.md#when-it-waits-for-you). Nodes that restart before the vote has moved still wait ([L12](L12-voters-that-restart-beside-a-failing-disk-wait.md)).
+With three restarted, some shards still cannot be read, since the failed disk may have their only current copy. That wait is [meant](../edge-cases/cluster.md#when-it-waits-for-you). Nodes that restart before the vote has moved still wait ([L12](L12-voters-that-restart-beside-a-failing-disk-wait.md)).
 
 **What failed on the way.** At first three were chosen whatever their zones ([L13](L13-a-failing-disk-puts-most-voters-in-one-zone.md)).
 

@@ -12,7 +12,7 @@ The new start itself either saves the view first, and then accepts no proposal o
 
 **Test.** `FailingVoterTest.votersThatRestartBeforeTheVoteHasMovedAreAdmitted` and `soAreThoseThatRestartWhileItKeepsTheVoteForItsZone` failed before, and are unchanged. 7,500 seeds of the scenario `membership` and 1,500 of `blank-seeds` passed.
 
-**What failed on the way.** At first only another cure was considered: a restart of the cluster could count the promise of a voter that cannot save. That voter would then be like one whose disk was rolled back, which weakens what the [membership assumes](../../docs/membership.md#what-it-assumes).
-So if *most* voters restart, they still wait until that disk works or its node is stopped. That is among the [documented waits](../../docs/membership.md#when-it-waits-for-you).
+**What failed on the way.** At first only another cure was considered: a restart of the cluster could count the promise of a voter that cannot save. That voter would then be like one whose disk was rolled back, which weakens what the [membership assumes](../edge-cases/cluster.md#what-it-assumes).
+So if *most* voters restart, they still wait until that disk works or its node is stopped. That is among the [documented waits](../edge-cases/cluster.md#when-it-waits-for-you).
 
 **Cost.** None.

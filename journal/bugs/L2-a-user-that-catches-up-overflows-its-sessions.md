@@ -20,4 +20,4 @@ With 10 s, at `b6d330cc`, `steady --cpus 0-11 --rate 800000` passed twice and fa
 What is held back does not count towards the node's budget for mailboxes: it is at most 100,000 references for a session, and one that is further behind than that still overflows.
 With over 64 posts open, their answers may come in another order.
 
-**At full size.** The posts that failed were last answered `OVERLOADED`, which is what a node that is behind is meant to say. At `1cc6ff05` no mailbox overflowed and no post failed in three runs, where `83554cf6` overflowed in two. One of the three still failed its audit for 338 retried posts, which we count under O4. See [the runs](../../docs/performance.md).
+**At full size.** The posts that failed were last answered `OVERLOADED`, which is what a node that is behind is meant to say. At `1cc6ff05` no mailbox overflowed and no post failed in three runs, where `83554cf6` overflowed in two. One of the three still failed its audit for 338 retried posts, which we count under O4. See [the runs](../past-benchmark-runs.md).

@@ -25,4 +25,4 @@ Only less work for each client shortens the recovery. By reading the relay's par
 **At full size.** At `b6d330cc`, `zone-loss` failed both runs, with recoveries of 18.6 and 19.8 s. `partition` failed one of three, in which rooms were live 11.9 s after the heal; the others took 9.8 and 9.9 s.
 `two-deaths` recovered in 8.9, 9.7 and 10.2 s. Nothing was lost. Two findings are new, and have neither a cause nor a test: in `zone-loss` 11 and 22 lists of members lacked someone (the examples came 15 s after the deaths),
 and the first run of `two-deaths` failed on one `INVALID_POSITION` that nothing explains.
-See [the runs](../../docs/performance.md).
+See [the runs](../past-benchmark-runs.md).

@@ -20,6 +20,6 @@ The first test needs a repair that is late, so its disk now takes 2.5 s a sync; 
 
 **At full size.** In three runs of `partition` at `b6d330cc`, replicas agreed 2.2, 1.8 and 2.2 s after the heal, with 2.2 to 2.4 cores a node in use in calm. Repair was never late, so these runs do not show that the fix helps.
 Rooms were live 9.8, 9.9 and 11.9 s after the heal; before, on another machine, it was 7.3, 8.2 and 12.9 s.
-See [the runs](../../docs/performance.md).
+See [the runs](../past-benchmark-runs.md).
 
 After the second fix, `partition` **still missed the 3 s** on full cores; see [the runs](../state-on-a-dense-node.md#the-heal). The README lists that under O4.

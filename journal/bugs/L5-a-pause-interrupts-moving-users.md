@@ -23,7 +23,7 @@ A node that has stopped or been killed is noticed at once, and uses up none of P
 Under load a silence has been told after 3.2 s and more, so a longer grace there would trade a needless signal for a late one.
 
 **At full size.** **Partly fixed.** At `b6d330cc`, with 4 cores a node, the workload passed once and failed once, with 3 signals of `MOVED` that no event explains. Before, it failed three times of three, with 28, 82 and 18. We did not trace the three.
-See [the runs](../../docs/performance.md).
+See [the runs](../past-benchmark-runs.md).
 
 **Cures that are left.** Three were built and run, and all are in the code: the longer grace, its limit to 5 s after a loss, and its limit to silences. Two more were only thought through.
 - A session could ask all its rooms for their heads when the grace ends, and wait on if all answer in the epochs that it knows. That adds requests to a recovery and time to P2's worst case, and does not help if the stalled node owns one of those rooms.

@@ -12,6 +12,6 @@
 
 **What failed on the way.** Nothing.
 
-**Cost.** A run that one busy thread holds back now fails on its refusals, where it was excused. So may full-size runs that passed before; [some were run again](../../docs/performance.md).
+**Cost.** A run that one busy thread holds back now fails on its refusals, where it was excused. So may full-size runs that passed before; [some were run again](../past-benchmark-runs.md).
 
 **Review.** By reading only: a clause that excused runs is gone and none was added, so the audit is at least as strict. The row of `FiguresTest` that changed now demands more.

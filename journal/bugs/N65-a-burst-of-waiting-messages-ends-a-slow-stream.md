@@ -17,7 +17,7 @@ A fetch still gets its overdraft for all or for none. It then hands them over in
 Now a message of over 4 KiB always needs a turn on a congested stream, and the turn itself hands the slice over (`Ration`). Lighter ones and offers have their first 256 KiB at once, as before.
 `SlowLinkTest#noneIsLostOfRowsThatAreSpreadOverManyNames` failed without that.
 
-**The third fix.** Sends by pid that are [queued in their sender](../../docs/names.md#order) take such turns too, after their first 256 KiB (`SendQueue`). A sender that adds to such a queue is held back until it is empty, for at most 15 s a send.
+**The third fix.** Sends by pid that are [queued in their sender](../../docs/names.md) take such turns too, after their first 256 KiB (`SendQueue`). A sender that adds to such a queue is held back until it is empty, for at most 15 s a send.
 `SlowLinkTest#noneIsLostThatWaitedBehindAnotherSend` failed without that.
 
 **What failed on the way.** At first offers waited for a turn too, and `ManySlowConsumersTest#norDoOfferedOnes` got 244 of 300 rows. They wait for the room of the holder's node already.

@@ -22,4 +22,4 @@ Beside 1,500 busy jobs, monitors fired within 0.22 s. A call took up to 2.5 s on
 
 **At full size.** The chat was measured only with the other fixes, so this one's share is not known. In three runs each, in turn, `steady` at 800,000 took 2.25 to 2.33 cores a node at `bab8763b`, against 2.17 and 2.20 at `fd9fed19` (and 2.48 in an overloaded run).
 Its p99 stayed near 4 ms, but that of signing in rose from about 2 ms to 4.6, and that of replays from 1.8 ms to 15 or 20. `node-death` recovered in 5.1 to 5.5 s, against 5.2 to 5.3.
-See [the runs](../../docs/performance.md).
+See [the runs](../past-benchmark-runs.md).

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.Test;
 class DocumentsTest {
   private static final Pattern JAVA_BLOCK = Pattern.compile("(?ms)^```java\n(.*?)^```");
   private static final Pattern LINK = Pattern.compile("]\\((?!https?:|#)([^)#\\s]+)[^)]*\\)");
+  private static final Pattern SECTION_LINK = Pattern.compile("]\\(((?:[^):#]+\\.md)?#[^)]+)\\)");
+  private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)");
   private static final Pattern KNOWN_BUG = Pattern.compile("@KnownBug\\([^\"]*\"(\\w+)\"");
   private static final Pattern TEST_NAME = Pattern.compile("`(\\w+Test(#\\w+)?)`");
 
@@ -57,10 +60,25 @@ class DocumentsTest {
     assertThat(broken).isEmpty();
   }
 
+  /** The journal is left out, so that renaming a section does not mean editing old entries. */
+  @Test
+  void everyLinkToASectionLeadsToAHeading() {
+    var broken = new ArrayList<String>();
+    for (Path page : Repository.files(".md")) {
+      if (!page.startsWith(Repository.ROOT.resolve("journal"))) {
+        find(SECTION_LINK, page).stream()
+            .filter(link -> !leadsToAHeading(page, link))
+            .forEach(link -> broken.add(page + " links to " + link));
+      }
+    }
+
+    assertThat(broken).isEmpty();
+  }
+
   @Test
   void everyTestThatThePromisesNameExists() {
     List<Path> tests = Repository.files("Test.java");
-    List<String> named = find(TEST_NAME, Repository.ROOT.resolve("docs/promises.md"));
+    List<String> named = find(TEST_NAME, Repository.ROOT.resolve("verify/README.md"));
 
     assertThat(named).isNotEmpty();
     assertThat(named).filteredOn(name -> tests.stream().noneMatch(it -> has(it, name))).isEmpty();
@@ -76,6 +94,13 @@ class DocumentsTest {
         .filteredOn(id -> !issues.contains("[" + id + "]"))
         .as("marked bugs that docs/known-issues.md lacks")
         .isEmpty();
+  }
+
+  private static boolean leadsToAHeading(Path page, String link) {
+    String[] parts = link.split("#", 2);
+    return find(HEADING, parts[0].isEmpty() ? page : page.resolveSibling(parts[0])).stream()
+        .map(it -> it.toLowerCase(Locale.ROOT).replaceAll("[^\\w -]", "").replace(' ', '-'))
+        .anyMatch(parts[1]::equals);
   }
 
   /** The name is that of a class, and may go on with {@code #method}. */

@@ -13,6 +13,7 @@ import dev.troupe.names.Registration;
 import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.process.Down;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
@@ -55,6 +56,33 @@ class PagesTest {
   static final class Store implements Behavior<String> {
     @Override
     public void onMessage(Context<String> self, String message) {}
+  }
+
+  record Caller(Pid<Say> session, Pid<String> screen) implements Behavior<String> {
+    @Override
+    public void onStart(Context<String> self) {
+      self.monitor(session);
+      session.send(new Say("hello", self.pid()));
+    }
+
+    @Override
+    public void onMessage(Context<String> self, String reply) {
+      screen.send(reply);
+    }
+
+    @Override
+    public void onDown(Context<String> self, Down down) {
+      screen.send("session lost: " + down.reason());
+    }
+  }
+
+  @Test
+  void aCallerHearsTheReplyAndThenTheEnd(Testbed testbed, Probe<String> screen) {
+    testbed.start(new Caller(testbed.start(new Session("ada")), screen.pid()));
+    screen.expect("hello");
+
+    testbed.advance(Duration.ofHours(1));
+    screen.expect("session lost: " + Reason.NORMAL);
   }
 
   @Test

@@ -129,7 +129,7 @@ public interface Node extends Processes, Names, Persistence, PubSub, AutoCloseab
 
   /**
    * Whether it has found its disk or link to be bad, and has drained for as long as that lasts. See
-   * {@code docs/sick-machines.md}.
+   * {@code docs/cluster.md}.
    */
   default boolean isResting() {
     return false;

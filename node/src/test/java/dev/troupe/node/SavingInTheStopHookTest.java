@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** "A write in onStop is made like any other", says docs/state.md. */
+/** A write in onStop is made like any other. */
 class SavingInTheStopHookTest {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final int CARTS = 20;

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** docs/state.md: "A counter has one row for each start of a node that has added to it." */
+/** A counter has one row for each start of a node that has added to it. */
 class ManyCountersTest {
   private final Simulation simulation = new Simulation(1);
 

@@ -1,4 +1,4 @@
-# On many machines
+# The first runs on many machines
 
 Tidewire has run at full size: 30 million processes and 4 million messages a second, on 120 machines and on 12. No post was lost,
 duplicated or reordered in any run. **On 120 machines P4 has no slack after a zone is cut off**, and `full-scale.json` has yet to pass its audit.
@@ -80,19 +80,4 @@ kept processes a node. Its streams are ideal: no TCP, pings or CPU cost.
 second to each peer, and 4 more for feeds. At 1,000 nodes there is too little data for them to ride on, so they would be up to 12,000
 packets a second, more than all of Tidewire's today. Next, 512 shards leave a node one or two; found such a cluster with more.
 
-## Repeating it
-
-On each machine, as root. `node.py` runs [`bin/tidewire node`](benchmark.md#on-separate-machines) with the file's cores and memory, and does that machine's part of every event on time.
-Its exit status is 0 if the node has finished, or was to be killed. Set `TROUPE_PREBUILT=1` if the built tree was copied there.
-
-```
-benchmarks/machines/node.py workloads/full-scale.json N ADDRESSES --durable --certificates tls --data data --out results &
-benchmarks/machines/usage.py INTERFACE JVM_PID 5               # packets and CPU, over 5 s
-benchmarks/machines/gather.py send HOST0:7401 results          # afterwards, on the others: also where the node was killed
-benchmarks/machines/gather.py receive HOST0:7401 results 119   # on machine 0
-bin/tidewire merge results                                     # there; 3 GB
-java benchmarks/machines/Echo.java N ADDRESSES 3300 25         # the floor
-```
-
 The runs above had `JAVA_OPTS='-Xms8g -Xmx8g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages'` and no `--durable`.
-`benchmarks/machines/rehearse WORKLOAD FOLDER` does the same in network namespaces of one machine. Try a small copy of a workload with it first.
