@@ -26,7 +26,7 @@ So a sign-in after a heal takes a read longer, where it took 3 s.
 ## Two cuts in a row
 `PeerCheck` probed all peers when the session's own node had lost one. If only the links from room to user and from user to session were cut, that node had seen nothing, and the client was told after 5.4 s.
 Suspecting a user's node after 1.8 s of silence, always, would mend that, but every pause of 2 s would interrupt clients. Instead a node *warns* its peers when one of its streams has been silent for 1.2 s,
-and only a peer that falls silent after a warning is overdue early. That is 40 lines in the streams, and costs nothing in calm. `WarningsTest` tries every gap between the two cuts.
+and only a peer that falls silent after a warning is overdue early. That is 40 lines in the streams, and costs nothing in calm. `CutWarningsTest` tries every gap between the two cuts.
 
 ## Members after a restart of all
 A list was called complete unless a link had been lost lately, and a node that has just started has lost none. Counting a start as a loss would give 10 s, however many users must be revived.

@@ -47,6 +47,6 @@ The shares are of the profile with all four changes. Workers have 88% of it, and
 
 1. **A borrowed turn, in `process`.** A worker claims an idle mailbox and runs an ordinary turn there and then, so kills, leases and crashes stay as they are. The rest of the pass must be a task that the successor of a detached worker inherits, or a client that blocks holds up the others. Measure this first on `FanOut`, where every `sendAll` gains. Test the claim with jcstress.
 2. **Rows in the relay, in `topics`.** A forwarder lends its local readers to its feeds, and the relay keeps them in a flat array that it reads ahead. The cursor still checks each offset. This waits for the user to become a forwarder without a name, since no lease then needs checking. The simulator needs a leave during a pass.
-3. **The way in.** Settle the compiler's flags on calm and on a death together. Then let a session keep its rooms' handles (`Routes.slot` and `cursorOf`, 5%), weigh and encode a post once (10%), and search outside the `Lobby`'s lock (1 to 2%).
+3. **The way in.** Settle the compiler's flags on calm and on a death together. Then let a session keep its rooms' handles (`Routes.slot` and `cursorOf`, 5%), weigh and encode a post once (10%), and search outside the `SendBuffer`'s lock (1 to 2%).
 
 **A separate model review** read these changes, and found no wrong answer and no weakened test. It measured nothing.

@@ -38,7 +38,7 @@ at once (`ClosingTest`). That cause is from reading the code: seven drains on an
 ## What 36,000 runs of the simulator found meanwhile
 **A node left with the third copy (P4).** A leaver was let go once it had settled the last view that moved a seat. One without
 seats, as after a restart, had settled that view before it was leaving, and so had handed nothing over. It must now settle the
-current view (`StewardTest`).
+current view (`ReconfigurerTest`).
 
 **An empty read after two lost disks (P4).** A home whose disk failed counted as settled, so as to hold nobody up. Two such homes
 let their group move away from the third, which was down and had the only copy. Nothing was lost, but the new homes answered without

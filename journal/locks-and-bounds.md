@@ -13,13 +13,13 @@ A *gated* lock keeps the crowd in a queue of its own, and a *brief* one has no q
 | network | `Outbox`, shedding, an entry of `WatchedTable` | each send, call and monitor | brief |
 | network | a local process's own | its callers and watchers | a monitor, gated once it is contended |
 | network | `HeldFrames`, `PendingSignals`, `LastWords`, `UnreadableMessages`, the statistics | a few workers, timers, the admin endpoint | monitors with no crowd |
-| network | `Throttle` | each send to a congested stream | none: it ends a spell with one write, and wakes 64 senders at most |
+| network | `SenderThrottle` | each send to a congested stream | none: it ends a spell with one write, and wakes 64 senders at most |
 | network | topics: `RelayTable`, `OwnedTopic`, `LogStore`, `SealedLogs`, `Searches` | publishers and subscribers | brief |
 | any that delivers | `MailboxBudget` | each sender, once the budget is full | it waits briefly for the count, and then leaves that to others. A monitor guards the census's start |
 | any that sets an alarm | one of 16 stripes of `Alarms` | each timer and call | a monitor. Beside 30,000 processes that kept setting alarms on three cores, the worst of 1,000 waits was 103 ms |
 | every protocol | its queue of steps | the network, the application | none |
 | every protocol | `Outbox` | each send | brief |
-| names | `Lobby` | senders to a name that is not cached | a monitor behind a gate |
+| names | `SendBuffer` | senders to a name that is not cached | a monitor behind a gate |
 | names | `Sender`, `Binding`, `NameMonitor` | one process, or one name's users | monitors |
 | state | `Audience`, the table of subscriptions | publishers to a group, subscribers | gated since [S19](bugs/S19-a-crowd-that-publishes-blocks-shared-state.md) |
 | state | `Subscriber` | the one worker that sends its changes | a monitor with no crowd |

@@ -25,7 +25,7 @@ arithmetic; we did not build it. Since the view is agreed anyway, the leader sim
 take a home from the busiest node for the idlest, then the same for the other seats. In zones of equal size, no two nodes differ by more than one home (3 to 999 nodes).
 
 The worry was that greedy steps would move the same data twice. Balancing therefore starts from the busiest node, and waits until no repair is under way.
-Counted by `PlacementTest`, in three zones:
+Counted by `ReplicaPlacementTest`, in three zones:
 
 | Nodes before | 4 | 5 | 9 | 30 | 120 |
 | --- | --- | --- | --- | --- | --- |

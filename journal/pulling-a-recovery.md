@@ -11,7 +11,7 @@ first replica had been cut off and was stale.
 
 ## One kind of line
 A `Backlog` begins its jobs as earlier ones are answered. Look-ups, claims, restarts and commands each have one, and look-ups and claims have a second for live work. A slot of recovery is used again only
-after a marker has passed through the workers' queue of recovery, so a line moves as fast as the node finishes, and needs no estimate of load. `Obstacles` holds the searches that cannot succeed yet, by the shard
+after a marker has passed through the workers' queue of recovery, so a line moves as fast as the node finishes, and needs no estimate of load. `BlockedRetries` holds the searches that cannot succeed yet, by the shard
 that is cut off or the node whose lease must first run out. A replica now says how long that lease has left.
 
 The hard part is a job that waits for a silent node, which must not keep its slot.
@@ -75,4 +75,4 @@ A killed process's sockets close at once, yet its peers waited 3 s. Now a stream
 An existing test has a node that can dial its peer but cannot be dialed, and a reset there must end nothing. We tried a probe that finds out whether an address ever accepts. It cost a connection for half of all pairs,
 which two tests of the number of connections rightly refused. Instead the end that had dialed gives up at once (0.1 s), and the other first gives its peer time to dial again (0.8 s).
 
-Searches now begin almost 3 s before they can succeed. Without `Obstacles` each would ask five replicas five times a second meanwhile.
+Searches now begin almost 3 s before they can succeed. Without `BlockedRetries` each would ask five replicas five times a second meanwhile.

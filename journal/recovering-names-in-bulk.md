@@ -16,7 +16,7 @@ since a fault takes branches that calm never took. So most of this code runs col
 | **The silence is used.** After 1.4 s the first seat of each shard lists the silent node's names, and sends each heir one list. The heirs ask the replicas when the lease ends, and claim then | Three scans of every table and a note for each name leave the time after the lease: about 4 of 23 µs an entity, by a profile on 3 cores |
 | **Look-ups share their questions**, up to 256 names, and an answer is a byte a name. A relay takes one replica's word, since an owner checks its lease at every attachment. Its result needs no worker | The threads of names took 7.2 to 8.4 s in `relays`, against 10.1, although they now also send the attachments |
 | **Claims and searches for topics no longer wait for the workers.** Each window of 4,096 used to pass through the queue of recovery, behind every sign-in | Not measured alone. On 3 cores, with the two above, `relays` at 40,000 took 8.8 s against 11.8, and 0 subscribers were suspended needlessly against 110,408 |
-| **What must be done for every hold takes turns** with live tasks (`Chores`), as when a node returns or a group changes | The slowest `whereIs` while a node returned was 74 to 196 ms on each node, against 171 to 330 |
+| **What must be done for every hold takes turns** with live tasks (`ShardTasks`), as when a node returns or a group changes | The slowest `whereIs` while a node returned was 74 to 196 ms on each node, against 171 to 330 |
 | A signature that repeats is sent once in a petition | Not measured |
 
 The lock is as it was: every claim is still made, judged and counted for one name. So `names.pml` needed no change.

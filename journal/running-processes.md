@@ -34,7 +34,7 @@ deadlocked when two processes overflowed each other's mailboxes, and recursed al
 A handler that recurses and sends overflows *inside the runtime*, perhaps between queueing a message and waking the
 receiver, which would then sleep for ever. Considered: an outbox flushed after the handler (delays the sends of a handler
 that then blocks); recording the owed wake-up (covers sends, but not links, timers or the JDK's own `unpark`); probing with
-recursion (the cost grows with the depth that it proves). `Headroom` instead calls a generated method with 16 KiB of
+recursion (the cost grows with the depth that it proves). `StackHeadroom` instead calls a generated method with 16 KiB of
 locals. HotSpot checks that such a frame would fit even in compiled code, so the proof costs a few stores.
 
 ## Wrong guesses

@@ -8,9 +8,9 @@ Their pages prove that no cure exists, but each proof assumes that the returning
 
 1. A start that comes or goes, or loses its store, makes a horizon *due* (`View.followedBy`).
 2. Each member reports when the writes that it began before that have ended. The leader then puts *quiet* into a view (`Horizons`).
-3. Each member then brings all that it holds to the homes, lets go of what is not its own, and stamps its store (`Custodian`). It does so only if nobody is listed, or fewer than three names are listed, given up or in doubt.
+3. Each member then brings all that it holds to the homes, lets go of what is not its own, and stamps its store (`HorizonReporter`). It does so only if nobody is listed, or fewer than three names are listed, given up or in doubt.
 4. When all have done that in one view, the leader raises the horizon, and empties both lists.
-5. A store with an older stamp is set aside whole before any turn runs on it (`StoreQueue`), and nobody takes its supplies (`Puller`).
+5. A store with an older stamp is set aside whole before any turn runs on it (`StoreQueue`), and nobody takes its supplies (`AntiEntropyClient`).
 6. A copy of a write counts only between starts that are members in each other's views (`Replica`, `Writer`).
 7. A fence goes only while the horizon is current.
 

@@ -64,8 +64,8 @@ A test of a mechanism went with it. Every story whose assertions a user could ma
 
 | Test | What became of it |
 | --- | --- |
-| `LastSendsTest`, `LastWordsTest`, `OutsidersTest`, one case of `BudgetedMailTest` | Went with `LastSends`, `LastWords`, `Outsiders` and held signals. That nothing leaves after a lost name, and who counts as one sender, are in `OutboxTest` |
-| `GivenUpLastSendsTest` | Went: no rows wait for room after an end. Its story, a sender that is evicted with messages waiting, is in `OutboxTest` and `UnfoundHolderTest#aKillDropsTheLastWordsAtOnce` |
+| `LastSendsTest`, `LastWordsTest`, `OutsidersTest`, one case of `BudgetedMailTest` | Went with `LastSends`, `LastWords`, `Outsiders` and held signals. That nothing leaves after a lost name, and who counts as one sender, are in `SenderOutboxTest` |
+| `GivenUpLastSendsTest` | Went: no rows wait for room after an end. Its story, a sender that is evicted with messages waiting, is in `SenderOutboxTest` and `UnfoundHolderTest#aKillDropsTheLastWordsAtOnce` |
 | `CourierTest` | Is `StopOfAProducersNodeTest`, with a mailbox that holds the rows. Three cases about the third node's pacing, its own stop and its `NO_CONNECTION` went |
 | `LastSendsOfAClosingNodeTest`, `LostLastSendsTest` | The first has a mailbox that holds the rows. The second sends to a name that cannot be looked up, since an entity in a backoff now takes mail |
 | `FetchDuringAMoveTest` | Is `StalledLookUpTest`. All stories stay, with a stall of 2.5 s and not 4.4. At 4.4 s the watcher gets `NO_CONNECTION` in time, and nothing follows |

@@ -3,7 +3,7 @@
 **The problem.** A message by name waited on its sender's node for as long as its entity was between two activations: a stop hook, a backoff, the last work of a move.
 That could be minutes, so a sender's end could not wait for it, and there came last sends, reprieves, places kept for stragglers and couriers. 43 of the 88 bugs of `names` were in those.
 
-**The rule.** Once an activation takes no more mail, a look-up gets the pid of the next one. It exists, takes messages, calls and monitors, and does not run yet (`Successor`). In a move it is on the heir (`HandOver`).
+**The rule.** Once an activation takes no more mail, a look-up gets the pid of the next one. It exists, takes messages, calls and monitors, and does not run yet (`Successor`). In a move it is on the heir (`EntityHandoff`).
 From there on a message is one by pid: it is handled, or its pid dies and says so. Nothing is forwarded.
 
 ## Proving that nobody came in between

@@ -95,7 +95,7 @@ So a stream among many now goes on the beat from one flush a millisecond.
 `bin/verify deadlines process verify` passed on 3 cores of the busy machine. But there `BusyHandlersTest` had missed its 1 s in 2 of 7 earlier runs, once with the calmer watchdog and once without. It has no sockets. When the machine was quieter it passed 10 runs of 10, and 5 of 5 at `6de6b2c3`.
 `bin/verify faults` on those 3 cores, seed 34001, never became whole and so began no fault, with shared loops or without, and at `6de6b2c3` too. `sockets/overload` and the fault workloads through sockets were not run at full size.
 
-Lincheck covers `Baton` and `UseCount`. The sleep in epoll is native, so only `SharedEventLoopTest` covers that.
+Lincheck covers `WorkPermit` and `UseCount`. The sleep in epoll is native, so only `SharedEventLoopTest` covers that.
 
 **A separate model review** read these changes. It found [W340](bugs/W340-half-a-surrogate-pair-becomes-a-question-mark.md), and noted that gathered frames, at most 2 KiB a client, do not count as unread.
 It also paused nodes for 2 and 6 s through sockets, with three nodes on two cores. At 300 messages a node a second the audit passed. At 3,000 the nodes were 10 s behind before any pause, as `6de6b2c3` was too.

@@ -6,7 +6,7 @@
 
 **Cause.** A sender was held back only after its send, so each added a message whatever the backlog. And a message counted for at most 256 KiB towards the 32 MiB at which all wait.
 
-**Fix.** `send` and `sendAll`, by pid and by a cached name, wait before the send too (`Throttle.awaitRoom`), and look again after each wait. Messages count in full, but for the largest of a spell, so that one huge message still holds up only its sender.
+**Fix.** `send` and `sendAll`, by pid and by a cached name, wait before the send too (`SenderThrottle.awaitRoom`), and look again after each wait. Messages count in full, but for the largest of a spell, so that one huge message still holds up only its sender.
 
 **Test.** `BurstOfSendersTest`, with new cases for messages of 1 MiB and for fan-outs.
 

@@ -12,7 +12,7 @@
 | --- | --- | --- |
 | the peer's | each link, unlink and first monitor | gated. The end of a monitor or call no longer takes it |
 | `Credits` | each poll of each offer | gated. An offer to a receiver that is known to be full takes no lock |
-| `Throttle` | each send to a congested stream | no lock is shared |
+| `SenderThrottle` | each send to a congested stream | no lock is shared |
 | an entry of `WatchedTable` | each call and monitor of one remote process | a `BriefLock`, with nothing inside it that can wait |
 | `NodeEvents` | each subscriber | gated |
 | `Outbox`, shedding | each send | a `BriefLock`, as before |
@@ -29,6 +29,6 @@ The network's thread also woke every sender that waited for credit or for a stre
 
 **Cost.** A second lock for each link, unlink, first monitor and offer across nodes, and one small object for each watched remote process. Two volatile writes at each end of a local call, monitor or link. Not measured.
 
-**Review.** The thread of the names had the same fault at a lobby's monitor. On three real nodes that shared four cores, 30,000 processes sent or offered to one vacant name for 12 s. That thread was `BLOCKED` in `Lobby.end` in 72 and 103
+**Review.** The thread of the names had the same fault at a lobby's monitor. On three real nodes that shared four cores, 30,000 processes sent or offered to one vacant name for 12 s. That thread was `BLOCKED` in `SendBuffer.end` in 72 and 103
 samples taken 50 ms apart, and in up to 11 in a row. No name was lost, also not with 60,000 senders, but a stall of 2.5 s would have cost them all. Senders now pass a gate first (`Gated`), and the same runs gave 9 and 17 samples, and at most 2 in a row.
 `CrowdAtALobbyTest` fails without the gate. It costs a second monitor for each use of a name that is not cached. By reading, no cycle was found among `GatedLock`, `BriefLock` and the gates of `LocalPid` on a node that is open.

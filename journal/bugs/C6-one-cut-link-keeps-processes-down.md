@@ -6,7 +6,7 @@
 
 **Cause.** There were two. A node believed the ledger only if every member answered that very node. And a home of shared state that had asked another home before this had caught up never asked again, so with a seat out of its reach it never answered reads.
 
-**Fix.** A node that has missed the same members for 10 s takes the word of another that reaches them all in the same view (`Calm`). A stop is still read from a majority of its homes. A home that is waiting for a seat asks the other homes again every 3 s (`CatchUp`).
+**Fix.** A node that has missed the same members for 10 s takes the word of another that reaches them all in the same view (`ClusterStability`). A stop is still read from a majority of its homes. A home that is waiting for a seat asks the other homes again every 3 s (`CatchUp`).
 
 **Test.** `RevivalBesideACutLinkTest`.
 
@@ -14,4 +14,4 @@
 
 **Cost.** The protocol of names has one more question. If no node reaches all members, processes still wait until one does, or until they are used.
 
-**Review.** By reading `Calm`, a witness vouches only for what it has seen itself, in the same view. The change to `CatchUp` was not reviewed.
+**Review.** By reading `ClusterStability`, a witness vouches only for what it has seen itself, in the same view. The change to `CatchUp` was not reviewed.

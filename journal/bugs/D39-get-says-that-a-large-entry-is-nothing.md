@@ -8,7 +8,7 @@
 
 **Fix.** If that is the first entry, it is shown with its type and path, and with "(too large to show)" for the value of a counter or a register.
 
-**Test.** `ReadsTest.aGlimpseNamesAFirstEntryThatIsTooLargeToRead` and `GlimpseTest.aCounterThatWasReadInPartIsNamedWithoutANumber` failed without the fix. The latter is given a slice that ends within a counter.
+**Test.** `ReadsTest.aGlimpseNamesAFirstEntryThatIsTooLargeToRead` and `ValuePreviewTest.aCounterThatWasReadInPartIsNamedWithoutANumber` failed without the fix. The latter is given a slice that ends within a counter.
 
 **What failed on the way.** Nothing.
 

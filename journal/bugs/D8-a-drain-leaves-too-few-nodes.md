@@ -25,5 +25,5 @@ If a node that was to stay dies after the leader has agreed, the leaver has drai
 The protocol of membership has a new stage. Seats now move during the drain, and not after it. Without a leader, or with too many nodes out of reach, a leave does not drain.
 
 **Review.** A node that goes deaf as it asks is refused, and sees the mark only afterwards. It then drained for good while it stayed a member, and hosted nothing until it restarted.
-Now a `Keeper` that drains only because of the mark hosts again once that is taken back. `CalledOffLeaveTest` shows it: two of its tests failed before, and the third is a control.
+Now an `EntityHost` that drains only because of the mark hosts again once that is taken back. `CalledOffLeaveTest` shows it: two of its tests failed before, and the third is a control.
 In a copy of the scenarios, nodes prepared, waited for up to 8 s among the faults, and sometimes called their leave off. That passed 360 fresh seeds of `membership` and 8 of `stack`. The copy was not kept.

@@ -10,7 +10,7 @@ They were no wrong answers. They showed [L3](L3-a-recovery-takes-longer-than-ten
 But had the nodes come back or been removed, the same lists would have been called complete. That went by the clock: 10 s after a loss, and 2 s after a crash or a move, every subscriber was taken to be back.
 A user that still waited for its name, its turn, a worker or its stored rooms was missing. So was one that had been given up.
 
-**Fix.** Completeness now goes by what is going on. A node knows of its kept processes whose start has taken over half a second, and of orphans that stay in its shards (`Latecomers`).
+**Fix.** Completeness now goes by what is going on. A node knows of its kept processes whose start has taken over half a second, and of orphans that stay in its shards (`SlowStarts`).
 A user says that it is expected until it has its feeds (`TopicKind.expect`). A node with any of these tells the others as it does for a search ([T15](T15-a-complete-list-lacks-a-slow-node.md)), is asked for every list, and denies it completeness.
 The chat starts a user that was given up again after its rest, and is expected meanwhile (`Revival`).
 

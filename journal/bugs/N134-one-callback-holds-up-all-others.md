@@ -8,6 +8,6 @@
 
 **Fix.** In that outbox, such an entry joins the line only when its receivers are known.
 
-**Test.** `OutboxTest#aCallbackThatSendsByARegisteredNameHoldsUpNoOther`.
+**Test.** `SenderOutboxTest#aCallbackThatSendsByARegisteredNameHoldsUpNoOther`.
 
 **Cost.** In a callback, a send by pid can still overtake a send by a registered name that is not cached, a monitor of one, or a first publish. An outbox for each callback would keep that order, but lose the order of a chain of callbacks.

@@ -6,7 +6,7 @@
 
 **Cause.** A name was reserved for its heir only if a sender was waiting already. Otherwise it was vacant from the release until the heir's claim, and a sender that found it so chose a host of its own.
 
-**Fix.** A move that was asked for by `moveTo` always goes by a `HandOver`: the heir makes the successor first, and the replicas reserve the name for it.
+**Fix.** A move that was asked for by `moveTo` always goes by an `EntityHandoff`: the heir makes the successor first, and the replicas reserve the name for it.
 
 **Test.** `SuccessorTest#aLookUpDoesNotDivertAMove`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A `Sweep` gives them up one at a time, in a line of recovery that moves as fast as the node's workers do. While it lasts, one that fails is given up at once, so no second sweep begins. One that was started by hand meanwhile is not given up twice.
 
-**Test.** `GivingUpAKindTest#soIsALargeOne`, which shows the bug only on a slow machine, and `SweepTest` in the simulator.
+**Test.** `GivingUpAKindTest#soIsALargeOne`, which shows the bug only on a slow machine, and `KindSweepTest` in the simulator.
 
 **What failed on the way.** One task for each process would have let further failures pass the fresh limit, and queue the whole kind again each time. That was seen by reading.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only two living replicas remembered the process, which is no majority. They might just as well have missed a stop. The ledger can tell, but it was believed only with every member in touch.
 
-**Fix.** The ledger is also believed if all of this holds (`Memory.PARTIAL`, `Calm.prevailsButForOne`):
+**Fix.** The ledger is also believed if all of this holds (`Memory.PARTIAL`, `ClusterStability.prevailsButForOne`):
 - Some replicas are sure of the process, and would be a majority with those that have not answered.
 - One member alone is missed, and the others have been in touch for 4 s.
 - No member has restarted or joined since 30 s before the trouble began. So no disk has been lost, and a confirmed stop has two copies in reach.

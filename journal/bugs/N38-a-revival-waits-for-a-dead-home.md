@@ -6,7 +6,7 @@
 
 **Cause.** The read of a name's last stop waits for all its homes. The dead node was one of them, and a read of it takes 5 s to fail.
 
-**Fix.** While the ledger is believed without one member (`Calm.dispensable`), that read does not wait for that member. It still needs most homes, and waits for all others. So it decides on the same answers as it did 5 s later.
+**Fix.** While the ledger is believed without one member (`ClusterStability.dispensable`), that read does not wait for that member. It still needs most homes, and waits for all others. So it decides on the same answers as it did 5 s later.
 
 **Test.** `StartedDuringACutTest#theyDoNotWaitForTheDeadNodesCopyOfTheLedger`, which failed without the fix. In the review's run on real nodes all 50 now ran again within 5.4 s (one run).
 

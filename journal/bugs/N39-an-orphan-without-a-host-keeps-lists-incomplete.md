@@ -5,7 +5,7 @@
 **How it showed.** Only one node hosted a kind, and ran one process of it. That node was restarted without the kind. Lists of an unrelated topic said that they were not `complete` for as long as the review asked, 90 s.
 They were complete within 8 s once the kind was hosted again. No list was wrong.
 
-**Cause.** By reading: a list is not complete while any shard has an orphan (`Warden.stillOrphaned`), since that may be a subscriber on its way back. An orphan that no node can host stays one.
+**Cause.** By reading: a list is not complete while any shard has an orphan (`Failover.stillOrphaned`), since that may be a subscriber on its way back. An orphan that no node can host stays one.
 
 **Why the cluster cannot mend it alone.** Take two histories in which the only host of a kind is restarted. In the first, its new version has dropped the kind. In the second, it calls `keepAlive` after a warm-up of any length.
 Until that call every node sees the same in both, since an application never says that it has declared all its kinds. A list that is called complete in the first is so in the second, where it lacks a subscriber on its way back:

@@ -7,7 +7,7 @@
 **Cause.** A process that is finishing lets all senders in before they have waited 7 s. In between, each hurry lets in only those that are finishing too, and the other nodes must ask again.
 A node that was doing so missed the admission of all, and its messages expired before the next.
 
-**Fix.** When a holder that is leaving turns messages away, their 10 s begin anew (`Lobby.onLeavingHolderServed`).
+**Fix.** When a holder that is leaving turns messages away, their 10 s begin anew (`SendBuffer.onLeavingHolderServed`).
 
 **Test.** `HurriedMoveTest`, whose three cases failed without the fix. In the review's run on real nodes, all 2,000 messages are now handled.
 

@@ -5,7 +5,7 @@
 **How it showed.** `bin/verify sim --scenario stranded --seed 91000181` and `--scenario node --seed 91000177` fail with "P2: the CALL ... of ByName[name=room/2] has not fired within 5 s".
 The check gives a call by name 10 s to find a holder and 5 s for its signal. These two, and `stranded` 91000379, had neither a reply nor a failure after 15 s.
 
-**Cause.** Since [N43](N43-a-sender-that-is-turned-away-misses-its-turn.md), the 10 s of all that waits in a lobby begin anew when a holder that is leaving turns it away (`Lobby.onLeavingHolderServed`).
+**Cause.** Since [N43](N43-a-sender-that-is-turned-away-misses-its-turn.md), the 10 s of all that waits in a lobby begin anew when a holder that is leaving turns it away (`SendBuffer.onLeavingHolderServed`).
 In both runs a call had waited through a cut, its node then found a holder just as that was being moved, and new faults kept the node from a successor.
 
 | | the call is made | its node hears `Leaving`, and the 10 s begin anew | the check fails |

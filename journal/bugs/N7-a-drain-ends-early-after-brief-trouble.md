@@ -6,7 +6,7 @@
 
 **Cause.** "No host is answering just now" was taken for "no other node will host it".
 
-**Fix.** A drain ends only when no member offers the kind of any process that is left. The `Market` also remembers for 30 s what a member offered when its stream ended, so a longer cut or a reset does not end the drain either. If processes are then left for lack of a host that is still a member, the drain fails, and names the kind and the hosts.
+**Fix.** A drain ends only when no member offers the kind of any process that is left. The `HostSelector` also remembers for 30 s what a member offered when its stream ended, so a longer cut or a reset does not end the drain either. If processes are then left for lack of a host that is still a member, the drain fails, and names the kind and the hosts.
 
 **Test.** `DrainThroughAHiccupTest`: two brief faults, a cut of 10 s from the only other host, its death, and a cut of a minute.
 

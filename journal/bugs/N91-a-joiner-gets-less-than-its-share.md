@@ -7,7 +7,7 @@
 **Cause.** A share was given in four rounds at most, and each round picked the first processes of the node's table. Those are the very ones that the rounds before had picked, and that had stayed or come back.
 So a few whose moves kept failing used up all the rounds. A new node that was slow for a while used them up too. Why the moves failed in that run of the drill is not known.
 
-**Fix.** A round prefers processes that no earlier round of that share has picked, and there are up to eight rounds (`Mover.planShare`).
+**Fix.** A round prefers processes that no earlier round of that share has picked, and there are up to eight rounds (`Rebalancer.planShare`).
 
 **Test.** `ShareOfAJoinerTest`, in the simulator, where the share is 50. Without the fix, the new node got 37 or 38 in all of 12 seeds if the moves of a quarter of the processes were called off. If it was starved for its first 30 s, it got none in 6 seeds of 12. With the fix all 24 passed. The test keeps four seeds of each.
 

@@ -8,7 +8,7 @@
 
 **Cause.** The stop timeout ran from the beginning of the move, however well the process got on.
 
-**Fix.** The stop timeout now begins anew with each step that the process is seen to make (`Headway`): a message that was ahead of the request to stop, or a piece of its remaining work.
+**Fix.** The stop timeout now begins anew with each step that the process is seen to make (`ShutdownProgress`): a message that was ahead of the request to stop, or a piece of its remaining work.
 It has ten stop timeouts in all. Steps earn nothing once its node is closing, so a close takes no longer than it could before. A move that only gives a new node its share is called off as before.
 
 **Test.** `FinishingWorkTest#aLongBacklogIsWorkedOff`, whose three cases failed without the fix. `#workThatGoesOnForEverEndsAfterTenStopTimeouts` and `#stepsEarnNothingOnceTheNodeIsClosing` check the bounds.

@@ -9,7 +9,7 @@ In that time the load moved the topic's entity again and again: it stopped 8 tim
 Once it has suspended its subscribers, its searches are recovery, which gives way to live work. So a relay never attaches while the topic stays on each node for less time than a search takes.
 The simulator shows this mechanism. That it is what happened in the real run is inferred from the times of the moves, since the history does not record searches.
 
-**Fix.** A former owner remembers for 70 s to whom it has handed a topic, and says so in its `Ended` (`Heirs`). A relay follows those names at once, beside its search (`Trail`), so each move costs it a round trip.
+**Fix.** A former owner remembers for 70 s to whom it has handed a topic, and says so in its `Ended` (`NextOwners`). A relay follows those names at once, beside its search (`Trail`), so each move costs it a round trip.
 If a node names nobody, or one that has just been tried, the topic is still on its way. The relay then tries again after 200 ms, five times at most. It also waits so long after the first `Ended`, by when most searches are over.
 A name is only a hint: the node that is asked checks its own lease, as ever.
 

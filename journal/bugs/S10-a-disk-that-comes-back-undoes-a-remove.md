@@ -9,7 +9,7 @@
 **Fix.** That a start has ended does not show that its disk is gone. Unless its successor has the same data folder, or a copy with evidence, it is listed as not having handed over, also at a restart of the whole cluster.
 Fences wait for that list ([S9](S9-a-rolling-restart-forgets-a-removed-node.md)).
 
-A folder that is rolled back in place looks like the same folder, so the others must notice it (`Pulses`). Each member counts up in a file every 5 s and reports the count once it is synced.
+A folder that is rolled back in place looks like the same folder, so the others must notice it (`RollbackDetector`). Each member counts up in a file every 5 s and reports the count once it is synced.
 A start that reports less than was heard of its folder is not admitted until it has begun a new *lineage*, with which it counts as another disk, also after further restarts.
 
 A folder notices by itself if only `state` is gone, empty or older. After each commit the store copies its sequence number to `state.mark`, beside its folder. A start that finds the store behind that begins a new lineage, and drops its mark of an orderly stop.

@@ -6,7 +6,7 @@
 
 **Cause.** Under load every home has something new at each round of offers. Those pulls came first, took only the shards of their own pass, and counted against the three pulls that may fill shards. So the hints, which catching up needs from every member, were never pulled. And a census was repeated only when its node had nothing left to offer, which was never.
 
-**Fix.** `Puller` now lets every pass add shards to a node's next pull, and asks for the oldest first. Only pulls that fill a shard count against the three, and what catching up still awaits from a node goes ahead of what it has had already. A node that has had something to offer for 4 s gets a pull for its oldest shards whatever else waits, so no preference can starve it; that also holds for the hints of a node that leaves. A census may be repeated after each pull.
+**Fix.** `AntiEntropyClient` now lets every pass add shards to a node's next pull, and asks for the oldest first. Only pulls that fill a shard count against the three, and what catching up still awaits from a node goes ahead of what it has had already. A node that has had something to offer for 4 s gets a pull for its oldest shards whatever else waits, so no preference can starve it; that also holds for the hints of a node that leaves. A census may be repeated after each pull.
 
 **Test.** `ComingBackTest#aNodeWithASlowDiskCatchesUpWhileTheOthersGoOnWriting`, and the same with 30 nodes and 250 ms.
 

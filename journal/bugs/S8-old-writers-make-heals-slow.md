@@ -10,7 +10,7 @@
 
 A store that opens also packs the writers that have no row and no gap into two arrays (`SpentWriters`). Nothing is forgotten, and a writer that turns up again is unpacked. A ledger of 240,000 such writers took 13 bytes of heap for each, and 140 before. The five real nodes were not measured again.
 
-**Test.** `LedgerTest` compares every answer of a packed ledger with that of a plain one. `OldWritersTest#writersThatHaveLeftNoRowArePackedAtAStart` checks that a store packs, and for the heal there is `OldWritersTest#aHealCostsWhatWasWrittenAndNotWhatWasWrittenLongAgo`.
+**Test.** `CausalContextTest` compares every answer of a packed ledger with that of a plain one. `OldWritersTest#writersThatHaveLeftNoRowArePackedAtAStart` checks that a store packs, and for the heal there is `OldWritersTest#aHealCostsWhatWasWrittenAndNotWhatWasWrittenLongAgo`.
 
 **What failed on the way.** Retiring writers was not built. A home that has forgotten one cannot tell a removed row on an old disk from an acknowledged one that was long away: to take it undoes a remove, and to drop it loses a write.
 So writers would need ids that are ordered, and all disks, even those that are away for long, would have to agree up to which id they have seen everything.

@@ -8,7 +8,7 @@ The first drain took 10.6 s, and reported success. That broke TOP-4 and TOP-5.
 **Cause.** A drain gives up a name, and summons its heir once. An heir that has just begun to drain, or has died, does not claim it. The wardens then revive a running process, but leave a dormant name
 until the cluster is calm, which it is not once the heir has exited. So nobody asked for the sealed log before it expired.
 
-**Fix.** The draining node watched each name on its way already, and gave up when the heir no longer hosted. Now `Mover.escort` goes on, and summons another host whenever the name is vacant and its heir is lost.
+**Fix.** The draining node watched each name on its way already, and gave up when the heir no longer hosted. Now `Rebalancer.escort` goes on, and summons another host whenever the name is vacant and its heir is lost.
 
 **Test.** The three stories of `LostHeirTest` failed without the fix: the heir drains, is killed, or falls silent. With the fix, the review's run lost none of 14,056 topics, and no drain took over 2.6 s; but only some runs hit the moment. A second lost none of 20,469, and two of its six drains took about 7 s.
 A sweep in the simulator over the moment of the heir's drain or pause lost nothing either.

@@ -6,7 +6,7 @@
 
 **Cause.** A relay asked whether a mailbox was congested, and never whether the next message would fit. It weighed a message from another node twice, and sent suspensions and a page's first message unasked.
 
-**Fix.** `Fit` says whether a message fits now, later or never, by the mailbox's bounds and the node's budget. Relays also count the heavy messages that other relays are about to send. What fits later makes the subscriber lag, and a suspension is kept until it fits. What never fits is a gap. An entry lets go of its bytes once it is decoded, and weighs them once.
+**Fix.** `MailboxFit` says whether a message fits now, later or never, by the mailbox's bounds and the node's budget. Relays also count the heavy messages that other relays are about to send. What fits later makes the subscriber lag, and a suspension is kept until it fits. What never fits is a gap. An entry lets go of its bytes once it is decoded, and weighs them once.
 
 **Test.** `OverflowingASubscriberTest`, with more tests for a message that never fits and for a reader.
 

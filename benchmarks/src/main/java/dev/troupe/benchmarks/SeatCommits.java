@@ -3,17 +3,17 @@ package dev.troupe.benchmarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.troupe.log.store.CommitEncoder;
 import dev.troupe.log.store.Entries;
-import dev.troupe.log.store.Packer;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
-import dev.troupe.log.wire.Entry;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogMessage.Request;
-import dev.troupe.log.wire.Operation;
-import dev.troupe.log.wire.Question.Fetch;
+import dev.troupe.log.wire.LogOperation;
+import dev.troupe.log.wire.LogQuestion.Fetch;
+import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.RocksStorage;
@@ -52,7 +52,7 @@ final class SeatCommits {
   private final Histogram latencies = new Histogram(3);
   private final long[] checksums = new long[NAMES];
   private final long[] offsets = new long[NAMES];
-  private final Packer packer = new Packer();
+  private final CommitEncoder packer = new CommitEncoder();
   private long ownNanos;
 
   private SeatCommits() {}
@@ -123,9 +123,10 @@ final class SeatCommits {
   private static void store(Entries entries, List<Request> batch) {
     var _ = entries.prefetch(batch);
     for (Request request : batch) {
-      var commit = (Operation.Commit) request.operation();
+      var commit = (LogOperation.Commit) request.operation();
       if (!entries.tryAppend(request.shard(), commit)) {
-        entries.put(request.shard(), new Entry(commit.name(), BALLOT, Packer.unpack(commit)));
+        entries.put(
+            request.shard(), new SeatEntry(commit.name(), BALLOT, CommitEncoder.unpack(commit)));
       }
     }
     entries.writeChanges();

@@ -16,7 +16,7 @@ import dev.troupe.node.admin.Commands;
 import dev.troupe.node.admin.Endpoint;
 import dev.troupe.node.health.Health;
 import dev.troupe.node.health.HealthMessage;
-import dev.troupe.node.inspect.Subject;
+import dev.troupe.node.inspect.InspectedNode;
 import dev.troupe.node.metrics.ClusterEvents;
 import dev.troupe.node.metrics.Observers;
 import dev.troupe.node.settings.Settings;
@@ -52,10 +52,10 @@ final class Assembly {
   final NamesService names;
   final LogService log;
   final TopicsService topics;
-  final Admission admission;
+  final ClusterJoin admission;
   final Roots roots;
-  final Departure departure;
-  final Subject subject;
+  final NodeDeparture departure;
+  final InspectedNode subject;
   private final @Nullable Transport transport;
   private final Health health;
   private final StallWatch stalls;
@@ -88,7 +88,7 @@ final class Assembly {
             : new NoStreams(new Member(engine.id(), NoStreams.NOWHERE, settings.zone()));
     remote = new RemoteProcesses(engine, streams, this::view);
     remote.register(messages.toArray(Class<?>[]::new));
-    folder.claim(Ownership.of(settings), remote.codec(), settings.writtenBy());
+    folder.claim(FolderOwnership.of(settings), remote.codec(), settings.writtenBy());
 
     var hosts =
         new ThreadHosts(streams, remote.codec(), cause -> lifetime.fail("a protocol threw", cause));
@@ -146,9 +146,10 @@ final class Assembly {
             () -> replacement.onReplaced(engine.id(), remote.codec()),
             lifetime);
     admission =
-        new Admission(settings, hosts, folder, this::settledView, whenServing(), removal, lifetime);
+        new ClusterJoin(
+            settings, hosts, folder, this::settledView, whenServing(), removal, lifetime);
     departure =
-        new Departure(names, admission.membership, this::absentWhileInDoubt, engine, lifetime);
+        new NodeDeparture(names, admission.membership, this::absentWhileInDoubt, engine, lifetime);
     var machine =
         new Machine(
             Files.write(folder.resolve("probe"), new byte[0]), this::isCatchingUp, transport);
@@ -167,10 +168,10 @@ final class Assembly {
     lifetime.own(() -> stopProtocols(hosts), () -> ThreadHosts.STOP_TIME);
     lifetime.own(removal, removal::patience);
     lifetime.own(engine);
-    lifetime.own(departure::finishLastSends, () -> Departure.FINAL_PATIENCE);
+    lifetime.own(departure::finishLastSends, () -> NodeDeparture.FINAL_PATIENCE);
     roots = new Roots(engine, lifetime);
     lifetime.own(roots, roots::patience);
-    lifetime.own(departure::stopKeptProcesses, () -> Departure.PATIENCE);
+    lifetime.own(departure::stopKeptProcesses, () -> NodeDeparture.PATIENCE);
     lifetime.own(remote::onClosing);
 
     if (transport != null) {
@@ -215,8 +216,8 @@ final class Assembly {
     hosts.close();
   }
 
-  private Subject subject(Lifetime lifetime) {
-    return new Subject(
+  private InspectedNode subject(Lifetime lifetime) {
+    return new InspectedNode(
         engine,
         remote,
         admission.membership,
@@ -231,14 +232,14 @@ final class Assembly {
         () -> Optional.ofNullable(transport).flatMap(Transport::certificateExpiry));
   }
 
-  private Subject.Phase phase(Lifetime lifetime) {
+  private InspectedNode.Phase phase(Lifetime lifetime) {
     if (departure.hasBegun() || lifetime.isEnding()) {
-      return Subject.Phase.LEAVING;
+      return InspectedNode.Phase.LEAVING;
     }
     if (health.isResting()) {
-      return Subject.Phase.RESTING;
+      return InspectedNode.Phase.RESTING;
     }
-    return admission.isReady() ? Subject.Phase.UP : Subject.Phase.STARTING;
+    return admission.isReady() ? InspectedNode.Phase.UP : InspectedNode.Phase.STARTING;
   }
 
   private boolean isCatchingUp() {

@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.host.FileDisk;
-import dev.troupe.cluster.membership.Pulse;
+import dev.troupe.cluster.membership.FolderPulse;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.service.StateService;
@@ -142,7 +142,7 @@ final class DataFolder implements AutoCloseable {
     if (Files.isDirectory(membership)) {
       LOG.warn(
           "The store in {} is not as its last start left it, so this counts as another disk", path);
-      new Pulse(new SecureRandom().nextLong(), 0).writeTo(new FileDisk(membership));
+      new FolderPulse(new SecureRandom().nextLong(), 0).writeTo(new FileDisk(membership));
     }
   }
 

@@ -2,7 +2,7 @@ package dev.troupe.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.troupe.cluster.membership.Location;
+import dev.troupe.cluster.membership.NodeLocation;
 import dev.troupe.node.settings.Settings;
 import java.io.IOException;
 import java.net.NetworkInterface;
@@ -18,14 +18,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the {@link Location} of this start from the operating system. Whatever cannot be read is
- * replaced by a random number, which matches nothing: that may cost a wait, but no promise.
+ * Takes the {@link NodeLocation} of this start from the operating system. Whatever cannot be read
+ * is replaced by a random number, which matches nothing: that may cost a wait, but no promise.
  */
 final class Fingerprints {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   /** A node without a network has no peers, so none could count two starts of it. */
-  static final Location ALONE = new Location(0, 0, 0, 0);
+  static final NodeLocation ALONE = new NodeLocation(0, 0, 0, 0);
 
   private final Path root;
 
@@ -35,7 +35,7 @@ final class Fingerprints {
   }
 
   /** Call this while the node has the port and the folder. */
-  Location take(Settings.Network network, DataFolder folder) throws IOException {
+  NodeLocation take(Settings.Network network, DataFolder folder) throws IOException {
     Optional<String> boot = read("proc/sys/kernel/random/boot_id");
     Optional<String> machine =
         network.machine().or(() -> boot.isPresent() ? linuxMachine() : firstNetworkCard());
@@ -45,7 +45,7 @@ final class Fingerprints {
               + " operator. Set 'machine' to a name that no other machine has");
     }
     String port = networkNamespace() + " " + network.bind() + " " + network.address();
-    return new Location(
+    return new NodeLocation(
         hash(boot.or(() -> machine).map(it -> it + " " + machine.orElse(""))),
         hash(Optional.of(port).filter(_ -> network.bind().port() != 0)),
         hash(Optional.of(folder.identity() + " " + folder.device())),

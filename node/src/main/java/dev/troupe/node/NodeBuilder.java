@@ -202,7 +202,7 @@ public final class NodeBuilder {
    * @throws java.io.UncheckedIOException if it is in use, or cannot be written
    */
   public void markRestored() {
-    Ownership.markRestored(Settings.from(sheet));
+    FolderOwnership.markRestored(Settings.from(sheet));
   }
 
   /** Prints as well, since an application may have no logger. */

@@ -77,7 +77,7 @@ final class Replacement implements AutoCloseable {
             new Address(network.address().host(), 0),
             settings.zone());
     var disk = new FileDisk(folder.resolve("membership"));
-    Platform platform = Admission.platform(settings, folder);
+    Platform platform = ClusterJoin.platform(settings, folder);
     var ended = new CompletableFuture<Boolean>();
     try (Transport transport =
             Transports.open(network, alias, new Address(network.bind().host(), 0));

@@ -70,7 +70,7 @@ final class RunningNode implements Node {
       var node =
           new RunningNode(new Assembly(settings, messages, observations, lifetime), lifetime);
       if (shutdownHook) {
-        lifetime.stopAtExit(() -> Lifetime.await(node.drain(), Departure.TO_DRAIN, "Draining"));
+        lifetime.stopAtExit(() -> Lifetime.await(node.drain(), NodeDeparture.TO_DRAIN, "Draining"));
       }
       lifetime.begin(onFailure);
       return node;

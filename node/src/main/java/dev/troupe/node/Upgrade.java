@@ -3,7 +3,7 @@ package dev.troupe.node;
 import static java.nio.file.StandardOpenOption.READ;
 
 import dev.troupe.cluster.codec.Codec;
-import dev.troupe.cluster.membership.Pulse;
+import dev.troupe.cluster.membership.FolderPulse;
 import dev.troupe.cluster.membership.Starts;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.state.upgrade.Encoding;
@@ -105,7 +105,7 @@ final class Upgrade implements AutoCloseable {
 
       @Override
       public void write(String name, byte[] content) throws IOException {
-        if (isPending && !name.equals(Pulse.FILE)) {
+        if (isPending && !name.equals(FolderPulse.FILE)) {
           try {
             commit();
           } catch (IOException failure) {

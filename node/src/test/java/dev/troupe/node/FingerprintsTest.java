@@ -3,7 +3,7 @@ package dev.troupe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.codec.Codec;
-import dev.troupe.cluster.membership.Location;
+import dev.troupe.cluster.membership.NodeLocation;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.node.settings.Settings;
 import java.io.IOException;
@@ -22,7 +22,7 @@ class FingerprintsTest {
   private static final String CARD = "sys/class/net/eth0/address";
 
   @TempDir Path root;
-  private Location first = Fingerprints.ALONE;
+  private NodeLocation first = Fingerprints.ALONE;
   private Optional<String> machine = Optional.empty();
 
   @BeforeEach
@@ -69,18 +69,18 @@ class FingerprintsTest {
   @Test
   void whereNoHardwareCanBeSeenARebootIsProofOnlyIfTheMachineIsNamed() throws IOException {
     Files.delete(root.resolve("sys/class/net/eth0/device"));
-    Location unnamed = start("data", 7400);
+    NodeLocation unnamed = start("data", 7400);
     assertThat(start("data", 7400).excludes(unnamed)).isTrue();
     write(BOOT, "second boot");
     assertThat(start("data", 7400).excludes(unnamed)).isFalse();
 
     machine = Optional.of("host-7");
-    Location named = start("data", 7400);
+    NodeLocation named = start("data", 7400);
     write(BOOT, "third boot");
     assertThat(start("data", 7400).excludes(named)).isTrue();
   }
 
-  private Location start(String data, int port) throws IOException {
+  private NodeLocation start(String data, int port) throws IOException {
     var address = new Address("n1.example", port);
     var network = new Settings.Network("c", address, address, List.of(), Optional.empty(), machine);
     try (var folder = DataFolder.open(root.resolve(data))) {

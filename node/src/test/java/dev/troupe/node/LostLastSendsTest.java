@@ -17,7 +17,7 @@ class LostLastSendsTest {
 
   @Test
   void aNodeThatEndsWithLastSendsLogsAnError(@TempDir Path folder) {
-    var logger = (Logger) LoggerFactory.getLogger("dev.troupe.node.Departure");
+    var logger = (Logger) LoggerFactory.getLogger("dev.troupe.node.NodeDeparture");
     var log = new ListAppender<ILoggingEvent>();
     log.start();
     logger.addAppender(log);

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.host.ThreadHosts;
-import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.placement.ReplicaPlacement;
 import dev.troupe.cluster.remote.RemoteProcesses;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
@@ -29,7 +29,7 @@ class StateAfterProcessesStopTest {
     Engine engine = Engine.start(EngineSettings.named("alone"));
     var self = new Member(engine.id(), NoStreams.NOWHERE, "zone");
     var streams = new NoStreams(self);
-    View view = Placement.first(List.of(self), 8);
+    View view = ReplicaPlacement.first(List.of(self), 8);
     var remote = new RemoteProcesses(engine, streams, () -> view);
     var hosts = new ThreadHosts(streams, remote.codec(), _ -> {});
     try (var service =

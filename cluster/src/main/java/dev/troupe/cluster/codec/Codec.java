@@ -72,7 +72,7 @@ public final class Codec {
   public void encode(Object value, Output out) {
     int start = out.size();
     try {
-      Writers.write(out, Objects.requireNonNull(value), this, 0);
+      ValueWriters.write(out, Objects.requireNonNull(value), this, 0);
       if (out.size() - start > MAX_BYTES) {
         throw tooLarge();
       }
@@ -105,7 +105,7 @@ public final class Codec {
 
   /** What the {@linkplain #encodeBriefly(Object) brief form} of a value leaves out. */
   public OmittedFields omittedFrom(Object value) {
-    return OmittedFields.in(Tree.parse(encode(value)));
+    return OmittedFields.in(ValueTree.parse(encode(value)));
   }
 
   /**
@@ -138,7 +138,7 @@ public final class Codec {
 
   /** Reads the next value, and leaves what follows it. */
   public <T> T decode(Input in, Class<T> type) {
-    @Nullable Object value = Readers.read(in, Expected.ANYTHING, this, 0);
+    @Nullable Object value = ValueReaders.read(in, Expected.ANYTHING, this, 0);
     if (!type.isInstance(value)) {
       throw Expected.mismatch(type, value);
     }
@@ -153,7 +153,7 @@ public final class Codec {
    */
   public @Nullable Object decodeIfPlain(Input in) {
     // Most such values are known by their outermost record, and that spares the exception.
-    if (in.peekByte() == Kind.RECORD && !registry.get(in.peekIntAfterByte()).isPlain()) {
+    if (in.peekByte() == ValueKind.RECORD && !registry.get(in.peekIntAfterByte()).isPlain()) {
       return null;
     }
     in.onlyPlain = true;
@@ -178,7 +178,7 @@ public final class Codec {
     try {
       return decode(bytes, type);
     } catch (DecodeException unreadable) {
-      Tree visible = unknownParts.visible(Tree.parse(bytes));
+      ValueTree visible = unknownParts.visible(ValueTree.parse(bytes));
       if (visible == null) {
         throw unreadable;
       }
@@ -193,8 +193,8 @@ public final class Codec {
   public boolean hasUnknownConstant(byte[] bytes) {
     // Most values hold no constant, and need not be taken apart.
     for (byte each : bytes) {
-      if (each == Kind.ENUM) {
-        return unknownParts.hasUnknownConstant(Tree.parse(bytes));
+      if (each == ValueKind.ENUM) {
+        return unknownParts.hasUnknownConstant(ValueTree.parse(bytes));
       }
     }
     return false;
@@ -202,7 +202,7 @@ public final class Codec {
 
   /** The same for a record or enum that is not registered. */
   public boolean hasUnregisteredType(byte[] bytes) {
-    return unknownParts.hasUnregisteredType(Tree.parse(bytes));
+    return unknownParts.hasUnregisteredType(ValueTree.parse(bytes));
   }
 
   /**
@@ -212,16 +212,16 @@ public final class Codec {
    * @throws DecodeException if one has no place there, or the values disagree about one
    */
   public Bytes withUnknownPartsOf(List<Bytes> replaced, Bytes written) {
-    List<Tree> stored = replaced.stream().map(this::parseWithoutDefaults).toList();
+    List<ValueTree> stored = replaced.stream().map(this::parseWithoutDefaults).toList();
     if (stored.stream().allMatch(unknownParts::isKnown)) {
       return written;
     }
-    Tree next = parseWithoutDefaults(written);
+    ValueTree next = parseWithoutDefaults(written);
     List<Bytes> results =
         stored.stream()
             .map(old -> Objects.requireNonNull(unknownParts.carryOver(old, next, "the value")))
             .map(unknownParts::withDefaults)
-            .map(Tree::encode)
+            .map(ValueTree::encode)
             .distinct()
             .toList();
     if (results.size() > 1) {
@@ -242,8 +242,8 @@ public final class Codec {
     return Vocabulary.of(keys, false, registry);
   }
 
-  private Tree parseWithoutDefaults(Bytes value) {
-    return unknownParts.withoutDefaults(Tree.parse(value.toArray()));
+  private ValueTree parseWithoutDefaults(Bytes value) {
+    return unknownParts.withoutDefaults(ValueTree.parse(value.toArray()));
   }
 
   /** The name of the registered type with this {@linkplain DecodeException#unregisteredType id}. */

@@ -23,21 +23,21 @@ final class Containers {
 
   static void writeOptional(Output out, Object value, Codec codec, int depth) {
     Optional<?> optional = (Optional<?>) value;
-    int inside = Writers.deeper(depth);
-    out.writeByte(Kind.OPTIONAL).writeVarint(optional.isPresent() ? 1 : 0);
+    int inside = ValueWriters.deeper(depth);
+    out.writeByte(ValueKind.OPTIONAL).writeVarint(optional.isPresent() ? 1 : 0);
     if (optional.isPresent()) {
-      Writers.write(out, optional.get(), codec, inside);
+      ValueWriters.write(out, optional.get(), codec, inside);
     }
   }
 
   static void writeList(Output out, Object value, Codec codec, int depth) {
     List<?> list = (List<?>) value;
-    int inside = Writers.deeper(depth);
-    out.writeByte(Kind.LIST).writeVarint(list.size());
+    int inside = ValueWriters.deeper(depth);
+    out.writeByte(ValueKind.LIST).writeVarint(list.size());
     int index = 0;
     for (Object element : list) {
       try {
-        Writers.write(out, element, codec, inside);
+        ValueWriters.write(out, element, codec, inside);
       } catch (Flaw flaw) {
         throw flaw.under("[" + index + "]");
       }
@@ -46,17 +46,17 @@ final class Containers {
   }
 
   static void writeSet(Output out, Object value, Codec codec, int depth) {
-    int inside = Writers.deeper(depth);
+    int inside = ValueWriters.deeper(depth);
     writeSorted(
-        out.writeByte(Kind.SET),
+        out.writeByte(ValueKind.SET),
         (Set<?>) value,
         element -> writePresent("[element]", out, element, codec, inside));
   }
 
   static void writeMap(Output out, Object value, Codec codec, int depth) {
-    int inside = Writers.deeper(depth);
+    int inside = ValueWriters.deeper(depth);
     writeSorted(
-        out.writeByte(Kind.MAP),
+        out.writeByte(ValueKind.MAP),
         ((Map<?, ?>) value).entrySet(),
         entry -> {
           writePresent("[key]", out, entry.getKey(), codec, inside);
@@ -67,7 +67,7 @@ final class Containers {
   static Optional<?> readOptional(Input in, Expected expected, Codec codec, int depth) {
     return switch (in.readCount()) {
       case 0 -> Optional.empty();
-      case 1 -> Optional.ofNullable(Readers.read(in, expected.argument(0), codec, depth));
+      case 1 -> Optional.ofNullable(ValueReaders.read(in, expected.argument(0), codec, depth));
       default -> throw new DecodeException("An Optional holds more than one value");
     };
   }
@@ -119,7 +119,7 @@ final class Containers {
       if (index == values.length) {
         values = Arrays.copyOf(values, (int) Math.min(count, 2L * index));
       }
-      values[index] = Readers.read(in, index % 2 == 0 ? even : odd, codec, depth);
+      values[index] = ValueReaders.read(in, index % 2 == 0 ? even : odd, codec, depth);
     }
     return values;
   }
@@ -129,7 +129,7 @@ final class Containers {
     if (value == null) {
       throw new Flaw("is null, which no set or map may hold").under(step);
     }
-    Writers.writeUnder(step, out, value, codec, depth);
+    ValueWriters.writeUnder(step, out, value, codec, depth);
   }
 
   /** Writes the items, then puts their bytes in order, since their own order differs by JVM. */

@@ -1,11 +1,11 @@
 package dev.troupe.cluster.codec;
 
-import dev.troupe.cluster.codec.Tree.Constant;
-import dev.troupe.cluster.codec.Tree.Default;
-import dev.troupe.cluster.codec.Tree.Entry;
-import dev.troupe.cluster.codec.Tree.Fields;
-import dev.troupe.cluster.codec.Tree.Items;
-import dev.troupe.cluster.codec.Tree.Leaf;
+import dev.troupe.cluster.codec.ValueTree.Constant;
+import dev.troupe.cluster.codec.ValueTree.Default;
+import dev.troupe.cluster.codec.ValueTree.Entry;
+import dev.troupe.cluster.codec.ValueTree.Fields;
+import dev.troupe.cluster.codec.ValueTree.Items;
+import dev.troupe.cluster.codec.ValueTree.Leaf;
 import dev.troupe.process.Bytes;
 import java.lang.invoke.MethodType;
 import java.util.Objects;
@@ -21,8 +21,9 @@ public final class EarlyEncoding {
       Set.of(Byte.class, Short.class, Integer.class, Long.class);
   private static final Set<Class<?>> OTHER_BOXES =
       Set.of(Boolean.class, Character.class, Float.class, Double.class);
-  private static final Set<Integer> WIDTHS = Set.of(Kind.BYTE, Kind.SHORT, Kind.INTEGER, Kind.LONG);
-  private static final Leaf NULL = new Leaf(Bytes.copyOf(new byte[] {Kind.NULL}));
+  private static final Set<Integer> WIDTHS =
+      Set.of(ValueKind.BYTE, ValueKind.SHORT, ValueKind.INTEGER, ValueKind.LONG);
+  private static final Leaf NULL = new Leaf(Bytes.copyOf(new byte[] {ValueKind.NULL}));
 
   private final Codec codec;
 
@@ -35,17 +36,17 @@ public final class EarlyEncoding {
 
   /** Whether a value has a part that no such build wrote. */
   public static boolean rulesOut(byte[] value) {
-    return rulesOut(Tree.parse(value));
+    return rulesOut(ValueTree.parse(value));
   }
 
-  private static boolean rulesOut(Tree value) {
+  private static boolean rulesOut(ValueTree value) {
     return switch (value) {
       case Default _ -> true;
       case Constant _ -> false;
-      case Leaf(Bytes encoded) -> encoded.get(0) == Kind.WHOLE;
+      case Leaf(Bytes encoded) -> encoded.get(0) == ValueKind.WHOLE;
       case Fields(_, var fields) -> fields.values().stream().anyMatch(EarlyEncoding::rulesOut);
       case Items(_, var items) -> items.stream().anyMatch(EarlyEncoding::rulesOut);
-      case Entry(Tree key, Tree held) -> rulesOut(key) || rulesOut(held);
+      case Entry(ValueTree key, ValueTree held) -> rulesOut(key) || rulesOut(held);
     };
   }
 
@@ -56,10 +57,10 @@ public final class EarlyEncoding {
    * @throws DecodeException if a record is not registered
    */
   public byte[] convert(byte[] value) {
-    return convert(Tree.parse(value)).encode().toArray();
+    return convert(ValueTree.parse(value)).encode().toArray();
   }
 
-  private Tree convert(Tree value) {
+  private ValueTree convert(ValueTree value) {
     return switch (value) {
       case Leaf _, Default _, Constant _ -> value;
       case Fields record ->
@@ -68,7 +69,7 @@ public final class EarlyEncoding {
               : record;
       case Items(int kind, var items) ->
           new Items(kind, items.stream().map(this::convert).toList());
-      case Entry(Tree key, Tree held) -> new Entry(convert(key), convert(held));
+      case Entry(ValueTree key, ValueTree held) -> new Entry(convert(key), convert(held));
     };
   }
 
@@ -77,7 +78,7 @@ public final class EarlyEncoding {
     for (int tag : format.tags().toArray()) {
       Class<?> type = format.typeOf(tag);
       boolean isBox = WHOLE.contains(type) || OTHER_BOXES.contains(type);
-      Tree held = fields.remove(tag);
+      ValueTree held = fields.remove(tag);
       if (held == null) {
         if (isBox) {
           fields.put(tag, NULL);
@@ -90,16 +91,16 @@ public final class EarlyEncoding {
     return new Fields(record.type(), fields);
   }
 
-  private boolean isZero(Tree held, Class<?> box) {
+  private boolean isZero(ValueTree held, Class<?> box) {
     Object zero = Objects.requireNonNull(Expected.absent(box));
-    Tree encoded = Tree.parse(codec.encode(zero));
+    ValueTree encoded = ValueTree.parse(codec.encode(zero));
     return asWhole(held).equals(asWhole(encoded));
   }
 
-  private static Tree asWhole(Tree value) {
+  private static ValueTree asWhole(ValueTree value) {
     if (value instanceof Leaf(Bytes encoded) && WIDTHS.contains((int) encoded.get(0))) {
       byte[] bytes = encoded.toArray();
-      bytes[0] = Kind.WHOLE;
+      bytes[0] = ValueKind.WHOLE;
       return new Leaf(Bytes.copyOf(bytes));
     }
     return value;

@@ -12,7 +12,9 @@ final class EnumFormat extends NamedFormat {
     super(type);
     constants = type.getEnumConstants();
     hashes =
-        Arrays.stream(constants).mapToInt(each -> Kind.hash(((Enum<?>) each).name())).toArray();
+        Arrays.stream(constants)
+            .mapToInt(each -> ValueKind.hash(((Enum<?>) each).name()))
+            .toArray();
     if (Arrays.stream(hashes).distinct().count() < hashes.length) {
       throw new IllegalArgumentException(
           "Two constants of " + type.getName() + " have the same hash; rename the newer one");
@@ -22,7 +24,7 @@ final class EnumFormat extends NamedFormat {
   @Override
   public void write(Output out, Object value, Codec codec, int depth) {
     codec.registry.checkAdmitted(this);
-    out.writeByte(Kind.ENUM).writeInt(id).writeInt(hashes[((Enum<?>) value).ordinal()]);
+    out.writeByte(ValueKind.ENUM).writeInt(id).writeInt(hashes[((Enum<?>) value).ordinal()]);
   }
 
   IntStream hashes() {
@@ -36,7 +38,7 @@ final class EnumFormat extends NamedFormat {
 
   @Override
   Object read(int kind, Input in, Codec codec, int depth) {
-    checkKind(kind, Kind.ENUM);
+    checkKind(kind, ValueKind.ENUM);
     int hash = in.readInt();
     for (int ordinal = 0; ordinal < hashes.length; ordinal++) {
       if (hashes[ordinal] == hash) {

@@ -60,21 +60,21 @@ record Expected(Class<?> type, List<Expected> arguments) {
     return EMPTY.get(type);
   }
 
-  /** What follows {@link Kind#DEFAULT} in a field of this type, which may be primitive. */
+  /** What follows {@link ValueKind#DEFAULT} in a field of this type, which may be primitive. */
   static int kindOfDefault(Class<?> type) {
     return switch (absent(MethodType.methodType(type).wrap().returnType())) {
-      case null -> Kind.NULL;
-      case Boolean _ -> Kind.FALSE;
-      case Character _ -> Kind.CHARACTER;
-      case Float _ -> Kind.FLOAT;
-      case Double _ -> Kind.DOUBLE;
-      case Number _ -> Kind.WHOLE;
-      case String _ -> Kind.UTF8;
-      case Bytes _ -> Kind.BYTES;
-      case Optional<?> _ -> Kind.OPTIONAL;
-      case List<?> _ -> Kind.LIST;
-      case Set<?> _ -> Kind.SET;
-      case Map<?, ?> _ -> Kind.MAP;
+      case null -> ValueKind.NULL;
+      case Boolean _ -> ValueKind.FALSE;
+      case Character _ -> ValueKind.CHARACTER;
+      case Float _ -> ValueKind.FLOAT;
+      case Double _ -> ValueKind.DOUBLE;
+      case Number _ -> ValueKind.WHOLE;
+      case String _ -> ValueKind.UTF8;
+      case Bytes _ -> ValueKind.BYTES;
+      case Optional<?> _ -> ValueKind.OPTIONAL;
+      case List<?> _ -> ValueKind.LIST;
+      case Set<?> _ -> ValueKind.SET;
+      case Map<?, ?> _ -> ValueKind.MAP;
       default -> throw new AssertionError(type);
     };
   }

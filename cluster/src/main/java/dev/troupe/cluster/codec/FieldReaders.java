@@ -29,7 +29,7 @@ final class FieldReaders {
      * {@link #ABSENT} if it is to have its default.
      */
     int seek(Input in, int depth) {
-      while (in.peekByte() != Kind.END) {
+      while (in.peekByte() != ValueKind.END) {
         int header = in.peekInt();
         int found = header >>> Byte.SIZE;
         if (found > tag) {
@@ -37,7 +37,7 @@ final class FieldReaders {
         }
         in.advance(Integer.BYTES);
         if (found == tag) {
-          return (header & 0xFF) == Kind.DEFAULT ? readDefault(in) : header & 0xFF;
+          return (header & 0xFF) == ValueKind.DEFAULT ? readDefault(in) : header & 0xFF;
         }
         Skipper.skip(header & 0xFF, in, depth);
       }
@@ -62,7 +62,7 @@ final class FieldReaders {
     Class<?> type = component.type();
     Field field =
         new Field(
-            Kind.tag(component.name()),
+            ValueKind.tag(component.name()),
             owner.type().getSimpleName() + "." + component.name(),
             Expected.of(component.genericType()),
             Expected.absent(type),
@@ -78,7 +78,7 @@ final class FieldReaders {
         owner.components().stream()
             .skip((long) mask * Integer.SIZE)
             .limit(Integer.SIZE)
-            .mapToInt(each -> Kind.tag(each.name()))
+            .mapToInt(each -> ValueKind.tag(each.name()))
             .toArray();
     return find("unwritten", int.class, tags);
   }
@@ -99,7 +99,7 @@ final class FieldReaders {
   private static int unwritten(int[] tags, Input in, Codec codec, int depth) {
     int mask = -1;
     Input ahead = new Input().wrap(in.array(), in.advance(0), in.remaining());
-    while (ahead.peekByte() != Kind.END) {
+    while (ahead.peekByte() != ValueKind.END) {
       int header = ahead.readInt();
       Skipper.skip(header & 0xFF, ahead, depth);
       for (int bit = 0; bit < tags.length; bit++) {
@@ -115,7 +115,9 @@ final class FieldReaders {
       return field.absent;
     }
     Object value =
-        kind == Kind.UTF8 ? Text.read(in) : Readers.read(kind, in, field.expected, codec, depth);
+        kind == ValueKind.UTF8
+            ? Text.read(in)
+            : ValueReaders.read(kind, in, field.expected, codec, depth);
     if (value != null && !field.expected.type().isInstance(value)) {
       throw field.changed();
     }
@@ -124,8 +126,8 @@ final class FieldReaders {
 
   private static boolean booleanField(Field field, Input in, Codec codec, int depth) {
     return switch (field.seek(in, depth)) {
-      case Kind.TRUE -> true;
-      case Kind.FALSE, ABSENT -> false;
+      case ValueKind.TRUE -> true;
+      case ValueKind.FALSE, ABSENT -> false;
       default -> throw field.changed();
     };
   }
@@ -140,7 +142,7 @@ final class FieldReaders {
 
   private static char charField(Field field, Input in, Codec codec, int depth) {
     return switch (field.seek(in, depth)) {
-      case Kind.CHARACTER -> (char) in.readSigned();
+      case ValueKind.CHARACTER -> (char) in.readSigned();
       case ABSENT -> 0;
       default -> throw field.changed();
     };
@@ -160,7 +162,8 @@ final class FieldReaders {
     if (kind == ABSENT) {
       return 0;
     }
-    if (kind == Kind.WHOLE || (kind >= Kind.BYTE && kind <= Kind.LONG && kind != Kind.CHARACTER)) {
+    if (kind == ValueKind.WHOLE
+        || (kind >= ValueKind.BYTE && kind <= ValueKind.LONG && kind != ValueKind.CHARACTER)) {
       long value = in.readSigned();
       if (value >= least && value <= most) {
         return value;
@@ -171,7 +174,7 @@ final class FieldReaders {
 
   private static float floatField(Field field, Input in, Codec codec, int depth) {
     return switch (field.seek(in, depth)) {
-      case Kind.FLOAT -> Float.intBitsToFloat(in.readInt());
+      case ValueKind.FLOAT -> Float.intBitsToFloat(in.readInt());
       case ABSENT -> 0;
       default -> throw field.changed();
     };
@@ -179,7 +182,7 @@ final class FieldReaders {
 
   private static double doubleField(Field field, Input in, Codec codec, int depth) {
     return switch (field.seek(in, depth)) {
-      case Kind.DOUBLE -> Double.longBitsToDouble(in.readLong());
+      case ValueKind.DOUBLE -> Double.longBitsToDouble(in.readLong());
       case ABSENT -> 0;
       default -> throw field.changed();
     };

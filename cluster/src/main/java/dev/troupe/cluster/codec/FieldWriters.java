@@ -23,11 +23,11 @@ final class FieldWriters {
 
   private static final Map<Class<?>, Integer> WHOLE_NUMBERS =
       Map.of(
-          byte.class, Kind.WHOLE,
-          short.class, Kind.WHOLE,
-          char.class, Kind.CHARACTER,
-          int.class, Kind.WHOLE,
-          long.class, Kind.WHOLE);
+          byte.class, ValueKind.WHOLE,
+          short.class, ValueKind.WHOLE,
+          char.class, ValueKind.CHARACTER,
+          int.class, ValueKind.WHOLE,
+          long.class, ValueKind.WHOLE);
   private static final Set<Class<?>> BOXED_WHOLE_NUMBERS =
       Set.of(Byte.class, Short.class, Integer.class, Long.class);
   private static final Set<Class<?>> DECODED_COLLECTIONS =
@@ -44,13 +44,13 @@ final class FieldWriters {
       if (spellsOutZero) {
         out.writeInt(tag << Byte.SIZE | kindOfDefault);
         switch (kindOfDefault) {
-          case Kind.NULL, Kind.FALSE -> {}
-          case Kind.FLOAT -> out.writeInt(0);
-          case Kind.DOUBLE -> out.writeLong(0);
+          case ValueKind.NULL, ValueKind.FALSE -> {}
+          case ValueKind.FLOAT -> out.writeInt(0);
+          case ValueKind.DOUBLE -> out.writeLong(0);
           default -> out.writeVarint(0);
         }
       } else if (!out.isBrief) {
-        out.writeInt(tag << Byte.SIZE | Kind.DEFAULT).writeByte(kindOfDefault);
+        out.writeInt(tag << Byte.SIZE | ValueKind.DEFAULT).writeByte(kindOfDefault);
       }
     }
   }
@@ -65,7 +65,7 @@ final class FieldWriters {
     Class<?> type = component.type();
     Field field =
         new Field(
-            Kind.tag(component.name()),
+            ValueKind.tag(component.name()),
             "." + component.name(),
             Expected.absent(type),
             Expected.kindOfDefault(type),
@@ -114,15 +114,15 @@ final class FieldWriters {
 
   private static void boxed(Field field, Output out, @Nullable Number value) {
     if (value == null) {
-      out.writeInt(field.tag << Byte.SIZE | Kind.NULL);
+      out.writeInt(field.tag << Byte.SIZE | ValueKind.NULL);
     } else {
-      whole(field, out, value.longValue(), Kind.WHOLE);
+      whole(field, out, value.longValue(), ValueKind.WHOLE);
     }
   }
 
   private static void write(Field field, Output out, boolean value) {
     if (value) {
-      out.writeInt(field.tag << Byte.SIZE | Kind.TRUE);
+      out.writeInt(field.tag << Byte.SIZE | ValueKind.TRUE);
     } else {
       field.writeDefault(out);
     }
@@ -131,7 +131,7 @@ final class FieldWriters {
   private static void write(Field field, Output out, float value) {
     int bits = Float.floatToIntBits(value);
     if (bits != 0) {
-      out.writeInt(field.tag << Byte.SIZE | Kind.FLOAT).writeInt(bits);
+      out.writeInt(field.tag << Byte.SIZE | ValueKind.FLOAT).writeInt(bits);
     } else {
       field.writeDefault(out);
     }
@@ -140,7 +140,7 @@ final class FieldWriters {
   private static void write(Field field, Output out, double value) {
     long bits = Double.doubleToLongBits(value);
     if (bits != 0) {
-      out.writeInt(field.tag << Byte.SIZE | Kind.DOUBLE).writeLong(bits);
+      out.writeInt(field.tag << Byte.SIZE | ValueKind.DOUBLE).writeLong(bits);
     } else {
       field.writeDefault(out);
     }
@@ -148,7 +148,7 @@ final class FieldWriters {
 
   private static void write(Field field, Output out, @Nullable String value) {
     if (value == null) {
-      out.writeInt(field.tag << Byte.SIZE | Kind.NULL);
+      out.writeInt(field.tag << Byte.SIZE | ValueKind.NULL);
     } else if (!value.isEmpty()) {
       field.writeTag(out);
       Text.write(out, value);
@@ -161,7 +161,7 @@ final class FieldWriters {
       Field field, Output out, @Nullable Object value, Codec codec, int depth) {
     if (!Objects.equals(field.absent, value)) {
       field.writeTag(out);
-      Writers.writeUnder(field.step, out, value, codec, depth);
+      ValueWriters.writeUnder(field.step, out, value, codec, depth);
     } else {
       field.writeDefault(out);
     }

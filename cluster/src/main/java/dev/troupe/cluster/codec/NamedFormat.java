@@ -3,7 +3,7 @@ package dev.troupe.cluster.codec;
 import dev.troupe.process.message.Shape;
 
 /** The encoding of a class that is known by its name, and so must be registered. */
-abstract sealed class NamedFormat implements Writer permits EnumFormat, RecordFormat {
+abstract sealed class NamedFormat implements ValueWriter permits EnumFormat, RecordFormat {
   final Class<?> type;
 
   /** The one that is written. */
@@ -16,7 +16,7 @@ abstract sealed class NamedFormat implements Writer permits EnumFormat, RecordFo
     this.type = type;
     // A record that has become a class with a codec must be unreadable, and not read as empty.
     String mark = Shape.of(type) instanceof Shape.Coded ? " coded" : "";
-    ids = TypeNames.of(type).stream().mapToInt(name -> Kind.hash(name + mark)).toArray();
+    ids = TypeNames.of(type).stream().mapToInt(name -> ValueKind.hash(name + mark)).toArray();
     id = ids[0];
   }
 

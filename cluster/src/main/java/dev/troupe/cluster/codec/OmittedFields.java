@@ -15,7 +15,7 @@ public record OmittedFields(Bytes encoded) {
   /** Those of a value in which no field holds its default. */
   public static final OmittedFields NONE = new OmittedFields(Bytes.EMPTY);
 
-  static OmittedFields in(Tree value) {
+  static OmittedFields in(ValueTree value) {
     return of(fieldsIn(value));
   }
 
@@ -64,18 +64,19 @@ public record OmittedFields(Bytes encoded) {
     return new OmittedFields(Bytes.copyOf(out.array()));
   }
 
-  private static LongStream fieldsIn(Tree value) {
+  private static LongStream fieldsIn(ValueTree value) {
     return switch (value) {
-      case Tree.Fields(int type, var fields) ->
+      case ValueTree.Fields(int type, var fields) ->
           fields.entrySet().stream()
               .flatMapToLong(
                   field ->
-                      field.getValue() instanceof Tree.Default(int kind)
+                      field.getValue() instanceof ValueTree.Default(int kind)
                           ? LongStream.of(pack(type, field.getKey(), kind))
                           : fieldsIn(field.getValue()));
-      case Tree.Items(_, var items) -> items.stream().flatMapToLong(OmittedFields::fieldsIn);
-      case Tree.Entry(Tree key, Tree held) -> LongStream.concat(fieldsIn(key), fieldsIn(held));
-      case Tree.Leaf _, Tree.Default _, Tree.Constant _ -> LongStream.empty();
+      case ValueTree.Items(_, var items) -> items.stream().flatMapToLong(OmittedFields::fieldsIn);
+      case ValueTree.Entry(ValueTree key, ValueTree held) ->
+          LongStream.concat(fieldsIn(key), fieldsIn(held));
+      case ValueTree.Leaf _, ValueTree.Default _, ValueTree.Constant _ -> LongStream.empty();
     };
   }
 

@@ -34,9 +34,9 @@ final class PidFormat {
       named = remember(node);
     }
     if (pid instanceof AnyPid<?> any && any.process() != any) {
-      out.writeByte(Kind.REPLY_PID).writeLong(any.process().number());
+      out.writeByte(ValueKind.REPLY_PID).writeLong(any.process().number());
     } else {
-      out.writeByte(Kind.PID);
+      out.writeByte(ValueKind.PID);
     }
     out.writeLong(node.incarnation()).writeLong(pid.number());
     out.writeVarint(named.name.length).write(named.name, 0, named.name.length);
@@ -46,7 +46,7 @@ final class PidFormat {
     if (mapping == null) {
       throw new DecodeException("Found a pid, which has no meaning here");
     }
-    long caller = kind == Kind.REPLY_PID ? in.readLong() : 0;
+    long caller = kind == ValueKind.REPLY_PID ? in.readLong() : 0;
     long incarnation = in.readLong();
     long number = in.readLong();
     int length = in.readCount();
@@ -58,7 +58,7 @@ final class PidFormat {
       String name = new String(in.array(), start, length, StandardCharsets.UTF_8);
       named = remember(new NodeId(name, incarnation));
     }
-    return kind == Kind.REPLY_PID
+    return kind == ValueKind.REPLY_PID
         ? mapping.resolveReply(named.id, number, caller)
         : mapping.resolve(named.id, number);
   }

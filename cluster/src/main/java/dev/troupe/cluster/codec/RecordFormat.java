@@ -45,26 +45,26 @@ final class RecordFormat extends NamedFormat {
   @Override
   public void write(Output out, Object value, Codec codec, int depth) {
     codec.registry.checkAdmitted(this);
-    out.writeByte(Kind.RECORD).writeInt(id);
+    out.writeByte(ValueKind.RECORD).writeInt(id);
     try {
-      writeFields.invokeExact(out, value, codec, Writers.deeper(depth));
+      writeFields.invokeExact(out, value, codec, ValueWriters.deeper(depth));
     } catch (RuntimeException | Error unchecked) {
       throw unchecked;
     } catch (Throwable impossible) {
       throw new AssertionError(impossible);
     }
-    out.writeByte(Kind.END);
+    out.writeByte(ValueKind.END);
   }
 
   @Override
   Object read(int kind, Input in, Codec codec, int depth) {
-    checkKind(kind, Kind.RECORD);
+    checkKind(kind, ValueKind.RECORD);
     if (!plain && in.onlyPlain) {
       throw NOT_PLAIN;
     }
     Object record;
     try {
-      record = (Object) readFields.invokeExact(in, codec, Readers.deeper(depth));
+      record = (Object) readFields.invokeExact(in, codec, ValueReaders.deeper(depth));
     } catch (DecodeException | OutOfMemoryError passed) {
       throw passed;
     } catch (Throwable refusal) {
@@ -120,14 +120,14 @@ final class RecordFormat extends NamedFormat {
   }
 
   /** Gives each field that is not among these its default. */
-  void addDefaultsTo(Map<Integer, Tree> fields) {
+  void addDefaultsTo(Map<Integer, ValueTree> fields) {
     components.forEach(
         (tag, field) ->
-            fields.putIfAbsent(tag, new Tree.Default(Expected.kindOfDefault(field.type()))));
+            fields.putIfAbsent(tag, new ValueTree.Default(Expected.kindOfDefault(field.type()))));
   }
 
   private static int tag(Component component) {
-    return Kind.tag(component.name());
+    return ValueKind.tag(component.name());
   }
 
   private static MethodHandle writer(List<Component> byTag, boolean spellsOutZeros) {

@@ -102,7 +102,7 @@ final class Registry {
     if (type instanceof Class<?> plain) {
       checkSendable(plain, owner);
     }
-    if (type instanceof Class<?> plain && Writers.of(plain) instanceof NamedFormat format) {
+    if (type instanceof Class<?> plain && ValueWriters.of(plain) instanceof NamedFormat format) {
       for (int id : format.ids) {
         NamedFormat other = found.put(id, format);
         if (other != null && other != format) {
@@ -134,7 +134,8 @@ final class Registry {
     var types = new ArrayList<Type>(namedBy(record.type));
     for (int next = 0; next < types.size(); next++) {
       Type type = types.get(next);
-      if (!(type instanceof Class<?> plain && Writers.of(plain) instanceof NamedFormat format)) {
+      if (!(type instanceof Class<?> plain
+          && ValueWriters.of(plain) instanceof NamedFormat format)) {
         namedBy(type).stream().filter(named -> !types.contains(named)).forEach(types::add);
       } else if (format instanceof EnumFormat constants) {
         enums.add(constants);

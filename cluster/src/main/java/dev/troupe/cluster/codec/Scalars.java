@@ -23,43 +23,45 @@ final class Scalars {
 
   static void write(Output out, Scalar scalar, Object value) {
     switch (scalar) {
-      case BOOLEAN -> out.writeByte((Boolean) value ? Kind.TRUE : Kind.FALSE);
-      case BYTE -> out.writeByte(Kind.BYTE).writeSigned((Byte) value);
-      case SHORT -> out.writeByte(Kind.SHORT).writeSigned((Short) value);
-      case CHARACTER -> out.writeByte(Kind.CHARACTER).writeSigned((Character) value);
-      case INTEGER -> out.writeByte(Kind.INTEGER).writeSigned((Integer) value);
-      case LONG -> out.writeByte(Kind.LONG).writeSigned((Long) value);
-      case FLOAT -> out.writeByte(Kind.FLOAT).writeInt(Float.floatToIntBits((Float) value));
-      case DOUBLE -> out.writeByte(Kind.DOUBLE).writeLong(Double.doubleToLongBits((Double) value));
+      case BOOLEAN -> out.writeByte((Boolean) value ? ValueKind.TRUE : ValueKind.FALSE);
+      case BYTE -> out.writeByte(ValueKind.BYTE).writeSigned((Byte) value);
+      case SHORT -> out.writeByte(ValueKind.SHORT).writeSigned((Short) value);
+      case CHARACTER -> out.writeByte(ValueKind.CHARACTER).writeSigned((Character) value);
+      case INTEGER -> out.writeByte(ValueKind.INTEGER).writeSigned((Integer) value);
+      case LONG -> out.writeByte(ValueKind.LONG).writeSigned((Long) value);
+      case FLOAT -> out.writeByte(ValueKind.FLOAT).writeInt(Float.floatToIntBits((Float) value));
+      case DOUBLE ->
+          out.writeByte(ValueKind.DOUBLE).writeLong(Double.doubleToLongBits((Double) value));
       case STRING -> Text.write(out, (String) value);
       case BYTES -> write(out, (Bytes) value);
       case DURATION -> write(out, (Duration) value);
       case INSTANT -> write(out, (Instant) value);
       case UUID -> write(out, (UUID) value);
-      case BIG_INTEGER -> writeSized(out, Kind.BIG_INTEGER, ((BigInteger) value).toByteArray());
+      case BIG_INTEGER ->
+          writeSized(out, ValueKind.BIG_INTEGER, ((BigInteger) value).toByteArray());
       case BIG_DECIMAL -> write(out, (BigDecimal) value);
-      case LOCAL_DATE -> writeAsText(out, Kind.LOCAL_DATE, value);
-      case LOCAL_TIME -> writeAsText(out, Kind.LOCAL_TIME, value);
-      case LOCAL_DATE_TIME -> writeAsText(out, Kind.LOCAL_DATE_TIME, value);
-      case OFFSET_DATE_TIME -> writeAsText(out, Kind.OFFSET_DATE_TIME, value);
-      case ZONED_DATE_TIME -> writeAsText(out, Kind.ZONED_DATE_TIME, value);
+      case LOCAL_DATE -> writeAsText(out, ValueKind.LOCAL_DATE, value);
+      case LOCAL_TIME -> writeAsText(out, ValueKind.LOCAL_TIME, value);
+      case LOCAL_DATE_TIME -> writeAsText(out, ValueKind.LOCAL_DATE_TIME, value);
+      case OFFSET_DATE_TIME -> writeAsText(out, ValueKind.OFFSET_DATE_TIME, value);
+      case ZONED_DATE_TIME -> writeAsText(out, ValueKind.ZONED_DATE_TIME, value);
     }
   }
 
   /** Reads what follows the kind of a scalar. */
   static Object read(int kind, Input in) {
     return switch (kind) {
-      case Kind.FALSE -> false;
-      case Kind.TRUE -> true;
-      case Kind.BYTE -> (byte) in.readSigned();
-      case Kind.SHORT -> (short) in.readSigned();
-      case Kind.CHARACTER -> (char) in.readSigned();
-      case Kind.INTEGER -> (int) in.readSigned();
-      case Kind.LONG -> in.readSigned();
-      case Kind.FLOAT -> Float.intBitsToFloat(in.readInt());
-      case Kind.DOUBLE -> Double.longBitsToDouble(in.readLong());
-      case Kind.UTF8 -> Text.read(in);
-      case Kind.BYTES -> readBytes(in);
+      case ValueKind.FALSE -> false;
+      case ValueKind.TRUE -> true;
+      case ValueKind.BYTE -> (byte) in.readSigned();
+      case ValueKind.SHORT -> (short) in.readSigned();
+      case ValueKind.CHARACTER -> (char) in.readSigned();
+      case ValueKind.INTEGER -> (int) in.readSigned();
+      case ValueKind.LONG -> in.readSigned();
+      case ValueKind.FLOAT -> Float.intBitsToFloat(in.readInt());
+      case ValueKind.DOUBLE -> Double.longBitsToDouble(in.readLong());
+      case ValueKind.UTF8 -> Text.read(in);
+      case ValueKind.BYTES -> readBytes(in);
       default -> readSized(kind, in);
     };
   }
@@ -69,27 +71,27 @@ final class Scalars {
   }
 
   private static void write(Output out, Bytes bytes) {
-    out.writeByte(Kind.BYTES).writeVarint(bytes.length()).write(bytes);
+    out.writeByte(ValueKind.BYTES).writeVarint(bytes.length()).write(bytes);
   }
 
   private static void write(Output out, Duration duration) {
-    out.writeByte(Kind.DURATION).writeVarint(Long.BYTES + Integer.BYTES);
+    out.writeByte(ValueKind.DURATION).writeVarint(Long.BYTES + Integer.BYTES);
     out.writeLong(duration.getSeconds()).writeInt(duration.getNano());
   }
 
   private static void write(Output out, Instant instant) {
-    out.writeByte(Kind.INSTANT).writeVarint(Long.BYTES + Integer.BYTES);
+    out.writeByte(ValueKind.INSTANT).writeVarint(Long.BYTES + Integer.BYTES);
     out.writeLong(instant.getEpochSecond()).writeInt(instant.getNano());
   }
 
   private static void write(Output out, UUID id) {
-    out.writeByte(Kind.UUID).writeVarint(2 * Long.BYTES);
+    out.writeByte(ValueKind.UUID).writeVarint(2 * Long.BYTES);
     out.writeLong(id.getMostSignificantBits()).writeLong(id.getLeastSignificantBits());
   }
 
   private static void write(Output out, BigDecimal number) {
     byte[] unscaled = number.unscaledValue().toByteArray();
-    out.writeByte(Kind.BIG_DECIMAL).writeVarint(Integer.BYTES + unscaled.length);
+    out.writeByte(ValueKind.BIG_DECIMAL).writeVarint(Integer.BYTES + unscaled.length);
     out.writeInt(number.scale()).write(unscaled, 0, unscaled.length);
   }
 
@@ -116,21 +118,21 @@ final class Scalars {
 
   private static Object parse(int kind, ByteBuffer content) {
     return switch (kind) {
-      case Kind.UTF16 -> content.asCharBuffer().toString();
-      case Kind.DURATION -> Duration.ofSeconds(content.getLong(), content.getInt());
-      case Kind.INSTANT -> Instant.ofEpochSecond(content.getLong(), content.getInt());
-      case Kind.UUID -> new UUID(content.getLong(), content.getLong());
-      case Kind.BIG_INTEGER -> integer(content);
-      case Kind.BIG_DECIMAL -> {
+      case ValueKind.UTF16 -> content.asCharBuffer().toString();
+      case ValueKind.DURATION -> Duration.ofSeconds(content.getLong(), content.getInt());
+      case ValueKind.INSTANT -> Instant.ofEpochSecond(content.getLong(), content.getInt());
+      case ValueKind.UUID -> new UUID(content.getLong(), content.getLong());
+      case ValueKind.BIG_INTEGER -> integer(content);
+      case ValueKind.BIG_DECIMAL -> {
         int scale = content.getInt();
         yield new BigDecimal(integer(content), scale);
       }
-      case Kind.LOCAL_DATE -> LocalDate.parse(text(content));
-      case Kind.LOCAL_TIME -> LocalTime.parse(text(content));
-      case Kind.LOCAL_DATE_TIME -> LocalDateTime.parse(text(content));
-      case Kind.OFFSET_DATE_TIME -> OffsetDateTime.parse(text(content));
-      case Kind.ZONED_DATE_TIME -> ZonedDateTime.parse(text(content));
-      default -> throw Readers.unknown(kind);
+      case ValueKind.LOCAL_DATE -> LocalDate.parse(text(content));
+      case ValueKind.LOCAL_TIME -> LocalTime.parse(text(content));
+      case ValueKind.LOCAL_DATE_TIME -> LocalDateTime.parse(text(content));
+      case ValueKind.OFFSET_DATE_TIME -> OffsetDateTime.parse(text(content));
+      case ValueKind.ZONED_DATE_TIME -> ZonedDateTime.parse(text(content));
+      default -> throw ValueReaders.unknown(kind);
     };
   }
 

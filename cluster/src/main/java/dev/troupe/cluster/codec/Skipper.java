@@ -7,25 +7,31 @@ final class Skipper {
   /** Passes over what follows a kind. */
   static void skip(int kind, Input in, int depth) {
     switch (kind) {
-      case Kind.NULL, Kind.FALSE, Kind.TRUE -> {}
-      case Kind.BYTE, Kind.SHORT, Kind.CHARACTER, Kind.INTEGER, Kind.LONG, Kind.WHOLE ->
+      case ValueKind.NULL, ValueKind.FALSE, ValueKind.TRUE -> {}
+      case ValueKind.BYTE,
+          ValueKind.SHORT,
+          ValueKind.CHARACTER,
+          ValueKind.INTEGER,
+          ValueKind.LONG,
+          ValueKind.WHOLE ->
           in.readVarint();
-      case Kind.DEFAULT -> in.readByte();
-      case Kind.FLOAT -> in.readInt();
-      case Kind.DOUBLE, Kind.ENUM -> in.readLong();
-      case Kind.RECORD -> {
+      case ValueKind.DEFAULT -> in.readByte();
+      case ValueKind.FLOAT -> in.readInt();
+      case ValueKind.DOUBLE, ValueKind.ENUM -> in.readLong();
+      case ValueKind.RECORD -> {
         in.readInt();
         skipFields(in, depth);
       }
-      case Kind.PID, Kind.REPLY_PID -> {
-        in.advance((kind == Kind.PID ? 2 : 3) * Long.BYTES);
+      case ValueKind.PID, ValueKind.REPLY_PID -> {
+        in.advance((kind == ValueKind.PID ? 2 : 3) * Long.BYTES);
         in.advance(in.readCount());
       }
-      case Kind.OPTIONAL, Kind.LIST, Kind.SET -> skipValues(in.readCount(), in, depth);
-      case Kind.MAP -> skipValues(2L * in.readCount(), in, depth);
+      case ValueKind.OPTIONAL, ValueKind.LIST, ValueKind.SET ->
+          skipValues(in.readCount(), in, depth);
+      case ValueKind.MAP -> skipValues(2L * in.readCount(), in, depth);
       default -> {
-        if (kind < Kind.FIRST_SIZED) {
-          throw Readers.unknown(kind);
+        if (kind < ValueKind.FIRST_SIZED) {
+          throw ValueReaders.unknown(kind);
         }
         in.advance(in.readCount());
       }
@@ -34,15 +40,15 @@ final class Skipper {
 
   /** Passes over the rest of a record. */
   static void skipFields(Input in, int depth) {
-    while (in.peekByte() != Kind.END) {
-      skip(in.readInt() & 0xFF, in, Readers.deeper(depth));
+    while (in.peekByte() != ValueKind.END) {
+      skip(in.readInt() & 0xFF, in, ValueReaders.deeper(depth));
     }
     in.readByte();
   }
 
   private static void skipValues(long count, Input in, int depth) {
     for (long index = 0; index < count; index++) {
-      skip(in.readByte(), in, Readers.deeper(depth));
+      skip(in.readByte(), in, ValueReaders.deeper(depth));
     }
   }
 }

@@ -22,18 +22,18 @@ final class Text {
       writeLowBytes(out, text);
       if (!isAscii(out.array(), out.size() - length, out.size())) {
         out.resize(start);
-        Scalars.writeSized(out, Kind.UTF8, text.getBytes(StandardCharsets.UTF_8));
+        Scalars.writeSized(out, ValueKind.UTF8, text.getBytes(StandardCharsets.UTF_8));
       }
     } else if (hasLoneSurrogate(text)) {
       ByteBuffer units = ByteBuffer.allocate(Math.min(length, Codec.MAX_BYTES) * Character.BYTES);
       units.asCharBuffer().put(text, 0, Math.min(length, Codec.MAX_BYTES));
-      Scalars.writeSized(out, Kind.UTF16, units.array());
+      Scalars.writeSized(out, ValueKind.UTF16, units.array());
     } else {
-      Scalars.writeSized(out, Kind.UTF8, text.getBytes(StandardCharsets.UTF_8));
+      Scalars.writeSized(out, ValueKind.UTF8, text.getBytes(StandardCharsets.UTF_8));
     }
   }
 
-  /** Reads what follows {@link Kind#UTF8}. */
+  /** Reads what follows {@link ValueKind#UTF8}. */
   static String read(Input in) {
     int length = in.readCount();
     return new String(in.array(), in.advance(length), length, StandardCharsets.UTF_8);
@@ -42,7 +42,7 @@ final class Text {
   @SuppressWarnings("deprecation") // It copies the low bytes, which is right for ASCII.
   private static void writeLowBytes(Output out, String text) {
     int length = text.length();
-    out.writeByte(Kind.UTF8).writeVarint(length);
+    out.writeByte(ValueKind.UTF8).writeVarint(length);
     text.getBytes(0, length, out.reserve(length), out.size());
     out.resize(out.size() + length);
   }

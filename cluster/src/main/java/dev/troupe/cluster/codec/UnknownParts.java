@@ -1,11 +1,11 @@
 package dev.troupe.cluster.codec;
 
-import dev.troupe.cluster.codec.Tree.Constant;
-import dev.troupe.cluster.codec.Tree.Default;
-import dev.troupe.cluster.codec.Tree.Entry;
-import dev.troupe.cluster.codec.Tree.Fields;
-import dev.troupe.cluster.codec.Tree.Items;
-import dev.troupe.cluster.codec.Tree.Leaf;
+import dev.troupe.cluster.codec.ValueTree.Constant;
+import dev.troupe.cluster.codec.ValueTree.Default;
+import dev.troupe.cluster.codec.ValueTree.Entry;
+import dev.troupe.cluster.codec.ValueTree.Fields;
+import dev.troupe.cluster.codec.ValueTree.Items;
+import dev.troupe.cluster.codec.ValueTree.Leaf;
 import dev.troupe.process.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,17 +35,18 @@ final class UnknownParts {
   }
 
   /** A value in the form that {@link #carryOver} takes. A field at its default needs no place. */
-  Tree withoutDefaults(Tree value) {
+  ValueTree withoutDefaults(ValueTree value) {
     return withFields(value, (_, fields) -> fields.values().removeIf(Default.class::isInstance));
   }
 
   /** The way back, as this version would write the fields that it knows. */
-  Tree withDefaults(Tree value) {
+  ValueTree withDefaults(ValueTree value) {
     return withFields(value, RecordFormat::addDefaultsTo);
   }
 
   /** Changes the fields of each record that this version reads. What is unknown stays as it is. */
-  private Tree withFields(Tree value, BiConsumer<RecordFormat, Map<Integer, Tree>> change) {
+  private ValueTree withFields(
+      ValueTree value, BiConsumer<RecordFormat, Map<Integer, ValueTree>> change) {
     return switch (value) {
       case Fields record when registry.find(record.type()) instanceof RecordFormat format -> {
         var fields = new TreeMap<>(record.fields());
@@ -55,14 +56,14 @@ final class UnknownParts {
       }
       case Items(int kind, var items) ->
           new Items(kind, items.stream().map(item -> withFields(item, change)).toList());
-      case Entry(Tree key, Tree held) ->
+      case Entry(ValueTree key, ValueTree held) ->
           new Entry(withFields(key, change), withFields(held, change));
       default -> value;
     };
   }
 
   /** Whether this version knows every field, constant and type in a value. */
-  boolean isKnown(Tree value) {
+  boolean isKnown(ValueTree value) {
     return switch (value) {
       case Leaf _, Default _ -> true;
       case Constant(int type, int name) ->
@@ -72,17 +73,17 @@ final class UnknownParts {
               && fields.keySet().stream().allMatch(format::has)
               && fields.values().stream().allMatch(this::isKnown);
       case Items(_, var items) -> items.stream().allMatch(this::isKnown);
-      case Entry(Tree key, Tree held) -> isKnown(key) && isKnown(held);
+      case Entry(ValueTree key, ValueTree held) -> isKnown(key) && isKnown(held);
     };
   }
 
   /** Whether a part of a value that this version reads has a constant that it lacks. */
-  boolean hasUnknownConstant(Tree value) {
+  boolean hasUnknownConstant(ValueTree value) {
     return anyPartRead(value, part -> part instanceof Constant && visible(part) == null);
   }
 
   /** Whether such a part is a record or a constant of a type that is not registered. */
-  boolean hasUnregisteredType(Tree value) {
+  boolean hasUnregisteredType(ValueTree value) {
     return anyPartRead(
         value,
         part ->
@@ -90,7 +91,7 @@ final class UnknownParts {
                 || (part instanceof Fields record && registry.find(record.type()) == null));
   }
 
-  private boolean anyPartRead(Tree value, Predicate<Tree> test) {
+  private boolean anyPartRead(ValueTree value, Predicate<ValueTree> test) {
     return test.test(value)
         || switch (value) {
           case Leaf _, Default _, Constant _ -> false;
@@ -101,7 +102,8 @@ final class UnknownParts {
                           field ->
                               format.has(field.getKey()) && anyPartRead(field.getValue(), test));
           case Items(_, var items) -> items.stream().anyMatch(item -> anyPartRead(item, test));
-          case Entry(Tree key, Tree held) -> anyPartRead(key, test) || anyPartRead(held, test);
+          case Entry(ValueTree key, ValueTree held) ->
+              anyPartRead(key, test) || anyPartRead(held, test);
         };
   }
 
@@ -111,7 +113,7 @@ final class UnknownParts {
    *
    * @return null if the value is an unknown constant, or an entry with one as its key or value
    */
-  @Nullable Tree visible(Tree value) {
+  @Nullable ValueTree visible(ValueTree value) {
     return switch (value) {
       case Leaf _, Default _ -> value;
       case Constant constant ->
@@ -121,30 +123,31 @@ final class UnknownParts {
               ? visibleFields(record, format)
               : value;
       case Items(int kind, var items) -> {
-        var shown = new ArrayList<Tree>();
-        for (Tree item : items) {
-          if (visible(item) instanceof Tree known) {
+        var shown = new ArrayList<ValueTree>();
+        for (ValueTree item : items) {
+          if (visible(item) instanceof ValueTree known) {
             shown.add(known);
           }
         }
         yield new Items(kind, shown);
       }
       case Entry entry ->
-          visible(entry.key()) instanceof Tree key && visible(entry.value()) instanceof Tree held
+          visible(entry.key()) instanceof ValueTree key
+                  && visible(entry.value()) instanceof ValueTree held
               ? new Entry(key, held)
               : null;
     };
   }
 
   private Fields visibleFields(Fields record, RecordFormat format) {
-    var shown = new TreeMap<Integer, Tree>();
+    var shown = new TreeMap<Integer, ValueTree>();
     record
         .fields()
         .forEach(
             (tag, field) -> {
               // A collection that has become empty is left out, as a default is in the brief form.
               if (format.has(tag)
-                  && visible(field) instanceof Tree known
+                  && visible(field) instanceof ValueTree known
                   && !(isEmpty(known) && !isEmpty(field) && format.isEmptyByDefault(tag))) {
                 shown.put(tag, known);
               }
@@ -159,11 +162,11 @@ final class UnknownParts {
    * @param where names the place, for the exception
    * @throws DecodeException if an unknown part has no place in the new value
    */
-  @Nullable Tree carryOver(Tree stored, @Nullable Tree written, String where) {
+  @Nullable ValueTree carryOver(ValueTree stored, @Nullable ValueTree written, String where) {
     if (isKnown(stored)) {
       return written;
     }
-    Tree shown = visible(stored);
+    ValueTree shown = visible(stored);
     if (written == null ? shown == null || isEmpty(shown) : isSame(shown, written)) {
       return stored;
     }
@@ -195,7 +198,7 @@ final class UnknownParts {
     return new Fields(stored.type(), merged);
   }
 
-  private Items carryOverItems(Items stored, List<Tree> written, String where) {
+  private Items carryOverItems(Items stored, List<ValueTree> written, String where) {
     Map<Bytes, Queue<Integer>> places = new HashMap<>();
     for (int index = 0; index < written.size(); index++) {
       places
@@ -203,13 +206,14 @@ final class UnknownParts {
           .add(index);
     }
     var merged = new ArrayList<>(written);
-    for (Tree item : stored.items()) {
-      Tree shown = visible(item);
+    for (ValueTree item : stored.items()) {
+      ValueTree shown = visible(item);
       Queue<Integer> candidates = places.get(identity(stored, shown != null ? shown : item));
       Integer place = candidates == null ? null : candidates.poll();
       if (place != null) {
         merged.set(place, Objects.requireNonNull(carryOver(item, written.get(place), where)));
-      } else if (shown == null && (stored.kind() == Kind.SET || stored.kind() == Kind.MAP)) {
+      } else if (shown == null
+          && (stored.kind() == ValueKind.SET || stored.kind() == ValueKind.MAP)) {
         merged.add(item);
       } else if (!isKnown(item)) {
         throw noPlace(where);
@@ -219,19 +223,19 @@ final class UnknownParts {
   }
 
   /** What an item is recognised by in the new value. */
-  private static Bytes identity(Items container, Tree item) {
-    if (container.kind() == Kind.OPTIONAL) {
+  private static Bytes identity(Items container, ValueTree item) {
+    if (container.kind() == ValueKind.OPTIONAL) {
       return Bytes.EMPTY;
     }
     return (item instanceof Entry entry ? entry.key() : item).encode();
   }
 
   /** Compares bytes, since a set's elements may have changed their order. */
-  private static boolean isSame(@Nullable Tree one, Tree other) {
+  private static boolean isSame(@Nullable ValueTree one, ValueTree other) {
     return one != null && one.encode().equals(other.encode());
   }
 
-  private static boolean isEmpty(Tree value) {
+  private static boolean isEmpty(ValueTree value) {
     return value instanceof Items(_, var items) && items.isEmpty();
   }
 

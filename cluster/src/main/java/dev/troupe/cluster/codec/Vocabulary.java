@@ -1,11 +1,11 @@
 package dev.troupe.cluster.codec;
 
-import dev.troupe.cluster.codec.Tree.Constant;
-import dev.troupe.cluster.codec.Tree.Default;
-import dev.troupe.cluster.codec.Tree.Entry;
-import dev.troupe.cluster.codec.Tree.Fields;
-import dev.troupe.cluster.codec.Tree.Items;
-import dev.troupe.cluster.codec.Tree.Leaf;
+import dev.troupe.cluster.codec.ValueTree.Constant;
+import dev.troupe.cluster.codec.ValueTree.Default;
+import dev.troupe.cluster.codec.ValueTree.Entry;
+import dev.troupe.cluster.codec.ValueTree.Fields;
+import dev.troupe.cluster.codec.ValueTree.Items;
+import dev.troupe.cluster.codec.ValueTree.Leaf;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
@@ -53,7 +53,7 @@ public final class Vocabulary {
   static Vocabulary of(List<Bytes> values, boolean withConstants, Registry registry) {
     var names = new TreeMap<Integer, int[]>();
     for (Bytes value : values) {
-      if (parse(value) instanceof Tree tree) {
+      if (parse(value) instanceof ValueTree tree) {
         gather(tree, withConstants, registry, names);
       }
     }
@@ -61,7 +61,7 @@ public final class Vocabulary {
   }
 
   private static void gather(
-      Tree value, boolean withConstants, Registry registry, Map<Integer, int[]> names) {
+      ValueTree value, boolean withConstants, Registry registry, Map<Integer, int[]> names) {
     if (value instanceof Fields record
         && !names.containsKey(record.type())
         && registry.find(record.type()) instanceof RecordFormat format) {
@@ -70,7 +70,7 @@ public final class Vocabulary {
         names.put(each.id, each.hashes().sorted().toArray());
       }
     }
-    for (Tree part : partsOf(value)) {
+    for (ValueTree part : partsOf(value)) {
       // No field names the enum of a constant that lies in one of type Object, or in no record.
       if (withConstants
           && part instanceof Constant constant
@@ -82,11 +82,11 @@ public final class Vocabulary {
     }
   }
 
-  private static List<Tree> partsOf(Tree value) {
+  private static List<ValueTree> partsOf(ValueTree value) {
     return switch (value) {
       case Fields record -> List.copyOf(record.fields().values());
       case Items items -> items.items();
-      case Entry(Tree key, Tree held) -> List.of(key, held);
+      case Entry(ValueTree key, ValueTree held) -> List.of(key, held);
       case Leaf _, Default _, Constant _ -> List.of();
     };
   }
@@ -124,12 +124,12 @@ public final class Vocabulary {
 
   /** Whether an encoded value has an unknown constant or field, even one that holds its default. */
   public boolean lacksPartsOf(Bytes value) {
-    return parse(value) instanceof Tree tree && lacksPartsOf(tree);
+    return parse(value) instanceof ValueTree tree && lacksPartsOf(tree);
   }
 
   /** An encoded value without the fields that the version skips. Damaged bytes stay as they are. */
   public Bytes withoutUnknownFields(Bytes value) {
-    return parse(value) instanceof Tree tree && lacksPartsOf(tree)
+    return parse(value) instanceof ValueTree tree && lacksPartsOf(tree)
         ? without(tree, false).encode()
         : value;
   }
@@ -143,14 +143,14 @@ public final class Vocabulary {
    *     is there
    */
   public Bytes withUnknownPartsOf(Bytes earlier, Bytes written, Vocabulary author) {
-    return parse(earlier) instanceof Tree old && parse(written) instanceof Tree next
+    return parse(earlier) instanceof ValueTree old && parse(written) instanceof ValueTree next
         ? graft(old, next, author).encode()
         : written;
   }
 
-  private static @Nullable Tree parse(Bytes value) {
+  private static @Nullable ValueTree parse(Bytes value) {
     try {
-      return Tree.parse(value.toArray());
+      return ValueTree.parse(value.toArray());
     } catch (DecodeException _) {
       return null;
     }
@@ -160,7 +160,7 @@ public final class Vocabulary {
     return names.get(type) instanceof int[] known && Arrays.binarySearch(known, name) < 0;
   }
 
-  private boolean lacksPartsOf(Tree value) {
+  private boolean lacksPartsOf(ValueTree value) {
     return isHidden(value)
         || (value instanceof Fields record
             && record.fields().keySet().stream().anyMatch(tag -> lacks(record.type(), tag)))
@@ -168,16 +168,16 @@ public final class Vocabulary {
   }
 
   /** Whether the version reads this as if it had not been written. */
-  private boolean isHidden(Tree value) {
+  private boolean isHidden(ValueTree value) {
     return switch (value) {
       case Constant(int type, int name) -> lacks(type, name);
-      case Entry(Tree key, Tree held) -> isHidden(key) || isHidden(held);
+      case Entry(ValueTree key, ValueTree held) -> isHidden(key) || isHidden(held);
       case Leaf _, Default _, Fields _, Items _ -> false;
     };
   }
 
   /** With {@code asRead}, hidden constants go too, and so do the fields that are then empty. */
-  private Tree without(Tree value, boolean asRead) {
+  private ValueTree without(ValueTree value, boolean asRead) {
     return switch (value) {
       case Fields(int type, var fields) -> {
         var known = new TreeMap<>(fields);
@@ -193,22 +193,23 @@ public final class Vocabulary {
                   .filter(item -> !asRead || !isHidden(item))
                   .map(item -> without(item, asRead))
                   .toList());
-      case Entry(Tree key, Tree held) -> new Entry(without(key, asRead), without(held, asRead));
+      case Entry(ValueTree key, ValueTree held) ->
+          new Entry(without(key, asRead), without(held, asRead));
       case Leaf _, Default _, Constant _ -> value;
     };
   }
 
-  private boolean readsAsAbsent(Tree value) {
+  private boolean readsAsAbsent(ValueTree value) {
     return value instanceof Default
         || isHidden(value)
         || (value instanceof Items(_, var items) && items.stream().allMatch(this::isHidden));
   }
 
-  private Bytes asRead(Tree value) {
+  private Bytes asRead(ValueTree value) {
     return readsAsAbsent(value) ? Bytes.EMPTY : without(value, true).encode();
   }
 
-  private Tree graft(Tree earlier, Tree written, Vocabulary author) {
+  private ValueTree graft(ValueTree earlier, ValueTree written, Vocabulary author) {
     if (isOutdated(written, author)) {
       return earlier;
     }
@@ -237,7 +238,7 @@ public final class Vocabulary {
           graftItems(old, next, author);
       case Entry old when written instanceof Entry next ->
           new Entry(graft(old.key(), next.key(), author), graft(old.value(), next.value(), author));
-      case Items old when written instanceof Default && old.kind() != Kind.OPTIONAL -> {
+      case Items old when written instanceof Default && old.kind() != ValueKind.OPTIONAL -> {
         Items hidden = graftItems(old, new Items(old.kind(), List.of()), author);
         yield hidden.items().isEmpty() ? written : hidden;
       }
@@ -251,18 +252,18 @@ public final class Vocabulary {
   /**
    * Whether this is a constant, or an entry with one, that was carried and that the author knew.
    */
-  private boolean isOutdated(Tree written, Vocabulary author) {
+  private boolean isOutdated(ValueTree written, Vocabulary author) {
     return isHidden(written) && !author.isHidden(written);
   }
 
-  private Tree withoutOutdated(Tree written, Vocabulary author) {
+  private ValueTree withoutOutdated(ValueTree written, Vocabulary author) {
     return written instanceof Items(int kind, var items)
         ? new Items(kind, items.stream().filter(item -> !isOutdated(item, author)).toList())
         : written;
   }
 
   private Items graftItems(Items earlier, Items written, Vocabulary author) {
-    boolean isOrdered = earlier.kind() == Kind.LIST || earlier.kind() == Kind.OPTIONAL;
+    boolean isOrdered = earlier.kind() == ValueKind.LIST || earlier.kind() == ValueKind.OPTIONAL;
     // A hidden item has a place in a list only if nothing else has changed.
     if (isOrdered
         && earlier.items().stream().anyMatch(this::isHidden)
@@ -280,7 +281,7 @@ public final class Vocabulary {
     var merged = new ArrayList<>(written.items());
     var unmatched = new BitSet();
     unmatched.set(0, merged.size());
-    for (Tree item : earlier.items()) {
+    for (ValueTree item : earlier.items()) {
       Queue<Integer> candidates = places.get(identity(earlier, item));
       if (candidates != null && candidates.poll() instanceof Integer place) {
         unmatched.clear(place);
@@ -298,8 +299,8 @@ public final class Vocabulary {
   }
 
   /** What an item is recognised by in the other value. */
-  private Bytes identity(Items container, Tree item) {
-    return container.kind() == Kind.OPTIONAL
+  private Bytes identity(Items container, ValueTree item) {
+    return container.kind() == ValueKind.OPTIONAL
         ? Bytes.EMPTY
         : without(item instanceof Entry entry ? entry.key() : item, true).encode();
   }

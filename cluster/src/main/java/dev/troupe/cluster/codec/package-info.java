@@ -1,5 +1,5 @@
 /**
  * Turns messages into bytes and back, with no annotations and no generated code. Start at {@link
- * dev.troupe.cluster.codec.Codec}; {@link dev.troupe.cluster.codec.Kind} lays out the bytes.
+ * dev.troupe.cluster.codec.Codec}; {@link dev.troupe.cluster.codec.ValueKind} lays out the bytes.
  */
 package dev.troupe.cluster.codec;

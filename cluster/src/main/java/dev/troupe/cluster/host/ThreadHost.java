@@ -7,9 +7,9 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.stream.Channel;
-import dev.troupe.cluster.stream.Ending;
 import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.stream.Stream;
+import dev.troupe.cluster.stream.StreamEnding;
 import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
@@ -142,7 +142,7 @@ final class ThreadHost<M> implements Host<M> {
     }
 
     @Override
-    public void onEnded(Ending ending) {
+    public void onEnded(StreamEnding ending) {
       thread.execute(
           () -> {
             known.remove(stream.peer().id());

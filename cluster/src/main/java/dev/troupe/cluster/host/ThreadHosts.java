@@ -6,9 +6,9 @@ import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.protocol.Loop;
 import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.stream.Channel;
-import dev.troupe.cluster.stream.Ending;
 import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.stream.Stream;
+import dev.troupe.cluster.stream.StreamEnding;
 import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.view.View;
 import java.nio.ByteBuffer;
@@ -171,7 +171,7 @@ public final class ThreadHosts implements Hosts, AutoCloseable {
     }
 
     @Override
-    public void onEnded(Ending ending) {
+    public void onEnded(StreamEnding ending) {
       receivers.values().forEach(receiver -> receiver.onEnded(ending));
     }
   }

@@ -24,7 +24,7 @@ record Agreement(
     List<NodeId> voters,
     List<NodeId> outgoing,
     View view,
-    Map<NodeId, Location> locations,
+    Map<NodeId, NodeLocation> locations,
     List<NodeId> removed) {
   static final Agreement NONE =
       new Agreement(
@@ -76,7 +76,7 @@ record Agreement(
 
   /** A copy that also knows where those of its nodes run that have shown this evidence. */
   Agreement locating(Map<NodeId, Evidence> shown) {
-    Map<NodeId, Location> more = new HashMap<>(locations);
+    Map<NodeId, NodeLocation> more = new HashMap<>(locations);
     shown.forEach((node, evidence) -> more.put(node, evidence.location()));
     return new Agreement(cluster, epoch, voters, outgoing, view, more, removed);
   }

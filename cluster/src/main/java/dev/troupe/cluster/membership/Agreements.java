@@ -9,7 +9,7 @@ import dev.troupe.cluster.protocol.Host;
  * nodes, and only that may be used.
  */
 final class Agreements {
-  private final Archive archive;
+  private final AgreementStore agreementStore;
   private final Runnable onChange;
   private final Host<?> host;
   private boolean bound;
@@ -20,11 +20,11 @@ final class Agreements {
   Agreements(Host<?> host, Disk disk, Runnable onChange) {
     this.host = host;
     this.onChange = () -> host.execute(onChange);
-    archive = new Archive(host, disk, this::changed);
+    agreementStore = new AgreementStore(host, disk, this::changed);
   }
 
   void load(Runnable loaded) {
-    archive.load(
+    agreementStore.load(
         found -> {
           known = found;
           bindStreams();
@@ -69,14 +69,14 @@ final class Agreements {
 
   /** For each tick. */
   void retrySaving() {
-    archive.tick();
-    if (archive.isFailing()) {
-      archive.save(known);
+    agreementStore.tick();
+    if (agreementStore.isFailing()) {
+      agreementStore.save(known);
     }
   }
 
   boolean isSaved() {
-    return archive.holds(known);
+    return agreementStore.holds(known);
   }
 
   /** Whether the next start on this disk will know that there is a cluster. */
@@ -85,11 +85,11 @@ final class Agreements {
   }
 
   long savedNumber() {
-    return archive.savedNumber();
+    return agreementStore.savedNumber();
   }
 
   boolean isDiskFailing() {
-    return archive.isFailing();
+    return agreementStore.isFailing();
   }
 
   private void bindStreams() {
@@ -101,7 +101,7 @@ final class Agreements {
 
   private void changed() {
     bindStreams();
-    archive.save(known);
+    agreementStore.save(known);
     onChange.run();
   }
 }

@@ -36,11 +36,11 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
   private final Host<MembershipMessage> host;
   private final String name;
   private final Platform platform;
-  private final Pulses pulses;
-  private final Archive archive;
+  private final RollbackDetector pulses;
+  private final AgreementStore agreementStore;
   private final List<Address> seeds;
   private final Handover handover;
-  private final Peers peers;
+  private final ConnectedPeers peers;
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private Agreement onDisk = Agreement.NONE;
   private Agreement released = Agreement.NONE;
@@ -62,11 +62,11 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
     this.host = host;
     this.name = name;
     this.platform = platform;
-    pulses = new Pulses(host, disk);
+    pulses = new RollbackDetector(host, disk);
     this.seeds = seeds;
     this.handover = handover;
-    archive = new Archive(host, disk, () -> {});
-    peers = new Peers(host);
+    agreementStore = new AgreementStore(host, disk, () -> {});
+    peers = new ConnectedPeers(host);
   }
 
   /** The id under which a start of a node hands over. Its name is that start's whole id. */
@@ -82,7 +82,7 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
   @Override
   public void onStart() {
     host.schedule(Handover.LIMIT, () -> ended.complete(ticksSinceHandover > 0));
-    archive.load(
+    agreementStore.load(
         found -> {
           onDisk = found;
           pulses.load(this::tick);

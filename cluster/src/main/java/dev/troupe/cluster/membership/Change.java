@@ -107,7 +107,7 @@ public record Change(Bytes bytes) {
       Set<String> declared = Set.copyOf(readAll(in, in::readUTF));
       Map<String, Long> unconfirmed =
           format < WITH_LOCATIONS ? Map.of() : readNumbers(in, Map.of());
-      Map<NodeId, Location> locations =
+      Map<NodeId, NodeLocation> locations =
           format < WITH_LOCATIONS ? Map.of() : readLocations(in, base.locations(), format);
       List<NodeId> removed = format < WITH_REMOVED ? List.of() : readAll(in, () -> readId(in));
       List<Group> groups =
@@ -263,7 +263,7 @@ public record Change(Bytes bytes) {
    * A start of a node never moves, so only the new ones are written, and those with a new lineage.
    */
   private static void writeLocations(
-      DataOutputStream out, Map<NodeId, Location> before, Map<NodeId, Location> after)
+      DataOutputStream out, Map<NodeId, NodeLocation> before, Map<NodeId, NodeLocation> after)
       throws IOException {
     writeAll(
         out,
@@ -280,12 +280,12 @@ public record Change(Bytes bytes) {
         });
   }
 
-  private static Map<NodeId, Location> readLocations(
-      DataInputStream in, Map<NodeId, Location> before, byte format) throws IOException {
-    Map<NodeId, Location> locations = new HashMap<>(before);
+  private static Map<NodeId, NodeLocation> readLocations(
+      DataInputStream in, Map<NodeId, NodeLocation> before, byte format) throws IOException {
+    Map<NodeId, NodeLocation> locations = new HashMap<>(before);
     for (int left = in.readUnsignedShort(); left > 0; left--) {
       NodeId node = readId(in);
-      var location = new Location(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+      var location = new NodeLocation(in.readLong(), in.readLong(), in.readLong(), in.readLong());
       locations.put(node, format < WITH_LINEAGES ? location : location.with(in.readLong()));
     }
     return locations;

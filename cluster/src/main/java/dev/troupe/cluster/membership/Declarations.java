@@ -16,11 +16,11 @@ final class Declarations {
   private record Declaration(String name, long madeAt, CompletableFuture<Void> removed) {}
 
   private final Host<?> host;
-  private final Peers peers;
+  private final ConnectedPeers peers;
   private final Agreements agreements;
   private final Map<String, Declaration> open = new TreeMap<>();
 
-  Declarations(Host<?> host, Peers peers, Agreements agreements) {
+  Declarations(Host<?> host, ConnectedPeers peers, Agreements agreements) {
     this.host = host;
     this.peers = peers;
     this.agreements = agreements;

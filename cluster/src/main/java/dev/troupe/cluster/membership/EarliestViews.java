@@ -7,7 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.Optional;
 
 /**
- * The views in data folders of format 2, which have no {@link Location}s. Those builds left no
+ * The views in data folders of format 2, which have no {@link NodeLocation}s. Those builds left no
  * {@link Evidence} of a stop. None is needed, as a node of theirs that still ran could join no
  * quorum of this version.
  */
@@ -17,7 +17,7 @@ public final class EarliestViews {
   /** The incarnation of the node that saved such a view, if a disk has one. It blocks. */
   public static Optional<Long> lastStart(Disk disk, String name) {
     try {
-      Agreement saved = Archive.read(disk);
+      Agreement saved = AgreementStore.read(disk);
       return Optional.ofNullable(saved.view().members().get(name))
           .filter(_ -> saved.locations().isEmpty())
           .map(Member::id)

@@ -3,7 +3,7 @@ package dev.troupe.cluster.membership;
 import dev.troupe.cluster.membership.MembershipMessage.Convene;
 import dev.troupe.cluster.membership.MembershipMessage.Promised;
 import dev.troupe.cluster.membership.MembershipMessage.Propose;
-import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.placement.ReplicaPlacement;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
@@ -33,7 +33,7 @@ final class EpochCall {
   static final long TIMEOUT = Duration.ofSeconds(6).toNanos();
 
   private final Host<?> host;
-  private final Peers peers;
+  private final ConnectedPeers peers;
   private final Quorum quorum;
   private final int shards;
   private final long number;
@@ -47,7 +47,7 @@ final class EpochCall {
   private long convenedAt;
   private @Nullable Agreement proposal;
 
-  EpochCall(Host<?> host, Peers peers, Quorum quorum, int shards, long number) {
+  EpochCall(Host<?> host, ConnectedPeers peers, Quorum quorum, int shards, long number) {
     this.host = host;
     this.peers = peers;
     this.quorum = quorum;
@@ -123,8 +123,8 @@ final class EpochCall {
 
   /** It is written as a seal, so that a second view follows at once and binds the nodes to it. */
   private Agreement found() {
-    View view = Placement.first(promised.values(), shards);
-    List<NodeId> voters = Electorate.first(view, host.self().id());
+    View view = ReplicaPlacement.first(promised.values(), shards);
+    List<NodeId> voters = VoterSelection.first(view, host.self().id());
     return new Agreement(
         host.random().nextLong() | 1, view.number(), voters, voters, view, Map.of(), List.of());
   }

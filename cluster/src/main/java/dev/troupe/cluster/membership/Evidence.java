@@ -9,13 +9,13 @@ import java.util.Optional;
  * @param stopped the incarnation that noted in its data folder that it had stopped
  * @param confirmed whether an operator has said that no other node of its name is running
  */
-public record Evidence(Location location, Optional<Long> stopped, boolean confirmed) {
+public record Evidence(NodeLocation location, Optional<Long> stopped, boolean confirmed) {
   /**
    * Whether the data folder is as {@code last} left it, given that it has been used by that start.
    * A copy is so only if it was made after an orderly stop.
    */
   boolean isAsLeftBy(NodeId last, Agreement agreement) {
-    Location there = agreement.locations().get(last);
+    NodeLocation there = agreement.locations().get(last);
     return stopped.equals(Optional.of(last.incarnation()))
         || there == null
         || location.hasFolderOf(there);
@@ -23,7 +23,7 @@ public record Evidence(Location location, Optional<Long> stopped, boolean confir
 
   /** Whether {@code earlier}, a member or a voter of the agreement, cannot be running any more. */
   boolean rulesOut(NodeId earlier, Agreement agreement) {
-    Location there = agreement.locations().get(earlier);
+    NodeLocation there = agreement.locations().get(earlier);
     return confirmed
         || stopped.equals(Optional.of(earlier.incarnation()))
         || (there != null && location.excludes(there));
@@ -31,7 +31,7 @@ public record Evidence(Location location, Optional<Long> stopped, boolean confir
 
   /** Whether this start has all that {@code earlier} has stored, which has ended. */
   boolean hasDiskOf(NodeId earlier, Agreement agreement) {
-    Location there = agreement.locations().get(earlier);
+    NodeLocation there = agreement.locations().get(earlier);
     return stopped.equals(Optional.of(earlier.incarnation()))
         || (there != null && location.hasFolderOf(there));
   }

@@ -27,7 +27,7 @@ final class Gossip {
   private static final long FETCH_AGAIN_AFTER = Duration.ofMillis(400).toNanos();
 
   private final Host<MembershipMessage> host;
-  private final Peers peers;
+  private final ConnectedPeers peers;
   private final Agreements agreements;
   private final Heartbeats heartbeats;
   private final Supplier<Report> ownReport;
@@ -38,7 +38,7 @@ final class Gossip {
 
   Gossip(
       Host<MembershipMessage> host,
-      Peers peers,
+      ConnectedPeers peers,
       Agreements agreements,
       Heartbeats heartbeats,
       Supplier<Report> ownReport) {

@@ -18,8 +18,8 @@ import dev.troupe.cluster.membership.Report.Requests;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.LogRegistrar;
 import dev.troupe.cluster.protocol.Protocol;
-import dev.troupe.cluster.protocol.Registrar;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
@@ -51,7 +51,7 @@ import java.util.function.Supplier;
  *
  * <p>The methods that it adds to {@link Protocol} are thread-safe.
  */
-public final class Membership implements Protocol<MembershipMessage>, Registrar {
+public final class Membership implements Protocol<MembershipMessage>, LogRegistrar {
   /** The name to install it under. */
   public static final String NAME = "membership";
 
@@ -62,18 +62,18 @@ public final class Membership implements Protocol<MembershipMessage>, Registrar 
   private final Host<MembershipMessage> host;
   private final MembershipSettings settings;
   private final LongSupplier settledView;
-  private final Peers peers;
+  private final ConnectedPeers peers;
   private final Agreements agreements;
   private final Heartbeats heartbeats;
-  private final Pulses pulses;
+  private final RollbackDetector pulses;
   private final Starts starts;
   private final Standing standing;
   private final Declarations declarations;
   private final Gossip gossip;
   private final Voting voting;
   private final Ballots ballots;
-  private final Witness witness;
-  private final Convener convener;
+  private final EpochAcceptor acceptor;
+  private final EpochProposer proposer;
   private final Notices notices;
   private final Platform platform;
   private final Handover handover;
@@ -122,22 +122,22 @@ public final class Membership implements Protocol<MembershipMessage>, Registrar 
     this.platform = platform;
     this.handover = handover;
     confirmedAt = host.nanoTime() - CONFIRMED_FOR.toNanos();
-    peers = new Peers(host);
+    peers = new ConnectedPeers(host);
     agreements = new Agreements(host, disk, this::onAgreementsChange);
     heartbeats = new Heartbeats(host);
-    pulses = new Pulses(host, disk);
+    pulses = new RollbackDetector(host, disk);
     starts = new Starts(host, disk);
     standing = new Standing(host, peers, views, handover, removed);
     declarations = new Declarations(host, peers, agreements);
     gossip = new Gossip(host, peers, agreements, heartbeats, this::report);
-    Steward steward = new Steward(self, heartbeats, settings.repairAfter());
-    voting = new Voting(host, peers, agreements, heartbeats, gossip, steward);
+    Reconfigurer reconfigurer = new Reconfigurer(self, heartbeats, settings.repairAfter());
+    voting = new Voting(host, peers, agreements, heartbeats, gossip, reconfigurer);
     ballots = new Ballots(host, disk, this::onAgreementsChange);
-    witness = new Witness(host, peers, agreements, voting, ballots);
-    convener =
-        new Convener(
+    acceptor = new EpochAcceptor(host, peers, agreements, voting, ballots);
+    proposer =
+        new EpochProposer(
             host, settings, platform.clock(), peers, agreements, heartbeats, gossip, declarations);
-    notices = new Notices(host, agreements, heartbeats, convener);
+    notices = new Notices(host, agreements, heartbeats, proposer);
   }
 
   /**
@@ -149,7 +149,7 @@ public final class Membership implements Protocol<MembershipMessage>, Registrar 
     if (expectedNodes < 1) {
       throw new IllegalArgumentException("a cluster needs at least 1 node, not " + expectedNodes);
     }
-    host.execute(() -> convener.expect(expectedNodes));
+    host.execute(() -> proposer.expect(expectedNodes));
   }
 
   /**
@@ -279,7 +279,7 @@ public final class Membership implements Protocol<MembershipMessage>, Registrar 
     switch (message) {
       case Tell(Report report) -> hear(from, report, () -> gossip.onTell(from, report));
       case Answer(Report report) -> hear(from, report, () -> gossip.onAnswer(from, report));
-      case RolledBack(Pulse reported) -> pulses.onRolledBack(reported);
+      case RolledBack(FolderPulse reported) -> pulses.onRolledBack(reported);
       case Relay relay -> gossip.onRelay(relay);
       case Fetch fetch -> gossip.onFetch(from, fetch);
       case Released(Change change) -> gossip.onReleased(from, change);
@@ -289,9 +289,9 @@ public final class Membership implements Protocol<MembershipMessage>, Registrar 
           peers.send(from, new Neighbours(peers.others().stream().map(Member::address).toList()));
       case Neighbours(List<Address> addresses) -> peers.dial(addresses);
       case Convene convene -> onConvene(from, convene);
-      case Promised promised -> convener.onPromised(from, promised);
-      case Propose propose -> witness.onPropose(from, propose);
-      case Accepted(long call) -> convener.onAccepted(from, call);
+      case Promised promised -> proposer.onPromised(from, promised);
+      case Propose propose -> acceptor.onPropose(from, propose);
+      case Accepted(long call) -> proposer.onAccepted(from, call);
     }
     // At once, since the next message may already be from the new epoch.
     followAgreements();
@@ -307,8 +307,8 @@ public final class Membership implements Protocol<MembershipMessage>, Registrar 
     agreements.learn(convene.base().applyTo(Agreement.NONE));
     followAgreements();
     if (standing.takesPart()) {
-      witness.onConvene(from, convene, evidence());
-      convener.gather();
+      acceptor.onConvene(from, convene, evidence());
+      proposer.gather();
     }
   }
 
@@ -357,7 +357,7 @@ public final class Membership implements Protocol<MembershipMessage>, Registrar 
     }
     voting.releaseIfSaved();
     voting.propose();
-    convener.tick();
+    proposer.tick();
     if (ticks++ % 2 == 0 && (standing.published() == 0 || heartbeats.leader().isEmpty())) {
       search();
     } else if (ticks % TICKS_BETWEEN_CALLS_ON_SEEDS == 1 && voting.isLeader()) {
@@ -376,7 +376,7 @@ public final class Membership implements Protocol<MembershipMessage>, Registrar 
   private void onAgreementsChange() {
     followAgreements();
     if (isActive() && standing.takesPart()) {
-      witness.replyIfSaved();
+      acceptor.replyIfSaved();
       declarations.review();
       // Somebody waits for these. The other members' news can wait for their next tick.
       if (voting.epoch() != 0 || standing.published() == 0) {
@@ -424,7 +424,7 @@ public final class Membership implements Protocol<MembershipMessage>, Registrar 
   }
 
   private Stage stage() {
-    return convener.isFounding() ? Stage.FOUNDING : standing.stage();
+    return proposer.isFounding() ? Stage.FOUNDING : standing.stage();
   }
 
   private Report report() {

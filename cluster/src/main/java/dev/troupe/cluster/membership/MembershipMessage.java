@@ -13,7 +13,7 @@ public sealed interface MembershipMessage {
   record Answer(Report report) implements MembershipMessage {}
 
   /** You have reported this pulse, but an earlier start on your folder had a later one. */
-  record RolledBack(Pulse reported) implements MembershipMessage {}
+  record RolledBack(FolderPulse reported) implements MembershipMessage {}
 
   /** Please pass my report on to these nodes, which I cannot reach. */
   record Relay(List<String> names, Report report) implements MembershipMessage {}

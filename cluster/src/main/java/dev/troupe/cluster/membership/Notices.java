@@ -17,7 +17,7 @@ final class Notices {
   private final Host<?> host;
   private final Agreements agreements;
   private final Heartbeats heartbeats;
-  private final Convener convener;
+  private final EpochProposer proposer;
   private volatile MembershipStatus status =
       new MembershipStatus(
           Stage.JOINING,
@@ -31,11 +31,11 @@ final class Notices {
   private long quietSince;
   private long foreignerNotedAt;
 
-  Notices(Host<?> host, Agreements agreements, Heartbeats heartbeats, Convener convener) {
+  Notices(Host<?> host, Agreements agreements, Heartbeats heartbeats, EpochProposer proposer) {
     this.host = host;
     this.agreements = agreements;
     this.heartbeats = heartbeats;
-    this.convener = convener;
+    this.proposer = proposer;
     quietSince = host.nanoTime();
     foreignerNotedAt = quietSince - PATIENCE;
   }
@@ -81,7 +81,7 @@ final class Notices {
 
   private Optional<String> waitingFor(Stage stage, boolean hasLeader) {
     return switch (stage) {
-      case FOUNDING -> Optional.of(convener.missing().orElse("the founding of the cluster"));
+      case FOUNDING -> Optional.of(proposer.missing().orElse("the founding of the cluster"));
       case JOINING -> Optional.of(whyNotJoined(hasLeader));
       case MEMBER, PREPARING_TO_LEAVE, LEAVING ->
           hasLeader ? whyUnconfirmed() : Optional.of(whyNoLeader());
@@ -117,6 +117,6 @@ final class Notices {
   }
 
   private String whyNoLeader() {
-    return "a leader" + convener.missing().map(who -> ", or else for " + who).orElse("");
+    return "a leader" + proposer.missing().map(who -> ", or else for " + who).orElse("");
   }
 }

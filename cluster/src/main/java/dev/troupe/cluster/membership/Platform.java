@@ -10,4 +10,4 @@ import java.util.Optional;
  * @param clock the time of day, which is read only to number the first view after a restart of the
  *     cluster
  */
-public record Platform(Location location, Optional<Long> stopped, InstantSource clock) {}
+public record Platform(NodeLocation location, Optional<Long> stopped, InstantSource clock) {}

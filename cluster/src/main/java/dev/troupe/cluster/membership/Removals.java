@@ -106,8 +106,8 @@ final class Removals {
 
   private static boolean isDisplaced(NodeId removed, Agreement agreement) {
     Member namesake = agreement.view().members().get(removed.name());
-    Location here = namesake == null ? null : agreement.locations().get(namesake.id());
-    Location there = agreement.locations().get(removed);
+    NodeLocation here = namesake == null ? null : agreement.locations().get(namesake.id());
+    NodeLocation there = agreement.locations().get(removed);
     return here != null && there != null && here.excludes(there);
   }
 

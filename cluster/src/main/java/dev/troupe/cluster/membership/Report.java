@@ -44,7 +44,7 @@ public record Report(
     List<String> declared,
     Evidence evidence,
     Optional<NodeId> predecessor,
-    Pulse pulse,
+    FolderPulse pulse,
     Custody custody,
     Requests requests) {
   /**

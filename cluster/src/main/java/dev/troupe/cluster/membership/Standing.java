@@ -33,7 +33,7 @@ final class Standing {
 
   private final NodeId self;
   private final LongSupplier clock;
-  private final Peers peers;
+  private final ConnectedPeers peers;
   private final Handover handover;
   private final Consumer<View> views;
   private final Consumer<String> removed;
@@ -57,7 +57,7 @@ final class Standing {
 
   Standing(
       Host<?> host,
-      Peers peers,
+      ConnectedPeers peers,
       Consumer<View> views,
       Handover handover,
       Consumer<String> removed) {

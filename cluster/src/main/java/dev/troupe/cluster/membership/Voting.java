@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Voting {
   private final Host<MembershipMessage> host;
-  private final Peers peers;
+  private final ConnectedPeers peers;
   private final Agreements agreements;
   private final Heartbeats heartbeats;
   private final Gossip gossip;
-  private final Steward steward;
+  private final Reconfigurer reconfigurer;
   private @Nullable ReplicatedLog log;
   private List<NodeId> voters = List.of();
   private Agreement committed = Agreement.NONE;
@@ -30,17 +30,17 @@ final class Voting {
 
   Voting(
       Host<MembershipMessage> host,
-      Peers peers,
+      ConnectedPeers peers,
       Agreements agreements,
       Heartbeats heartbeats,
       Gossip gossip,
-      Steward steward) {
+      Reconfigurer reconfigurer) {
     this.host = host;
     this.peers = peers;
     this.agreements = agreements;
     this.heartbeats = heartbeats;
     this.gossip = gossip;
-    this.steward = steward;
+    this.reconfigurer = reconfigurer;
   }
 
   /** The epoch in which this node votes, or 0. */
@@ -93,7 +93,7 @@ final class Voting {
     boolean isCurrent = committed.number() == agreements.released().number();
     if (log != null && log.isLeader() && !log.isProposing() && isCurrent) {
       ReplicatedLog current = log;
-      steward
+      reconfigurer
           .after(committed, log.isLong())
           .ifPresent(next -> current.propose(Change.between(committed, next).bytes()));
     }

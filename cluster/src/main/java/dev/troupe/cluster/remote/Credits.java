@@ -43,7 +43,7 @@ final class Credits {
     // The first offer goes on trust, so that one now and then never waits.
     long messages = 1;
     long bytes = 1;
-    volatile Control.Room granted = new Control.Room(0, 2, 2, 0, 0, false);
+    volatile SessionControl.Room granted = new SessionControl.Room(0, 2, 2, 0, 0, false);
     long messagesSinceAsking;
     long bytesSinceAsking;
     long spentOnNodeAtAsking;
@@ -51,14 +51,14 @@ final class Credits {
     boolean overdue;
     boolean used;
     boolean isIdle;
-    @Nullable Crowd waiting;
+    @Nullable WaitingSenders waiting;
 
     Account(long receiver) {
       this.receiver = receiver;
     }
 
     boolean isFull() {
-      Control.Room room = granted;
+      SessionControl.Room room = granted;
       return room.messages() == 0 || room.bytes() == 0;
     }
 
@@ -84,7 +84,7 @@ final class Credits {
         return false;
       }
       if (weight > bytes && weight >= AnyPid.HEAVY_BYTES) {
-        out.accept(new Control.Overdraft(receiver, 1, weight));
+        out.accept(new SessionControl.Overdraft(receiver, 1, weight));
       }
       spendOnNode(weight);
       messages--;
@@ -111,11 +111,11 @@ final class Credits {
   private sealed interface Attempt {
     record Decided(boolean spent) implements Attempt {}
 
-    record Waiting(Account account, Crowd crowd) implements Attempt {}
+    record Waiting(Account account, WaitingSenders crowd) implements Attempt {}
   }
 
-  private final Consumer<Control> out;
-  private final Later later;
+  private final Consumer<SessionControl> out;
+  private final SessionTimer later;
   private final Map<Long, Account> accounts = new ConcurrentHashMap<>();
   private final Executor workers;
   private final GatedLock lock = new GatedLock();
@@ -130,7 +130,7 @@ final class Credits {
   /** How far heavy offers to busy receivers may let it rise. The very first goes on trust. */
   private long mostBelowBrim = 1;
 
-  Credits(Consumer<Control> out, Later later, Executor workers) {
+  Credits(Consumer<SessionControl> out, SessionTimer later, Executor workers) {
     this.workers = workers;
     this.out = out;
     this.later = later;
@@ -156,7 +156,7 @@ final class Credits {
         case Attempt.Decided(boolean spent) -> {
           return spent;
         }
-        case Attempt.Waiting(Account account, Crowd crowd) -> {
+        case Attempt.Waiting(Account account, WaitingSenders crowd) -> {
           if (!crowd.await(ANSWER_NANOS)) {
             lock.runInTurn(() -> onUnanswered(account, crowd));
           }
@@ -165,7 +165,7 @@ final class Credits {
     }
   }
 
-  void onRoom(Control.Room room) {
+  void onRoom(SessionControl.Room room) {
     lock.run(
         () -> {
           if (accounts.get(room.from()) instanceof Account account) {
@@ -206,12 +206,12 @@ final class Credits {
       ask(account);
     }
     if (account.waiting == null) {
-      account.waiting = new Crowd();
+      account.waiting = new WaitingSenders();
     }
     return new Attempt.Waiting(account, account.waiting);
   }
 
-  private void onUnanswered(Account account, Crowd crowd) {
+  private void onUnanswered(Account account, WaitingSenders crowd) {
     if (account.waiting == crowd) {
       account.overdue = true;
       account.wake(workers);
@@ -243,7 +243,7 @@ final class Credits {
       account.messagesSinceAsking = 0;
       account.bytesSinceAsking = 0;
       account.spentOnNodeAtAsking = spentOnNode;
-      out.accept(new Control.AskRoom(account.receiver));
+      out.accept(new SessionControl.AskRoom(account.receiver));
     }
   }
 

@@ -14,10 +14,10 @@ import java.util.List;
  * One thread's room for making frames.
  *
  * <p>A frame is a header of 4 bytes and a value. The header has the sender's {@link Rank} in its
- * top 5 bits, and the value's length in the rest. If that is all, the value is a {@link Control}.
- * Otherwise it is a message, and varints follow: the number of the process that sent it, or 0, and
- * those of its receivers. They come last so that a fan-out keeps the message in place and rewrites
- * only the addresses for each node.
+ * top 5 bits, and the value's length in the rest. If that is all, the value is a {@link
+ * SessionControl}. Otherwise it is a message, and varints follow: the number of the process that
+ * sent it, or 0, and those of its receivers. They come last so that a fan-out keeps the message in
+ * place and rewrites only the addresses for each node.
  */
 final class Envelope {
   private static final ThreadLocal<Envelope> OF_THREAD = ThreadLocal.withInitial(Envelope::new);
@@ -48,7 +48,7 @@ final class Envelope {
     return sender == null ? 0 : sender.number();
   }
 
-  void send(Session session, Control control) {
+  void send(Session session, SessionControl control) {
     put(session.peer.peers.codec, control);
     session.transmit(out);
     out.clear();

@@ -74,7 +74,7 @@ final class HeldFrames {
 
   private record Pair(long receiver, long sender) {}
 
-  private final Peers peers;
+  private final RemotePeers peers;
   private final Owner owner;
   private final UnreadableMessages problems;
   private final Map<Long, Deque<HeldFrame>> queues = new LinkedHashMap<>();
@@ -95,7 +95,7 @@ final class HeldFrames {
   private @Nullable Runnable whenEmpty;
   private volatile boolean empty = true;
 
-  HeldFrames(Peers peers, Owner owner, UnreadableMessages problems) {
+  HeldFrames(RemotePeers peers, Owner owner, UnreadableMessages problems) {
     this.peers = peers;
     this.owner = owner;
     this.problems = problems;

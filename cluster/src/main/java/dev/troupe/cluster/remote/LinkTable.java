@@ -52,18 +52,18 @@ final class LinkTable {
     }
   }
 
-  private final Consumer<Control> out;
+  private final Consumer<SessionControl> out;
   private final Map<Pair, End> ends = new LinkedHashMap<>();
   private long lastUnlinkId;
 
-  LinkTable(Consumer<Control> out) {
+  LinkTable(Consumer<SessionControl> out) {
     this.out = out;
   }
 
   void link(AnyPid<?> local, AnyPid<?> remote) {
     if (active(local.number(), remote.number()) == null && local.linkFrom(remote)) {
       ends.put(new Pair(local.number(), remote.number()), new End(local, remote, ACTIVE, true));
-      out.accept(new Control.Link(local.number(), remote.number()));
+      out.accept(new SessionControl.Link(local.number(), remote.number()));
     }
   }
 
@@ -72,14 +72,14 @@ final class LinkTable {
     if (end != null) {
       end.local.unlinkFrom(end.remote);
       ends.put(new Pair(local, remote), end.awaiting(++lastUnlinkId));
-      out.accept(new Control.Unlink(local, remote, lastUnlinkId));
+      out.accept(new SessionControl.Unlink(local, remote, lastUnlinkId));
     }
   }
 
   /** The local process has died. */
   void ended(long local, long remote, Reason reason, boolean loss) {
     if (removeActive(local, remote) != null) {
-      out.accept(new Control.LinkBroken(local, remote, reason, loss));
+      out.accept(new SessionControl.LinkBroken(local, remote, reason, loss));
     }
   }
 
@@ -89,7 +89,7 @@ final class LinkTable {
     if (end != null) {
       end.signal(end.remote, Reason.NO_CONNECTION);
       ends.put(new Pair(local, remote), end.awaiting(++lastUnlinkId));
-      out.accept(new Control.Sever(local, remote, lastUnlinkId));
+      out.accept(new SessionControl.Sever(local, remote, lastUnlinkId));
     }
   }
 
@@ -99,7 +99,7 @@ final class LinkTable {
    */
   void onSever(long local, long remote, long id) {
     onBroken(local, remote, Reason.NO_CONNECTION, false);
-    out.accept(new Control.Unlinked(local, remote, id));
+    out.accept(new SessionControl.Unlinked(local, remote, id));
   }
 
   void onLink(AnyPid<?> local, AnyPid<?> remote) {
@@ -110,7 +110,7 @@ final class LinkTable {
     if (local.linkFrom(remote)) {
       ends.put(pair, new End(local, remote, ACTIVE, false));
     } else {
-      out.accept(new Control.LinkBroken(pair.local, pair.remote, Reason.NO_PROCESS, false));
+      out.accept(new SessionControl.LinkBroken(pair.local, pair.remote, Reason.NO_PROCESS, false));
     }
   }
 
@@ -119,7 +119,7 @@ final class LinkTable {
     if (end != null) {
       end.local.unlinkFrom(end.remote);
     }
-    out.accept(new Control.Unlinked(local, remote, id));
+    out.accept(new SessionControl.Unlinked(local, remote, id));
   }
 
   void onUnlinked(long local, long remote, long id) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * turn.
  */
 final class Peer {
-  final Peers peers;
+  final RemotePeers peers;
 
   /** Differs between the peers of one node. */
   final int index;
@@ -40,7 +40,7 @@ final class Peer {
   /** Whether the other node is known to have opened its end of the session's stream. */
   private boolean established;
 
-  Peer(Peers peers, int index) {
+  Peer(RemotePeers peers, int index) {
     this.peers = peers;
     this.index = index;
     this.signals = new PendingSignals(peers.engine);

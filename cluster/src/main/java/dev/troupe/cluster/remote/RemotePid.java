@@ -170,12 +170,12 @@ sealed class RemotePid<M> extends AnyPid<M> {
 
   @Override
   public void overdraw(int messages, long bytes) {
-    signal(new Control.Overdraft(number, messages, bytes));
+    signal(new SessionControl.Overdraft(number, messages, bytes));
   }
 
   @Override
   public void onDropped(long sender, String name) {
-    signal(new Control.Dropped(sender, number, name));
+    signal(new SessionControl.Dropped(sender, number, name));
   }
 
   @Override
@@ -251,12 +251,12 @@ sealed class RemotePid<M> extends AnyPid<M> {
 
   @Override
   public void exitFrom(AnyPid<?> sender, Reason reason) {
-    signal(new Control.Exit(sender.number(), number, reason));
+    signal(new SessionControl.Exit(sender.number(), number, reason));
   }
 
   @Override
   public void terminate(Reason reason) {
-    signal(new Control.Terminate(number, reason));
+    signal(new SessionControl.Terminate(number, reason));
   }
 
   AnyPid<M> asVictim() {
@@ -267,7 +267,7 @@ sealed class RemotePid<M> extends AnyPid<M> {
     return peer.sessionWith(node);
   }
 
-  private void signal(Control control) {
+  private void signal(SessionControl control) {
     Session session = session();
     if (session != null) {
       session.send(control);

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteProcesses implements Cluster {
   private final Member self;
   private final Supplier<@Nullable View> view;
-  private final Nursery nursery;
-  private final Peers peers;
+  private final RemoteSpawner remoteSpawner;
+  private final RemotePeers peers;
 
   /**
    * Takes the channel for processes, so the node must not be on the network yet.
@@ -42,9 +42,9 @@ public final class RemoteProcesses implements Cluster {
   public RemoteProcesses(Engine engine, Streams streams, Supplier<@Nullable View> view) {
     this.self = streams.self();
     this.view = view;
-    this.nursery = new Nursery(engine);
-    this.peers = new Peers(engine, engine.endpoint(nursery::accept));
-    peers.codec.register(Birth.class);
+    this.remoteSpawner = new RemoteSpawner(engine);
+    this.peers = new RemotePeers(engine, engine.endpoint(remoteSpawner::accept));
+    peers.codec.register(SpawnMessage.class);
     streams.serve(Channel.PROCESSES, peers::open);
   }
 
@@ -106,7 +106,7 @@ public final class RemoteProcesses implements Cluster {
   @Override
   public <A, M> void define(Factory<A, M> factory, Function<A, ? extends Behavior<M>> make) {
     register(factory.argument(), factory.messages());
-    nursery.define(
+    remoteSpawner.define(
         factory.name(),
         argument -> make.apply(peers.codec.decode(argument.toArray(), factory.argument())));
   }

@@ -14,16 +14,17 @@ import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The caller's side of one {@link Birth}. It blocks. */
+/** The caller's side of one {@link SpawnMessage}. It blocks. */
 final class RemoteStart<M> {
-  private final Peers peers;
+  private final RemotePeers peers;
   private final String node;
   private final Factory<?, M> factory;
   private final Bytes argument;
   private final Duration timeout;
   private final long began;
 
-  RemoteStart(Peers peers, String node, Factory<?, M> factory, Bytes argument, Duration timeout) {
+  RemoteStart(
+      RemotePeers peers, String node, Factory<?, M> factory, Bytes argument, Duration timeout) {
     this.peers = peers;
     this.node = node;
     this.factory = factory;
@@ -40,12 +41,12 @@ final class RemoteStart<M> {
           "A local name belongs to this node; let the new process register one on its own");
     }
     Pid<?> parent = self != null && options.linked() ? self.pid() : null;
-    Birth.Prepared prepared =
-        (Birth.Prepared)
+    SpawnMessage.Prepared prepared =
+        (SpawnMessage.Prepared)
             call(
-                nursery(),
+                remoteSpawner(),
                 replyTo ->
-                    new Birth.Prepare(
+                    new SpawnMessage.Prepare(
                         factory.name(), argument, parent, options.mailbox(), timeout, replyTo));
     Pid<?> child = prepared.child();
     Monitor monitor = self != null && options.monitored() ? self.monitor(child) : null;
@@ -53,7 +54,7 @@ final class RemoteStart<M> {
       self.link(child);
     }
     try {
-      call(prepared.midwife(), Birth.Begin::new);
+      call(prepared.midwife(), SpawnMessage.Begin::new);
       return (Pid<M>) child;
     } catch (CallFailedException failure) {
       if (monitor != null) {
@@ -69,27 +70,27 @@ final class RemoteStart<M> {
     }
   }
 
-  private Pid<Birth.Prepare> nursery() {
+  private Pid<SpawnMessage.Prepare> remoteSpawner() {
     NodeId self = peers.engine.id();
     if (node.equals(self.name())) {
-      return peers.local(Peers.NURSERY);
+      return peers.local(RemotePeers.REMOTE_SPAWNER);
     }
     Session session = peers.named(node).session();
     if (session == null) {
       throw failure(Reason.NO_CONNECTION, true);
     }
-    return peers.pid(session.node, Peers.NURSERY);
+    return peers.pid(session.node, RemotePeers.REMOTE_SPAWNER);
   }
 
-  private <Q> Birth call(Pid<Q> target, Function<Pid<Birth>, Q> request) {
-    Birth answer;
+  private <Q> SpawnMessage call(Pid<Q> target, Function<Pid<SpawnMessage>, Q> request) {
+    SpawnMessage answer;
     try {
       answer = target.call(request, timeout.minusNanos(peers.engine.nanoTime() - began));
     } catch (CallFailedException unanswered) {
       // Nothing but the closing of their node shuts down those that are called here.
       throw failure(unanswered.reason(), unanswered.reason() == Reason.SHUTDOWN);
     }
-    if (answer instanceof Birth.Failed(Reason reason, boolean loss)) {
+    if (answer instanceof SpawnMessage.Failed(Reason reason, boolean loss)) {
       throw failure(reason, loss);
     }
     return answer;

@@ -5,9 +5,9 @@ import dev.troupe.cluster.codec.Input;
 import dev.troupe.cluster.codec.Output;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.stream.Channel;
-import dev.troupe.cluster.stream.Ending;
 import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.stream.Stream;
+import dev.troupe.cluster.stream.StreamEnding;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
@@ -37,12 +37,12 @@ final class Session implements Receiver, HeldFrames.Owner {
   final LinkTable links;
   final WatchedTable watched;
   final Credits credits;
-  final Throttle throttle;
+  final SenderThrottle throttle;
   final Turns turns;
   final HeldFrames held;
-  final Arrivals arrivals;
+  final ArrivalChecks arrivals;
 
-  private final Peers peers;
+  private final RemotePeers peers;
   private final Stream stream;
   private final WatcherTable watchers;
   private final UnreadableMessages problems;
@@ -63,12 +63,12 @@ final class Session implements Receiver, HeldFrames.Owner {
     this.credits = new Credits(this::send, this::later, peers.engine);
     this.problems = new UnreadableMessages(node, peers.codec, this::send);
     this.held = new HeldFrames(peers, this, problems);
-    this.arrivals = new Arrivals(this::send);
-    this.throttle = new Throttle(stream, peers.engine);
+    this.arrivals = new ArrivalChecks(this::send);
+    this.throttle = new SenderThrottle(stream, peers.engine);
     this.turns = new Turns(stream, peers.engine);
   }
 
-  void send(Control control) {
+  void send(SessionControl control) {
     try {
       Envelope.ofThread().send(this, control);
     } catch (InvalidMessageException unsendable) {
@@ -107,7 +107,7 @@ final class Session implements Receiver, HeldFrames.Owner {
     addresses.skip(valueLength);
     value.wrap(bytes, start, valueLength);
     if (addresses.remaining() == 0) {
-      onControlInOrder(peers.codec.decode(value, Control.class));
+      onControlInOrder(peers.codec.decode(value, SessionControl.class));
     } else {
       long sender = addresses.readVarint();
       Decoded decoded = valueLength <= DECODED_AT_ONCE_BYTES ? decode(value, true) : null;
@@ -129,7 +129,7 @@ final class Session implements Receiver, HeldFrames.Owner {
   }
 
   @Override
-  public void onEnded(Ending ending) {
+  public void onEnded(StreamEnding ending) {
     credits.close();
     peers.engine.execute(arrivals::close);
     held.close(
@@ -144,12 +144,13 @@ final class Session implements Receiver, HeldFrames.Owner {
     held.abandon();
   }
 
-  private void fireAll(Ending ending) {
+  private void fireAll(StreamEnding ending) {
     if (!peer.detach()) {
       return; // It has taken no link or monitor, and nobody has been told of it.
     }
     boolean hasEnded =
-        ending.cause() == Ending.Cause.REFUSED || ending.cause() == Ending.Cause.PEER_STOPPING;
+        ending.cause() == StreamEnding.Cause.REFUSED
+            || ending.cause() == StreamEnding.Cause.PEER_STOPPING;
     Runnable down =
         () -> peers.events.publish(new NodeEvent.Down(stream.peer(), ending.detail(), hasEnded));
     var all =
@@ -204,81 +205,82 @@ final class Session implements Receiver, HeldFrames.Owner {
 
   @Override
   public void setBehind(boolean behind) {
-    send(new Control.Behind(behind));
+    send(new SessionControl.Behind(behind));
   }
 
   /** Says which held messages each kind of frame must wait for. */
-  private void onControlInOrder(Control control) {
+  private void onControlInOrder(SessionControl control) {
     if (held.isEmpty()) {
       onControl(control);
       return;
     }
     Runnable step = WorkClass.inherit(() -> onControl(control));
     switch (control) {
-      case Control.Down it -> held.addSignal(it.from(), HeldFrame.Signal.EVERYBODY, step);
-      case Control.LinkBroken it -> held.addSignal(it.from(), it.to(), step);
-      case Control.Exit it -> held.addSignal(it.from(), it.to(), step);
-      case Control.Sever it -> held.addSignal(it.from(), it.to(), step);
-      case Control.Lost it -> held.addSignal(it.from(), peers.engine.callerOf(it.to()), step);
-      case Control.AskArrived it -> held.afterMessagesFrom(it.from(), step);
+      case SessionControl.Down it -> held.addSignal(it.from(), HeldFrame.Signal.EVERYBODY, step);
+      case SessionControl.LinkBroken it -> held.addSignal(it.from(), it.to(), step);
+      case SessionControl.Exit it -> held.addSignal(it.from(), it.to(), step);
+      case SessionControl.Sever it -> held.addSignal(it.from(), it.to(), step);
+      case SessionControl.Lost it ->
+          held.addSignal(it.from(), peers.engine.callerOf(it.to()), step);
+      case SessionControl.AskArrived it -> held.afterMessagesFrom(it.from(), step);
       // These keep their place while they can, but no message is worth losing for them.
-      case Control.Link it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
-      case Control.Unlink it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
-      case Control.Unlinked it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
-      case Control.Terminate it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
-      case Control.AskRoom it ->
+      case SessionControl.Link it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
+      case SessionControl.Unlink it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
+      case SessionControl.Unlinked it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
+      case SessionControl.Terminate it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
+      case SessionControl.AskRoom it ->
           held.addSignal(
               HeldFrame.NOBODY,
               it.to(),
               () -> send(held.isStuck(it.to()) ? noRoom(it.to()) : shareOfRoom(it.to())));
       // A watch that comes early misses nothing, and a drop finds its own place.
-      case Control.Watch _,
-          Control.Unwatch _,
-          Control.Dropped _,
-          Control.Arrived _,
-          Control.Room _,
-          Control.Overdraft _,
-          Control.Behind _,
-          Control.AskTypeName _,
-          Control.TypeName _ ->
+      case SessionControl.Watch _,
+          SessionControl.Unwatch _,
+          SessionControl.Dropped _,
+          SessionControl.Arrived _,
+          SessionControl.Room _,
+          SessionControl.Overdraft _,
+          SessionControl.Behind _,
+          SessionControl.AskTypeName _,
+          SessionControl.TypeName _ ->
           step.run();
     }
   }
 
-  private void onControl(Control control) {
+  private void onControl(SessionControl control) {
     switch (control) {
-      case Control.Watch(long to) -> watchers.add(to, peers.local(to));
-      case Control.Unwatch(long to) -> watchers.remove(to);
-      case Control.Down(long from, Reason reason) ->
+      case SessionControl.Watch(long to) -> watchers.add(to, peers.local(to));
+      case SessionControl.Unwatch(long to) -> watchers.remove(to);
+      case SessionControl.Down(long from, Reason reason) ->
           signal(() -> watched.onDown(remote(from), reason));
-      case Control.Link(long from, long to) ->
+      case SessionControl.Link(long from, long to) ->
           whileOpen(() -> links.onLink(peers.local(to), remote(from)));
-      case Control.Unlink(long from, long to, long id) ->
+      case SessionControl.Unlink(long from, long to, long id) ->
           whileOpen(() -> links.onUnlink(to, from, id));
-      case Control.Sever(long from, long to, long id) ->
+      case SessionControl.Sever(long from, long to, long id) ->
           whileOpen(() -> links.onSever(to, from, id));
-      case Control.Unlinked(long from, long to, long id) ->
+      case SessionControl.Unlinked(long from, long to, long id) ->
           whileOpen(() -> links.onUnlinked(to, from, id));
-      case Control.LinkBroken(long from, long to, Reason reason, boolean loss) ->
+      case SessionControl.LinkBroken(long from, long to, Reason reason, boolean loss) ->
           whileOpen(() -> links.onBroken(to, from, reason, loss));
-      case Control.Exit(long from, long to, Reason reason) ->
+      case SessionControl.Exit(long from, long to, Reason reason) ->
           peers.local(to).exitFrom(remote(from), reason);
-      case Control.Terminate(long to, Reason reason) -> peers.local(to).terminate(reason);
-      case Control.Lost(long from, long to) -> signalLoss(to, from);
-      case Control.AskTypeName question -> problems.onQuestion(question);
-      case Control.TypeName answer -> problems.onAnswer(answer);
-      case Control.AskArrived(_, long id) -> send(new Control.Arrived(id));
-      case Control.Arrived(long id) -> arrivals.end(id);
-      case Control.AskRoom(long to) -> send(shareOfRoom(to));
-      case Control.Behind(boolean behind) -> throttle.setPeerBehind(behind);
-      case Control.Room room -> credits.onRoom(room);
-      case Control.Overdraft(long to, int messages, long bytes) ->
+      case SessionControl.Terminate(long to, Reason reason) -> peers.local(to).terminate(reason);
+      case SessionControl.Lost(long from, long to) -> signalLoss(to, from);
+      case SessionControl.AskTypeName question -> problems.onQuestion(question);
+      case SessionControl.TypeName answer -> problems.onAnswer(answer);
+      case SessionControl.AskArrived(_, long id) -> send(new SessionControl.Arrived(id));
+      case SessionControl.Arrived(long id) -> arrivals.end(id);
+      case SessionControl.AskRoom(long to) -> send(shareOfRoom(to));
+      case SessionControl.Behind(boolean behind) -> throttle.setPeerBehind(behind);
+      case SessionControl.Room room -> credits.onRoom(room);
+      case SessionControl.Overdraft(long to, int messages, long bytes) ->
           peers.local(to).overdraw(messages, bytes);
-      case Control.Dropped dropped -> onDropped(dropped);
+      case SessionControl.Dropped dropped -> onDropped(dropped);
     }
   }
 
-  private void onDropped(Control.Dropped dropped) {
+  private void onDropped(SessionControl.Dropped dropped) {
     long sender = dropped.from();
     LongStream tied =
         dropped.to() != 0 ? LongStream.of(dropped.to()) : watched.ownersWatching(remote(sender));
@@ -301,7 +303,7 @@ final class Session implements Receiver, HeldFrames.Owner {
 
   @Override
   public void signalLossAtBothEnds(long local, long remote) {
-    send(new Control.Lost(local, remote));
+    send(new SessionControl.Lost(local, remote));
     signalLoss(local, remote);
   }
 
@@ -320,7 +322,7 @@ final class Session implements Receiver, HeldFrames.Owner {
   }
 
   /** On a node with no room, a mailbox takes only what is too little to count for the budget. */
-  private Control.Room shareOfRoom(long number) {
+  private SessionControl.Room shareOfRoom(long number) {
     MailboxRoom room = peers.engine.roomIn(peers.local(number));
     long nodeBytes = shareOf(peers.engine.roomInBudget());
     long bytes =
@@ -329,12 +331,13 @@ final class Session implements Receiver, HeldFrames.Owner {
     // This node's own senders take no credit, and may fill all the room meanwhile. So the other
     // nodes together get less than that, and the two stay below the limit.
     long messages = Math.max(Math.min(1, room.messages()), room.messages() / (otherNodes() + 1));
-    return new Control.Room(number, messages, bytes, nodeBytes, belowBrim, room.isIdle());
+    return new SessionControl.Room(number, messages, bytes, nodeBytes, belowBrim, room.isIdle());
   }
 
-  private Control.Room noRoom(long number) {
+  private SessionControl.Room noRoom(long number) {
     long belowBrim = shareOf(peers.engine.roomBelowBrim());
-    return new Control.Room(number, 0, 0, shareOf(peers.engine.roomInBudget()), belowBrim, false);
+    return new SessionControl.Room(
+        number, 0, 0, shareOf(peers.engine.roomInBudget()), belowBrim, false);
   }
 
   /** Every node may be asking, so each gets a share. */

@@ -9,8 +9,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets backlogs that no thread is sending, so that the {@link Throttle} cannot hold them back, into
- * a stream one slice at a time. Each has one entry here at most. Thread-safe.
+ * Lets backlogs that no thread is sending, so that the {@link SenderThrottle} cannot hold them
+ * back, into a stream one slice at a time. Each has one entry here at most. Thread-safe.
  *
  * <p>Invariant: the stream has been clear between any two rounds of turns. A round is not taken
  * back if others have filled the stream again meanwhile, so they cannot starve it. It goes on until

@@ -20,10 +20,10 @@ final class UnreadableMessages {
 
   private final NodeId peer;
   private final Codec codec;
-  private final Consumer<Control> out;
+  private final Consumer<SessionControl> out;
   private final Set<String> logged = new HashSet<>();
 
-  UnreadableMessages(NodeId peer, Codec codec, Consumer<Control> out) {
+  UnreadableMessages(NodeId peer, Codec codec, Consumer<SessionControl> out) {
     this.peer = peer;
     this.codec = codec;
     this.out = out;
@@ -32,7 +32,9 @@ final class UnreadableMessages {
   void onUnreadable(Throwable problem) {
     if (onLost(String.valueOf(problem.getMessage()))
         && problem instanceof DecodeException failure) {
-      failure.unregisteredType().ifPresent(type -> out.accept(new Control.AskTypeName(type)));
+      failure
+          .unregisteredType()
+          .ifPresent(type -> out.accept(new SessionControl.AskTypeName(type)));
     }
   }
 
@@ -44,18 +46,18 @@ final class UnreadableMessages {
             .formatted(peer, reason));
   }
 
-  void onQuestion(Control.AskTypeName question) {
+  void onQuestion(SessionControl.AskTypeName question) {
     codec
         .nameOf(question.type())
         .ifPresent(
             name -> {
               warnOnce(
                   "%s has not registered %s, and drops messages with it".formatted(peer, name));
-              out.accept(new Control.TypeName(question.type(), name));
+              out.accept(new SessionControl.TypeName(question.type(), name));
             });
   }
 
-  void onAnswer(Control.TypeName answer) {
+  void onAnswer(SessionControl.TypeName answer) {
     warnOnce(
         "The type with id %08x that %s sends is %s; register it here, or deploy the version that has it"
             .formatted(answer.type(), peer, answer.name()));

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The other node's processes that are watched from here.
  *
  * <p>Invariant: for each entry the other node has, or is about to get, one watch, or its {@link
- * Control.Down} is under way. An entry lingers for a while after its last watch, since every call
- * watches its target, and would otherwise cost two more frames and one more packet.
+ * SessionControl.Down} is under way. An entry lingers for a while after its last watch, since every
+ * call watches its target, and would otherwise cost two more frames and one more packet.
  *
  * <p>Entries come and go under the peer's lock. Each has a lock of its own for its watches, which
  * is all that {@link #join}, {@link #leave} and {@link #lingerIfUnused} need, so calls to different
@@ -124,15 +124,15 @@ final class WatchedTable {
     }
   }
 
-  private final Consumer<Control> out;
-  private final Later later;
+  private final Consumer<SessionControl> out;
+  private final SessionTimer later;
   private final Map<Pid<?>, Entry> entries = new ConcurrentHashMap<>();
   private final Queue<Entry> lingering = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDropDue = new AtomicBoolean();
   private @Nullable Entry oldest;
   private @Nullable Entry newest;
 
-  WatchedTable(Consumer<Control> out, Later later) {
+  WatchedTable(Consumer<SessionControl> out, SessionTimer later) {
     this.out = out;
     this.later = later;
   }
@@ -154,7 +154,7 @@ final class WatchedTable {
       var entry = new Entry(target);
       entry.add(watch);
       // First the frame: whoever joins will send next, and the target must be watched by then.
-      out.accept(new Control.Watch(target.number()));
+      out.accept(new SessionControl.Watch(target.number()));
       entries.put(target, entry);
       enlist(entry);
     }
@@ -272,7 +272,7 @@ final class WatchedTable {
         if (entries.remove(entry.pid, entry)) {
           delist(entry);
         }
-        out.accept(new Control.Unwatch(entry.pid.number()));
+        out.accept(new SessionControl.Unwatch(entry.pid.number()));
       }
     }
   }

@@ -26,20 +26,20 @@ final class WatcherTable {
     @Override
     public void fire(Pid<?> pid, Reason reason) {
       if (agents.remove(number, this)) {
-        out.accept(new Control.Down(number, reason));
+        out.accept(new SessionControl.Down(number, reason));
       }
     }
 
     @Override
     protected void onDropped(String name) {
-      out.accept(new Control.Dropped(number, 0, name));
+      out.accept(new SessionControl.Dropped(number, 0, name));
     }
   }
 
-  private final Consumer<Control> out;
+  private final Consumer<SessionControl> out;
   private final Map<Long, Agent> agents = new ConcurrentHashMap<>();
 
-  WatcherTable(Consumer<Control> out) {
+  WatcherTable(Consumer<SessionControl> out) {
     this.out = out;
   }
 

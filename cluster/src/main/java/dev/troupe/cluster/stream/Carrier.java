@@ -10,13 +10,13 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
   interface Reception {
     void onConnected(Carrier carrier);
 
-    void onHello(Carrier carrier, Control.Hello hello);
+    void onHello(Carrier carrier, StreamControl.Hello hello);
 
     void onReady(Carrier carrier, Member peer);
 
-    void onAttach(Carrier carrier, Member peer, Control.Attach attach);
+    void onAttach(Carrier carrier, Member peer, StreamControl.Attach attach);
 
-    void onRefused(Carrier carrier, Control.Refuse refusal);
+    void onRefused(Carrier carrier, StreamControl.Refuse refusal);
 
     void turnAway(Carrier carrier, String reason);
 
@@ -66,7 +66,7 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
       if (stream == null) {
         reception.turnAway(this, reason);
       } else {
-        stream.finish(new Ending(Ending.Cause.UNDECODABLE, reason));
+        stream.finish(new StreamEnding(StreamEnding.Cause.UNDECODABLE, reason));
       }
     }
   }
@@ -82,25 +82,26 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
   }
 
   @Override
-  public void onControl(Control control) {
+  public void onControl(StreamControl control) {
     switch (control) {
-      case Control.Status status when stream != null -> stream.onStatus(status);
-      case Control.Warning _ when stream != null -> stream.onWarning();
-      case Control.End end when stream != null -> stream.onEndedByPeer(end);
-      case Control.Refuse refusal -> {
+      case StreamControl.Status status when stream != null -> stream.onStatus(status);
+      case StreamControl.Warning _ when stream != null -> stream.onWarning();
+      case StreamControl.End end when stream != null -> stream.onEndedByPeer(end);
+      case StreamControl.Refuse refusal -> {
         reception.onRefused(this, refusal);
         if (stream != null) {
           stream.onEndedByPeer(refusal.reason());
         }
         close();
       }
-      case Control.Hello hello when peer == null -> {
+      case StreamControl.Hello hello when peer == null -> {
         peer = hello.member();
         peersFounding = hello.founding();
         reception.onHello(this, hello);
       }
-      case Control.Ready _ when peer != null && stream == null -> reception.onReady(this, peer);
-      case Control.Attach attach when peer != null && stream == null ->
+      case StreamControl.Ready _ when peer != null && stream == null ->
+          reception.onReady(this, peer);
+      case StreamControl.Attach attach when peer != null && stream == null ->
           reception.onAttach(this, peer, attach);
       default ->
           throw new MalformedException(
@@ -124,7 +125,7 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
     stream = carried;
   }
 
-  void write(Control control) {
+  void write(StreamControl control) {
     byte[] record = WireFormat.encode(control);
     connection.write(record, 0, record.length);
   }
@@ -139,12 +140,12 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
     connection.flush();
   }
 
-  void send(Control control) {
+  void send(StreamControl control) {
     write(control);
     flush();
   }
 
-  void closeWith(Control lastWords) {
+  void closeWith(StreamControl lastWords) {
     if (connected && !closed) {
       send(lastWords);
     }
@@ -193,7 +194,7 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
     return peer;
   }
 
-  /** See {@link Control.Hello}. It is 0 before the hello too. */
+  /** See {@link StreamControl.Hello}. It is 0 before the hello too. */
   long peersFounding() {
     return peersFounding;
   }

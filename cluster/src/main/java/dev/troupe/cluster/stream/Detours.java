@@ -143,7 +143,7 @@ final class Detours {
     }
 
     @Override
-    public void onEnded(Ending ending) {
+    public void onEnded(StreamEnding ending) {
       List.copyOf(detours.values()).forEach(Detour::forget);
     }
 

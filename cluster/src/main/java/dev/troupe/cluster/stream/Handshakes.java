@@ -1,6 +1,6 @@
 package dev.troupe.cluster.stream;
 
-import dev.troupe.cluster.stream.Ending.Cause;
+import dev.troupe.cluster.stream.StreamEnding.Cause;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
@@ -11,7 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes each new connection to a stream, or turns it away. See {@link Control} for the exchange.
+ * Takes each new connection to a stream, or turns it away. See {@link StreamControl} for the
+ * exchange.
  *
  * <p>A stream that has ended at either end never carries anything again: the leader never repeats
  * its number, and the follower opens only numbers above every attachment it has seen. An open
@@ -47,7 +48,7 @@ final class Handshakes implements Carrier.Reception {
   private final Network network;
   private final OpenStreams openStreams;
   private final Roster roster;
-  private Control.Hello hello;
+  private StreamControl.Hello hello;
   private final Complaints complaints = new Complaints(LOG);
   private final List<Carrier> pending = new ArrayList<>();
   private final SequencedMap<NodeId, Long> newestSerials = new LinkedHashMap<>();
@@ -61,7 +62,7 @@ final class Handshakes implements Carrier.Reception {
     this.openStreams = openStreams;
     this.roster = roster;
     hello =
-        new Control.Hello(
+        new StreamControl.Hello(
             WireFormat.VERSION, WireFormat.VERSION, settings.cluster(), settings.self());
     WireFormat.encode(hello); // A name that is too long fails at start, not at the first dial.
   }
@@ -69,7 +70,7 @@ final class Handshakes implements Carrier.Reception {
   /** See {@link Streams#bindTo}. Until now this node took any cluster's nodes. */
   void bindTo(long founding) {
     hello =
-        new Control.Hello(
+        new StreamControl.Hello(
             hello.oldestVersion(),
             hello.newestVersion(),
             hello.cluster(),
@@ -110,7 +111,7 @@ final class Handshakes implements Carrier.Reception {
   }
 
   @Override
-  public void onHello(Carrier carrier, Control.Hello theirs) {
+  public void onHello(Carrier carrier, StreamControl.Hello theirs) {
     Member peer = theirs.member();
     if (theirs.oldestVersion() > hello.newestVersion()
         || theirs.newestVersion() < hello.oldestVersion()) {
@@ -130,7 +131,7 @@ final class Handshakes implements Carrier.Reception {
     } else if (peer.name().equals(settings.self().name())) {
       turnAwayNamesake(carrier, settings.self());
     } else if (admit(carrier, peer) && isNeeded(carrier, peer) && !leads(peer)) {
-      carrier.send(new Control.Ready());
+      carrier.send(new StreamControl.Ready());
     }
   }
 
@@ -145,16 +146,16 @@ final class Handshakes implements Carrier.Reception {
     OpenStream current = openStreams.get(peer.name());
     serial++;
     if (current != null && current.isOpen() && current.peer().id().equals(peer.id())) {
-      carrier.write(new Control.Attach(current.number(), serial));
+      carrier.write(new StreamControl.Attach(current.number(), serial));
       resume(current, carrier);
     } else {
-      carrier.write(new Control.Attach(serial, serial));
+      carrier.write(new StreamControl.Attach(serial, serial));
       open(peer, serial, carrier);
     }
   }
 
   @Override
-  public void onAttach(Carrier carrier, Member peer, Control.Attach attach) {
+  public void onAttach(Carrier carrier, Member peer, StreamControl.Attach attach) {
     if (leads(peer)) {
       throw new MalformedException("it sent Attach out of turn");
     }
@@ -177,7 +178,7 @@ final class Handshakes implements Carrier.Reception {
     } else if (attach.stream() > newest) {
       open(peer, attach.stream(), carrier);
     } else {
-      carrier.closeWith(new Control.End("it ended the stream while there was no connection"));
+      carrier.closeWith(new StreamControl.End("it ended the stream while there was no connection"));
     }
   }
 
@@ -191,7 +192,7 @@ final class Handshakes implements Carrier.Reception {
     if (old != null && old.peer().id().equals(peer.id())) {
       old.onEndedByPeer("it ended the stream while there was no connection");
     } else if (old != null) {
-      old.finish(new Ending(Cause.REPLACED, "its name now belongs to " + peer.id()));
+      old.finish(new StreamEnding(Cause.REPLACED, "its name now belongs to " + peer.id()));
     }
     openStreams.open(peer, number, carrier);
   }
@@ -239,15 +240,15 @@ final class Handshakes implements Carrier.Reception {
         "a node named '%s' is already running at %s; give each node a name of its own"
             .formatted(holder.name(), holder.address());
     long view = roster.holds(holder.id()) ? roster.viewNumber() : 0;
-    refuse(carrier, new Control.Refuse(reason, view, holder.id().incarnation()));
+    refuse(carrier, new StreamControl.Refuse(reason, view, holder.id().incarnation()));
   }
 
   @Override
   public void turnAway(Carrier carrier, String reason) {
-    refuse(carrier, new Control.Refuse(reason, 0, 0));
+    refuse(carrier, new StreamControl.Refuse(reason, 0, 0));
   }
 
-  private void refuse(Carrier carrier, Control.Refuse refusal) {
+  private void refuse(Carrier carrier, StreamControl.Refuse refusal) {
     turnedAway = turnedAway + 1;
     complaints.add(network.nanoTime(), "Turned away " + carrier.describe(), refusal.reason());
     carrier.closeWith(refusal);
@@ -259,7 +260,7 @@ final class Handshakes implements Carrier.Reception {
    * namesake is proof enough.
    */
   @Override
-  public void onRefused(Carrier carrier, Control.Refuse refusal) {
+  public void onRefused(Carrier carrier, StreamControl.Refuse refusal) {
     complaints.add(
         network.nanoTime(), "This node was turned away by " + carrier.describe(), refusal.reason());
     if (carrier.peersFounding() == hello.founding()

@@ -3,7 +3,7 @@ package dev.troupe.cluster.stream;
 import static dev.troupe.cluster.stream.WireFormat.LANES;
 
 import dev.troupe.cluster.protocol.Lane;
-import dev.troupe.cluster.stream.Ending.Cause;
+import dev.troupe.cluster.stream.StreamEnding.Cause;
 import dev.troupe.cluster.view.Member;
 import java.util.Arrays;
 import java.util.Objects;
@@ -28,7 +28,7 @@ final class OpenStream implements Stream {
     /** The same for the frames that are half received. */
     void shedIncoming();
 
-    void onEnded(OpenStream stream, Ending ending);
+    void onEnded(OpenStream stream, StreamEnding ending);
   }
 
   /** More than this is acknowledged at once, so that the peer's window never runs dry. */
@@ -39,12 +39,12 @@ final class OpenStream implements Stream {
   private final Network network;
   private final Budget budget;
   private final Owner owner;
-  private final Outbox[] outboxes = new Outbox[LANES.size()];
+  private final StreamOutbox[] outboxes = new StreamOutbox[LANES.size()];
   private final Progress[] progress = new Progress[LANES.size()];
   private final Waiters[] waiters = new Waiters[LANES.size()];
-  private final Inbox[] inboxes = new Inbox[LANES.size()];
+  private final StreamInbox[] inboxes = new StreamInbox[LANES.size()];
   private final @Nullable Receiver[] receivers = new Receiver[Channel.values().length];
-  private final AtomicReference<@Nullable Ending> ending = new AtomicReference<>();
+  private final AtomicReference<@Nullable StreamEnding> ending = new AtomicReference<>();
   private final Pacer pacer;
   private final Pings pings;
   private final RoundTrips roundTrips;
@@ -78,10 +78,10 @@ final class OpenStream implements Stream {
     pings = new Pings(answeredAt);
     for (Lane lane : LANES) {
       int index = lane.ordinal();
-      outboxes[index] = new Outbox(budget);
+      outboxes[index] = new StreamOutbox(budget);
       progress[index] = new Progress(lane, outboxes[index], answeredAt);
       waiters[index] = new Waiters(() -> isCongested(lane));
-      inboxes[index] = new Inbox(this::deliver, owner::shedIncoming);
+      inboxes[index] = new StreamInbox(this::deliver, owner::shedIncoming);
     }
     roundTrips =
         new RoundTrips(outboxes[Lane.LIVE.ordinal()], inboxes[Lane.LIVE.ordinal()], answeredAt);
@@ -118,7 +118,9 @@ final class OpenStream implements Stream {
               .formatted(length, MAX_FRAME_BYTES));
     }
     if (backlog() > budget.peerBytes()) {
-      abort(new Ending(Cause.OVERFLOW, "more than " + budget.peerBytes() + " bytes were waiting"));
+      abort(
+          new StreamEnding(
+              Cause.OVERFLOW, "more than " + budget.peerBytes() + " bytes were waiting"));
     }
     if (!isOpen() || !outboxes[lane.ordinal()].append(channel.ordinal(), bytes, offset, length)) {
       return false;
@@ -136,7 +138,7 @@ final class OpenStream implements Stream {
 
   long backlog() {
     long sum = 0;
-    for (Outbox outbox : outboxes) {
+    for (StreamOutbox outbox : outboxes) {
       sum += outbox.backlog();
     }
     return sum;
@@ -148,7 +150,7 @@ final class OpenStream implements Stream {
   }
 
   long gathering() {
-    return Arrays.stream(inboxes).mapToLong(Inbox::gathering).sum();
+    return Arrays.stream(inboxes).mapToLong(StreamInbox::gathering).sum();
   }
 
   @Override
@@ -173,34 +175,34 @@ final class OpenStream implements Stream {
 
   @Override
   public void end(String reason) {
-    abort(new Ending(Cause.REQUESTED, reason));
+    abort(new StreamEnding(Cause.REQUESTED, reason));
   }
 
   /** Ends the stream from any thread. */
-  void abort(Ending why) {
+  void abort(StreamEnding why) {
     if (refuseSends(why)) {
       network.execute(() -> finish(why));
     }
   }
 
-  private boolean refuseSends(Ending why) {
+  private boolean refuseSends(StreamEnding why) {
     boolean first = ending.compareAndSet(null, why);
-    for (Outbox outbox : outboxes) {
+    for (StreamOutbox outbox : outboxes) {
       outbox.close();
     }
     return first;
   }
 
   /** Ends the stream now, for the first reason that anybody gave. */
-  void finish(Ending why) {
+  void finish(StreamEnding why) {
     if (finished) {
       return;
     }
     finished = true;
     pacer.stop();
     refuseSends(why);
-    Ending first = Objects.requireNonNull(ending.get());
-    carrier.closeWith(new Control.End(first.detail(), first.cause() == Cause.STOPPING));
+    StreamEnding first = Objects.requireNonNull(ending.get());
+    carrier.closeWith(new StreamControl.End(first.detail(), first.cause() == Cause.STOPPING));
     for (Lane lane : LANES) {
       outboxes[lane.ordinal()].discard();
       inboxes[lane.ordinal()].discard();
@@ -210,13 +212,13 @@ final class OpenStream implements Stream {
   }
 
   void onEndedByPeer(String reason) {
-    onEndedByPeer(new Control.End(reason));
+    onEndedByPeer(new StreamControl.End(reason));
   }
 
-  void onEndedByPeer(Control.End end) {
+  void onEndedByPeer(StreamControl.End end) {
     carrier.close();
     Cause cause = end.isStopping() ? Cause.PEER_STOPPING : Cause.BY_PEER;
-    finish(new Ending(cause, "the other end says: " + end.reason()));
+    finish(new StreamEnding(cause, "the other end says: " + end.reason()));
   }
 
   /** Moves to a connection, and sends again whatever is not acknowledged. */
@@ -227,7 +229,7 @@ final class OpenStream implements Stream {
     carrier = next;
     next.carry(this);
     heardAt = network.nanoTime();
-    for (Outbox outbox : outboxes) {
+    for (StreamOutbox outbox : outboxes) {
       outbox.rewind();
     }
     flush();
@@ -255,7 +257,7 @@ final class OpenStream implements Stream {
     }
   }
 
-  void onStatus(Control.Status status) {
+  void onStatus(StreamControl.Status status) {
     establish();
     peersStamp = Math.max(peersStamp, status.stamp());
     roundTrips.onStatus(status);
@@ -288,11 +290,11 @@ final class OpenStream implements Stream {
       delivered = true;
     } catch (RuntimeException failure) {
       String detail = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
-      finish(new Ending(Cause.UNDECODABLE, "a frame could not be decoded: " + detail));
+      finish(new StreamEnding(Cause.UNDECODABLE, "a frame could not be decoded: " + detail));
     } finally {
       if (!delivered) {
         // Also after an Error: the lane's position is unknown, so it must never be resumed.
-        finish(new Ending(Cause.UNDECODABLE, "a frame could not be delivered"));
+        finish(new StreamEnding(Cause.UNDECODABLE, "a frame could not be delivered"));
       }
     }
     unacknowledgedBytes += length;
@@ -343,7 +345,7 @@ final class OpenStream implements Stream {
       received[lane] = inboxes[lane].received();
     }
     long newestLiveFrame = outboxes[Lane.LIVE.ordinal()].newestFrame();
-    carrier.write(new Control.Status(++stamp, peersStamp, received, newestLiveFrame));
+    carrier.write(new StreamControl.Status(++stamp, peersStamp, received, newestLiveFrame));
     for (Lane lane : LANES) {
       outboxes[lane.ordinal()].take(
           progress[lane.ordinal()].window(),
@@ -364,9 +366,10 @@ final class OpenStream implements Stream {
     }
     roundTrips.tick(now);
     if (roundTrips.isLate(now)) {
-      finish(new Ending(Cause.STUCK, "an answer would take over 4.5 s; the link is too slow"));
+      finish(
+          new StreamEnding(Cause.STUCK, "an answer would take over 4.5 s; the link is too slow"));
     } else if (roundTrips.isPeerLate(now)) {
-      finish(new Ending(Cause.STUCK, "the peer's messages waited 4 s behind others"));
+      finish(new StreamEnding(Cause.STUCK, "the peer's messages waited 4 s behind others"));
     }
     if (!isOpen()) {
       return;
@@ -386,7 +389,7 @@ final class OpenStream implements Stream {
 
   void warn() {
     if (isOpen() && !carrier.isClosed()) {
-      carrier.write(new Control.Warning());
+      carrier.write(new StreamControl.Warning());
       flush();
     }
   }
@@ -408,9 +411,9 @@ final class OpenStream implements Stream {
   private void endIfUnanswered(long now) {
     if (now - answeredAt > Timing.PATIENCE) {
       long millis = (now - answeredAt) / Timing.MILLISECOND;
-      finish(new Ending(Cause.SILENT, "no answer for " + millis + " ms"));
+      finish(new StreamEnding(Cause.SILENT, "no answer for " + millis + " ms"));
     } else if (pings.isStale(now)) {
-      finish(new Ending(Cause.SILENT, "no ping of the last 4.5 s was answered"));
+      finish(new StreamEnding(Cause.SILENT, "no ping of the last 4.5 s was answered"));
     }
   }
 
@@ -418,11 +421,12 @@ final class OpenStream implements Stream {
     Progress watched = progress[lane.ordinal()];
     watched.tick(now, pings.quickest());
     if (watched.isStuck(now) && !isHealthy(now)) {
-      finish(new Ending(Cause.SILENT, "nothing was acknowledged for 3 s"));
+      finish(new StreamEnding(Cause.SILENT, "nothing was acknowledged for 3 s"));
     } else if (watched.isStuck(now)) {
-      finish(new Ending(Cause.STUCK, "lane " + lane + " made no progress for 3 s"));
+      finish(new StreamEnding(Cause.STUCK, "lane " + lane + " made no progress for 3 s"));
     } else if (watched.isLate(now)) {
-      finish(new Ending(Cause.STUCK, "messages waited 4 s behind others; the link is too slow"));
+      finish(
+          new StreamEnding(Cause.STUCK, "messages waited 4 s behind others; the link is too slow"));
     }
   }
 
@@ -442,7 +446,7 @@ final class OpenStream implements Stream {
     return carrier.isClosed();
   }
 
-  /** See {@link Control.Hello}. */
+  /** See {@link StreamControl.Hello}. */
   long peersFounding() {
     return carrier.peersFounding();
   }
@@ -468,13 +472,13 @@ final class OpenStream implements Stream {
   }
 
   /** Any thread; the counts may lag a little. */
-  Traffic traffic() {
-    return Traffic.of(
+  StreamTraffic traffic() {
+    return StreamTraffic.of(
         stamp,
         lane -> {
-          Outbox out = outboxes[lane.ordinal()];
-          Inbox in = inboxes[lane.ordinal()];
-          return new Traffic.OfLane(out.written(), out.frames(), in.received(), in.frames());
+          StreamOutbox out = outboxes[lane.ordinal()];
+          StreamInbox in = inboxes[lane.ordinal()];
+          return new StreamTraffic.OfLane(out.written(), out.frames(), in.received(), in.frames());
         });
   }
 }

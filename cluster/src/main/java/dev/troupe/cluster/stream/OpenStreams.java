@@ -1,6 +1,6 @@
 package dev.troupe.cluster.stream;
 
-import dev.troupe.cluster.stream.Ending.Cause;
+import dev.troupe.cluster.stream.StreamEnding.Cause;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.schedule.BriefLock;
@@ -30,7 +30,7 @@ final class OpenStreams implements OpenStream.Owner {
 
   // Guarded by this.
   private final Map<Cause, Long> endings = new EnumMap<>(Cause.class);
-  private Traffic endedTraffic = Traffic.NONE;
+  private StreamTraffic endedTraffic = StreamTraffic.NONE;
 
   OpenStreams(StreamSettings settings, Network network) {
     this.settings = settings;
@@ -71,7 +71,7 @@ final class OpenStreams implements OpenStream.Owner {
   }
 
   @Override
-  public void onEnded(OpenStream stream, Ending ending) {
+  public void onEnded(OpenStream stream, StreamEnding ending) {
     synchronized (this) {
       streams.remove(stream.peer().name());
       endings.merge(ending.cause(), 1L, Long::sum);
@@ -88,7 +88,7 @@ final class OpenStreams implements OpenStream.Owner {
   }
 
   /** Tells every channel from the given one on, even if one of them throws. */
-  private static void tell(OpenStream stream, Ending ending, int channel) {
+  private static void tell(OpenStream stream, StreamEnding ending, int channel) {
     if (channel < Channel.values().length) {
       try {
         Receiver receiver = stream.receiver(Channel.values()[channel]);
@@ -114,7 +114,7 @@ final class OpenStreams implements OpenStream.Owner {
       String detail =
           "it was sending the most when messages of more than %d bytes were half received";
       Collections.max(open, Comparator.comparingLong(OpenStream::gathering))
-          .abort(new Ending(Cause.OVERFLOW, detail.formatted(settings.nodeBudgetBytes())));
+          .abort(new StreamEnding(Cause.OVERFLOW, detail.formatted(settings.nodeBudgetBytes())));
     }
   }
 
@@ -128,16 +128,16 @@ final class OpenStreams implements OpenStream.Owner {
     // Another sender may have made room meanwhile.
     if (fullest != null && budget.isExceeded()) {
       String detail = "it was the fullest when more than %d bytes were waiting for all peers";
-      fullest.abort(new Ending(Cause.OVERFLOW, detail.formatted(settings.nodeBudgetBytes())));
+      fullest.abort(new StreamEnding(Cause.OVERFLOW, detail.formatted(settings.nodeBudgetBytes())));
     }
   }
 
   synchronized StreamStatistics statistics(long resumptions, long turnedAway) {
-    var open = new HashMap<NodeId, Traffic>();
-    Traffic total = endedTraffic;
+    var open = new HashMap<NodeId, StreamTraffic>();
+    StreamTraffic total = endedTraffic;
     long backlog = 0;
     for (OpenStream stream : streams.values()) {
-      Traffic traffic = stream.traffic();
+      StreamTraffic traffic = stream.traffic();
       open.put(stream.peer().id(), traffic);
       total = total.plus(traffic);
       backlog += stream.backlog();

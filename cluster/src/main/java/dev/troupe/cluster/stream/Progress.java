@@ -21,7 +21,7 @@ final class Progress {
   /** At this time, a frame was waiting for all bytes below this position. */
   private record Waiting(long since, long position) {}
 
-  private final Outbox outbox;
+  private final StreamOutbox outbox;
   private final boolean carriesSignals;
   private final long largestWindow;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
@@ -32,7 +32,7 @@ final class Progress {
   private long movedAt;
   private volatile long mark = LOWEST_MARK_BYTES;
 
-  Progress(Lane lane, Outbox outbox, long now) {
+  Progress(Lane lane, StreamOutbox outbox, long now) {
     this.outbox = outbox;
     carriesSignals = lane == Lane.LIVE;
     // Bulk bytes under way are ahead of the next live frame, so there are few of them.

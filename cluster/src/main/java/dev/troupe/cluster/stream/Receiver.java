@@ -12,7 +12,7 @@ public interface Receiver {
       public void onFrame(byte[] bytes, int offset, int length) {}
 
       @Override
-      public void onEnded(Ending ending) {}
+      public void onEnded(StreamEnding ending) {}
     };
   }
 
@@ -30,12 +30,12 @@ public interface Receiver {
    */
   void onFrame(byte[] bytes, int offset, int length);
 
-  /** The peer has fallen silent just when it was about to lose another; see {@link Warnings}. */
+  /** The peer has fallen silent just when it was about to lose another; see {@link CutWarnings}. */
   default void onOverdue() {}
 
   /**
    * The last call. By now {@link Stream#send} refuses, and the next stream to a node of this name
    * opens only after this returns.
    */
-  void onEnded(Ending ending);
+  void onEnded(StreamEnding ending);
 }

@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
 final class RecordReader {
   /** Gets what was parsed. */
   interface Sink {
-    void onControl(Control control);
+    void onControl(StreamControl control);
 
     void onSegment(Lane lane, long position, byte[] bytes, int offset, int length);
 
@@ -105,7 +105,7 @@ final class RecordReader {
   }
 
   private void onControl() {
-    Control control = WireFormat.decode(type, buffer);
+    StreamControl control = WireFormat.decode(type, buffer);
     expect(Part.HEADER, RECORD_HEADER_BYTES);
     sink.onControl(control);
   }

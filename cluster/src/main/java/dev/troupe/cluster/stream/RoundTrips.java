@@ -18,8 +18,8 @@ final class RoundTrips {
 
   private record Mark(long since, long position) {}
 
-  private final Outbox outbox;
-  private final Inbox inbox;
+  private final StreamOutbox outbox;
+  private final StreamInbox inbox;
   private final ArrayDeque<Mark> outward = new ArrayDeque<>(0);
   private final ArrayDeque<Mark> homeward = new ArrayDeque<>(0);
   private final ArrayDeque<Mark> announced = new ArrayDeque<>(0);
@@ -30,13 +30,13 @@ final class RoundTrips {
 
   private long caughtUpAt;
 
-  RoundTrips(Outbox outbox, Inbox inbox, long now) {
+  RoundTrips(StreamOutbox outbox, StreamInbox inbox, long now) {
     caughtUpAt = now;
     this.outbox = outbox;
     this.inbox = inbox;
   }
 
-  void onStatus(Control.Status status) {
+  void onStatus(StreamControl.Status status) {
     peersNewestFrame = Math.max(peersNewestFrame, status.newestLiveFrame());
   }
 

@@ -16,10 +16,10 @@ import java.util.Map;
  * @param turnedAway how many connections were refused in this protocol's handshake
  */
 public record StreamStatistics(
-    Map<NodeId, Traffic> open,
+    Map<NodeId, StreamTraffic> open,
     List<String> detoured,
-    Traffic total,
+    StreamTraffic total,
     long backlogBytes,
-    Map<Ending.Cause, Long> endings,
+    Map<StreamEnding.Cause, Long> endings,
     long resumptions,
     long turnedAway) {}

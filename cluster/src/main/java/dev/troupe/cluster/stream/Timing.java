@@ -46,7 +46,7 @@ final class Timing {
   /** For TLS's handshake and ours, with room for a hundred nodes that start at once. */
   static final long HANDSHAKE = 10_000 * MILLISECOND;
 
-  /** After this long without an answer from one peer, the others get {@link Warnings}. */
+  /** After this long without an answer from one peer, the others get {@link CutWarnings}. */
   static final long WARNING = 1_200 * MILLISECOND;
 
   /** They go on for this long after that stream has ended, while processes pass on the news. */

@@ -14,8 +14,8 @@ import java.util.List;
 /**
  * The bytes on a connection: {@link #PREAMBLE}, then records. A record is a type of 1 byte, the
  * length of its body in 4, and the body; numbers are big-endian. The body of a segment is a lane in
- * 1 byte, a position in 8, and that lane's bytes from there. Any other body is a {@link Control},
- * to whose end later versions may add fields.
+ * 1 byte, a position in 8, and that lane's bytes from there. Any other body is a {@link
+ * StreamControl}, to whose end later versions may add fields.
  */
 final class WireFormat {
   /**
@@ -49,9 +49,9 @@ final class WireFormat {
         .array();
   }
 
-  static byte[] encode(Control control) {
+  static byte[] encode(StreamControl control) {
     return switch (control) {
-      case Control.Status(long stamp, long echo, long[] received, long newestLiveFrame) -> {
+      case StreamControl.Status(long stamp, long echo, long[] received, long newestLiveFrame) -> {
         var out = record(STATUS, Long.BYTES * (3 + received.length), 0);
         out.putLong(stamp).putLong(echo);
         for (long position : received) {
@@ -59,34 +59,34 @@ final class WireFormat {
         }
         yield out.putLong(newestLiveFrame).array();
       }
-      case Control.Warning _ -> record(WARNING, 0, 0).array();
-      case Control.Hello hello -> encodeHello(hello);
-      case Control.Ready _ -> record(READY, 0, 0).array();
-      case Control.Attach(long stream, long serial) ->
+      case StreamControl.Warning _ -> record(WARNING, 0, 0).array();
+      case StreamControl.Hello hello -> encodeHello(hello);
+      case StreamControl.Ready _ -> record(READY, 0, 0).array();
+      case StreamControl.Attach(long stream, long serial) ->
           record(ATTACH, 2 * Long.BYTES, 0).putLong(stream).putLong(serial).array();
-      case Control.End(String reason, boolean isStopping) ->
+      case StreamControl.End(String reason, boolean isStopping) ->
           (isStopping ? withReason(END, reason, 1).put((byte) 1) : withReason(END, reason, 0))
               .array();
-      case Control.Refuse(String reason, long view, long namesake) ->
+      case StreamControl.Refuse(String reason, long view, long namesake) ->
           withReason(REFUSE, reason, 2 * Long.BYTES).putLong(view).putLong(namesake).array();
     };
   }
 
-  static Control decode(byte type, ByteBuffer in) {
+  static StreamControl decode(byte type, ByteBuffer in) {
     try {
       return switch (type) {
         case STATUS ->
-            new Control.Status(
+            new StreamControl.Status(
                 in.getLong(),
                 in.getLong(),
                 new long[] {in.getLong(), in.getLong(), in.getLong()},
                 in.getLong());
-        case WARNING -> new Control.Warning();
+        case WARNING -> new StreamControl.Warning();
         case HELLO -> decodeHello(in);
-        case READY -> new Control.Ready();
-        case ATTACH -> new Control.Attach(in.getLong(), in.getLong());
-        case END -> new Control.End(getText(in), in.hasRemaining() && in.get() == 1);
-        case REFUSE -> new Control.Refuse(getText(in), in.getLong(), in.getLong());
+        case READY -> new StreamControl.Ready();
+        case ATTACH -> new StreamControl.Attach(in.getLong(), in.getLong());
+        case END -> new StreamControl.End(getText(in), in.hasRemaining() && in.get() == 1);
+        case REFUSE -> new StreamControl.Refuse(getText(in), in.getLong(), in.getLong());
         default -> throw new MalformedException("it sent a record of the unknown type " + type);
       };
     } catch (BufferUnderflowException _) {
@@ -94,7 +94,7 @@ final class WireFormat {
     }
   }
 
-  private static byte[] encodeHello(Control.Hello hello) {
+  private static byte[] encodeHello(StreamControl.Hello hello) {
     Member member = hello.member();
     byte[] texts = texts(hello.cluster(), member.name(), member.zone(), member.address().host());
     return record(HELLO, 3 * Integer.BYTES + 2 * Long.BYTES + texts.length, 0)
@@ -107,7 +107,7 @@ final class WireFormat {
         .array();
   }
 
-  private static Control.Hello decodeHello(ByteBuffer in) {
+  private static StreamControl.Hello decodeHello(ByteBuffer in) {
     int oldest = in.getInt();
     int newest = in.getInt();
     long incarnation = in.getLong();
@@ -117,7 +117,8 @@ final class WireFormat {
     String zone = getText(in);
     var address = new Address(getText(in), port);
     long founding = in.hasRemaining() ? in.getLong() : 0;
-    return new Control.Hello(oldest, newest, cluster, new Member(id, address, zone), founding);
+    return new StreamControl.Hello(
+        oldest, newest, cluster, new Member(id, address, zone), founding);
   }
 
   /** A record that begins with a reason, and has room for {@code more} bytes after it. */

@@ -52,10 +52,11 @@ final class SocketNetwork implements Network {
   private final InetAddress local;
   private final SharedEventLoop loop;
   private final @Nullable HandshakeGuard handshakes;
-  private final Resolver resolver;
+  private final HostResolver resolver;
   private volatile boolean outOfMemory;
 
-  SocketNetwork(String node, InetAddress local, @Nullable TlsFiles tls, Resolver.Lookup lookup) {
+  SocketNetwork(
+      String node, InetAddress local, @Nullable TlsFiles tls, HostResolver.Lookup lookup) {
     this.local = local;
     loop =
         new SharedEventLoop(
@@ -65,7 +66,7 @@ final class SocketNetwork implements Network {
     int maxStrangers = OpenFiles.ofThisJvm().forStrangers();
     handshakes =
         tls == null ? null : new HandshakeGuard(node, tls::current, maxStrangers, this::complain);
-    resolver = new Resolver(lookup, this::execute, this::complain);
+    resolver = new HostResolver(lookup, this::execute, this::complain);
   }
 
   void shareWith(Scheduler workers) {

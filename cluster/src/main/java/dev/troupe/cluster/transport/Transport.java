@@ -3,10 +3,10 @@ package dev.troupe.cluster.transport;
 import dev.troupe.cluster.protocol.Loop;
 import dev.troupe.cluster.security.Security;
 import dev.troupe.cluster.stream.Connection;
+import dev.troupe.cluster.stream.StreamManager;
 import dev.troupe.cluster.stream.StreamSettings;
 import dev.troupe.cluster.stream.StreamStatistics;
 import dev.troupe.cluster.stream.Streams;
-import dev.troupe.cluster.stream.Switchboard;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
@@ -34,7 +34,7 @@ public final class Transport implements AutoCloseable {
   private final @Nullable TlsFiles tls;
   private final SocketNetwork network;
   private final Channel server;
-  private final Switchboard switchboard;
+  private final StreamManager streamManager;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   /**
@@ -48,7 +48,7 @@ public final class Transport implements AutoCloseable {
     this(settings, listen, security, InetAddress::getAllByName);
   }
 
-  Transport(StreamSettings settings, Address listen, Security security, Resolver.Lookup lookup)
+  Transport(StreamSettings settings, Address listen, Security security, HostResolver.Lookup lookup)
       throws IOException {
     tls =
         switch (security) {
@@ -58,7 +58,7 @@ public final class Transport implements AutoCloseable {
     network = new SocketNetwork(settings.self().name(), localHost(listen), tls, lookup);
     try {
       server = network.listen(listen.port(), this::accept);
-      switchboard = new Switchboard(withPortOf(server, settings), network);
+      streamManager = new StreamManager(withPortOf(server, settings), network);
     } catch (IOException failure) {
       network.close();
       throw cannotListen(listen, failure);
@@ -97,22 +97,22 @@ public final class Transport implements AutoCloseable {
   }
 
   private Connection.Listener accept(Connection connection) {
-    return switchboard.accept(connection);
+    return streamManager.accept(connection);
   }
 
   /** The streams, none of which opens before {@link #start}. */
   public Streams streams() {
-    return switchboard;
+    return streamManager;
   }
 
-  /** See {@link Switchboard#whenReplaced}. */
+  /** See {@link StreamManager#whenReplaced}. */
   public CompletableFuture<String> whenReplaced() {
-    return switchboard.whenReplaced();
+    return streamManager.whenReplaced();
   }
 
-  /** See {@link Switchboard#whenTurnedAway}. */
+  /** See {@link StreamManager#whenTurnedAway}. */
   public void whenTurnedAway(Consumer<NodeId> listener) {
-    switchboard.whenTurnedAway(listener);
+    streamManager.whenTurnedAway(listener);
   }
 
   /**
@@ -123,14 +123,14 @@ public final class Transport implements AutoCloseable {
     network.shareWith(workers);
   }
 
-  /** See {@link Switchboard#takeDetours}. */
+  /** See {@link StreamManager#takeDetours}. */
   public void takeDetours() {
-    switchboard.takeDetours();
+    streamManager.takeDetours();
   }
 
-  /** See {@link Switchboard#poorLinks}. */
+  /** See {@link StreamManager#poorLinks}. */
   public CompletableFuture<Set<String>> poorLinks() {
-    return CompletableFuture.supplyAsync(switchboard::poorLinks, network::execute);
+    return CompletableFuture.supplyAsync(streamManager::poorLinks, network::execute);
   }
 
   /** Goes on the network. */
@@ -138,7 +138,7 @@ public final class Transport implements AutoCloseable {
     if (tls != null) {
       tls.follow();
     }
-    switchboard.start();
+    streamManager.start();
     network.execute(() -> server.config().setAutoRead(true));
   }
 
@@ -159,7 +159,7 @@ public final class Transport implements AutoCloseable {
 
   /** The counts so far. */
   public StreamStatistics statistics() {
-    return switchboard.statistics();
+    return streamManager.statistics();
   }
 
   /**
@@ -181,8 +181,8 @@ public final class Transport implements AutoCloseable {
   }
 
   private void stopOnceDrained(long deadline, CompletableFuture<Boolean> stopped) {
-    if (switchboard.isDrained() || network.nanoTime() - deadline > 0) {
-      switchboard.stop();
+    if (streamManager.isDrained() || network.nanoTime() - deadline > 0) {
+      streamManager.stop();
       stopped.complete(true);
     } else {
       network.schedule(DRAIN_POLL.toNanos(), () -> stopOnceDrained(deadline, stopped));

@@ -48,10 +48,11 @@ class DecoderFuzzTest {
   void endlessNestingOverflowsNoStackWhetherReadOrSkipped() {
     byte[] box = codec.encode(new Samples.Box<>(null));
     Output read = new Output();
-    Output skipped = new Output().write(box, 0, box.length - 1).writeInt(Kind.LIST).writeVarint(1);
+    Output skipped =
+        new Output().write(box, 0, box.length - 1).writeInt(ValueKind.LIST).writeVarint(1);
     for (Output out : List.of(read, skipped)) {
       for (int level = 0; level < 100_000; level++) {
-        out.writeByte(Kind.LIST).writeVarint(1);
+        out.writeByte(ValueKind.LIST).writeVarint(1);
       }
       assertThatThrownBy(() -> codec.decode(out.toArray(), Object.class))
           .isInstanceOf(DecodeException.class)
@@ -79,7 +80,7 @@ class DecoderFuzzTest {
     int at = random.nextInt(bytes.length);
     switch (random.nextInt(6)) {
       case 0 -> bytes[at] ^= (byte) (1 << random.nextInt(8));
-      case 1 -> bytes[at] = (byte) random.nextInt(Kind.ZONED_DATE_TIME + 2);
+      case 1 -> bytes[at] = (byte) random.nextInt(ValueKind.ZONED_DATE_TIME + 2);
       case 2 -> Arrays.fill(bytes, at, Math.min(bytes.length, at + 9), (byte) 0xFF);
       case 3 -> bytes[at] = (byte) random.nextInt();
       case 4 -> {

@@ -84,7 +84,7 @@ class UnknownPartsTest {
   /** Adds the defaults of the fields that the old version lacks, and changes nothing else. */
   private static byte[] asNewer(Bytes stored) {
     var parts = new UnknownParts(newer.codec().registry);
-    return parts.withDefaults(Tree.parse(stored.toArray())).encode().toArray();
+    return parts.withDefaults(ValueTree.parse(stored.toArray())).encode().toArray();
   }
 
   private static Bytes replace(int written, int... stored) {

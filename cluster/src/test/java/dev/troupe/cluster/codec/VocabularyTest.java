@@ -2,7 +2,7 @@ package dev.troupe.cluster.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.cluster.codec.Tree.Fields;
+import dev.troupe.cluster.codec.ValueTree.Fields;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -52,10 +52,10 @@ class VocabularyTest {
   }
 
   private Vocabulary knowing(String... fields) {
-    var note = (Fields) Tree.parse(codec.encode(new Note("", "", "")));
+    var note = (Fields) ValueTree.parse(codec.encode(new Note("", "", "")));
     var out = ByteBuffer.allocate((2 + fields.length) * Integer.BYTES);
     out.putInt(note.type()).putInt(fields.length);
-    Stream.of(fields).mapToInt(Kind::tag).sorted().forEach(out::putInt);
+    Stream.of(fields).mapToInt(ValueKind::tag).sorted().forEach(out::putInt);
     return Vocabulary.decode(Bytes.copyOf(out.array()));
   }
 

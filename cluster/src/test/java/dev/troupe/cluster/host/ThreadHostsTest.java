@@ -9,7 +9,7 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.security.Security;
-import dev.troupe.cluster.stream.Ending.Cause;
+import dev.troupe.cluster.stream.StreamEnding.Cause;
 import dev.troupe.cluster.stream.StreamSettings;
 import dev.troupe.cluster.transport.Transport;
 import dev.troupe.cluster.view.Address;

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class SavedViewTest {
   private static final NodeId NODE = new NodeId("a", 1);
-  private static final Location LOCATION = new Location(1, 2, 3, 4);
+  private static final NodeLocation LOCATION = new NodeLocation(1, 2, 3, 4);
   private static final Member MEMBER = new Member(NODE, new Address("h", 80), "z");
   private static final View VIEW =
       new View(7, Map.of("a", MEMBER), Set.of(), List.of(new Group(List.of("a"), 6)));
@@ -62,7 +62,7 @@ class SavedViewTest {
     assertThat(Change.between(before, after).applyTo(before)).isEqualTo(after);
   }
 
-  private static Agreement agreement(View view, Map<NodeId, Location> locations) {
+  private static Agreement agreement(View view, Map<NodeId, NodeLocation> locations) {
     return new Agreement(9, 5, List.of(NODE), List.of(), view, locations, List.of());
   }
 

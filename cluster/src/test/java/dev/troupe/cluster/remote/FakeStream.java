@@ -2,9 +2,9 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.stream.Channel;
-import dev.troupe.cluster.stream.Ending;
 import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.stream.Stream;
+import dev.troupe.cluster.stream.StreamEnding;
 import dev.troupe.cluster.view.Member;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,7 +45,7 @@ final class FakeStream implements Stream {
     setCongested(false);
     if (!told) {
       told = true;
-      receiver.onEnded(new Ending(Ending.Cause.SILENT, "cut"));
+      receiver.onEnded(new StreamEnding(StreamEnding.Cause.SILENT, "cut"));
     }
   }
 

@@ -3,9 +3,9 @@ package dev.troupe.cluster.simulation;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.Input;
 import dev.troupe.cluster.codec.Output;
-import dev.troupe.cluster.stream.Ending;
 import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.stream.Stream;
+import dev.troupe.cluster.stream.StreamEnding;
 
 /** Hands what one stream brings to the protocols of a node. */
 final class Dispatcher implements Receiver {
@@ -37,9 +37,9 @@ final class Dispatcher implements Receiver {
   }
 
   @Override
-  public void onEnded(Ending ending) {
+  public void onEnded(StreamEnding ending) {
     // Nothing here corrupts bytes, so this is a bug that a real node would paper over.
-    Violation.check(ending.cause() != Ending.Cause.UNDECODABLE, "%s: %s", node, ending);
+    Violation.check(ending.cause() != StreamEnding.Cause.UNDECODABLE, "%s: %s", node, ending);
     simulation.count("streams ended: " + ending.cause());
     node.hosts.values().forEach(host -> host.peerDown(stream.peer().id(), ending));
   }

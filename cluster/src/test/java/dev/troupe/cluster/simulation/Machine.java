@@ -1,6 +1,6 @@
 package dev.troupe.cluster.simulation;
 
-import dev.troupe.cluster.membership.Location;
+import dev.troupe.cluster.membership.NodeLocation;
 import dev.troupe.cluster.stream.Channel;
 import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.view.Address;
@@ -255,9 +255,9 @@ public final class Machine {
   }
 
   /** Only starts of one name are ever compared, so counters will do for fingerprints. */
-  Location location() {
+  NodeLocation location() {
     long machine = (long) generation << 32;
-    return new Location(machine + boots, address.port(), disks, machine + disks);
+    return new NodeLocation(machine + boots, address.port(), disks, machine + disks);
   }
 
   /** Whether its kernel answers, as it does after a kill. */

@@ -4,8 +4,8 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.stream.Channel;
-import dev.troupe.cluster.stream.Ending;
 import dev.troupe.cluster.stream.Stream;
+import dev.troupe.cluster.stream.StreamEnding;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
@@ -66,7 +66,7 @@ final class SimulatedHost<M> implements Host<M> {
         });
   }
 
-  void peerDown(NodeId peer, Ending ending) {
+  void peerDown(NodeId peer, StreamEnding ending) {
     step(
         "peer down",
         new From(peer, ending),
@@ -127,12 +127,12 @@ final class SimulatedHost<M> implements Host<M> {
 
   @Override
   public void dial(Address address) {
-    node.tcp.switchboard.dial(address);
+    node.tcp.streamManager.dial(address);
   }
 
   @Override
   public void bindTo(long founding) {
-    node.tcp.switchboard.bindTo(founding);
+    node.tcp.streamManager.bindTo(founding);
   }
 
   @Override

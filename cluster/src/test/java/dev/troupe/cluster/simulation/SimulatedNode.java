@@ -65,7 +65,7 @@ public final class SimulatedNode implements Hosts {
     if (view == null || newer.number() > view.number()) {
       view = newer;
       hosts.values().forEach(host -> host.view(newer));
-      tcp.switchboard.keepOpen(newer.number(), newer.members().values());
+      tcp.streamManager.keepOpen(newer.number(), newer.members().values());
     }
   }
 
@@ -102,7 +102,7 @@ public final class SimulatedNode implements Hosts {
 
   /** Its streams to other nodes. */
   public Streams streams() {
-    return tcp.switchboard;
+    return tcp.streamManager;
   }
 
   /** How much it has written to its connections. */
@@ -139,12 +139,12 @@ public final class SimulatedNode implements Hosts {
 
   /** Completes once a peer has shown that another node has taken its place. */
   public CompletableFuture<String> whenReplaced() {
-    return tcp.switchboard.whenReplaced();
+    return tcp.streamManager.whenReplaced();
   }
 
   /** Tells of the member that holds its name, each time that it is refused for that. */
   public void whenTurnedAway(Consumer<NodeId> listener) {
-    tcp.switchboard.whenTurnedAway(listener);
+    tcp.streamManager.whenTurnedAway(listener);
   }
 
   /** Whether it is standing still. */
@@ -179,8 +179,8 @@ public final class SimulatedNode implements Hosts {
   }
 
   void goOnline() {
-    tcp.switchboard.serve(Channel.PROTOCOLS, stream -> new Dispatcher(simulation, this, stream));
-    tcp.switchboard.start();
+    tcp.streamManager.serve(Channel.PROTOCOLS, stream -> new Dispatcher(simulation, this, stream));
+    tcp.streamManager.start();
   }
 
   void stop(boolean closingConnections) {

@@ -21,7 +21,8 @@ public record SimulatedProcesses(Engine engine, RemoteProcesses remote) {
             new EngineSettings(node.id(), 1, MailboxLimit.DEFAULT, MAILBOX_BUDGET_BYTES),
             new SimulatedClock(simulation, node),
             new SimulatedScheduler(simulation, node));
-    var remote = new RemoteProcesses(engine, node.tcp.switchboard, () -> node.view().orElse(null));
+    var remote =
+        new RemoteProcesses(engine, node.tcp.streamManager, () -> node.view().orElse(null));
     return node.attach(new SimulatedProcesses(engine, remote));
   }
 

@@ -70,7 +70,7 @@ final class SimulatedSocket implements Connection {
     var accepted = new SimulatedSocket(simulation, acceptor, node.machine());
     accepted.peer = this;
     peer = accepted;
-    acceptor.tcp.execute(() -> accepted.listener = acceptor.tcp.switchboard.accept(accepted));
+    acceptor.tcp.execute(() -> accepted.listener = acceptor.tcp.streamManager.accept(accepted));
     accepted.tell(() -> accepted.listener().onConnected());
     tell(() -> listener().onConnected());
   }

@@ -1,8 +1,8 @@
 package dev.troupe.cluster.simulation;
 
 import dev.troupe.cluster.stream.Connection;
+import dev.troupe.cluster.stream.StreamManager;
 import dev.troupe.cluster.stream.StreamSettings;
-import dev.troupe.cluster.stream.Switchboard;
 import dev.troupe.cluster.view.Address;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +11,7 @@ import java.util.function.Function;
 
 /** One node's sockets and network thread, under the production stream protocol. */
 final class SimulatedTcp implements dev.troupe.cluster.stream.Network {
-  final Switchboard switchboard;
+  final StreamManager streamManager;
   final Set<SimulatedSocket> sockets = new LinkedHashSet<>();
   private final Simulation simulation;
   private final SimulatedNode node;
@@ -22,8 +22,8 @@ final class SimulatedTcp implements dev.troupe.cluster.stream.Network {
     this.node = node;
     thread = new SimulatedThread(simulation, node);
     long budget = 128L << 20;
-    switchboard =
-        new Switchboard(new StreamSettings("simulated", node.member(), budget, 4 * budget), this);
+    streamManager =
+        new StreamManager(new StreamSettings("simulated", node.member(), budget, 4 * budget), this);
   }
 
   @Override

@@ -122,7 +122,7 @@ class DetoursTest {
   }
 
   private Node launch(String name) {
-    return world.start(name, streams -> ((Switchboard) streams).takeDetours());
+    return world.start(name, streams -> ((StreamManager) streams).takeDetours());
   }
 
   private void exchange(End there, End back) {
@@ -139,7 +139,7 @@ class DetoursTest {
       StreamStatistics statistics = node.board.statistics();
       assertThat(statistics.open()).hasSize(nodes.size() - 1);
       assertThat(statistics.detoured()).isEmpty();
-      assertThat(statistics.endings()).doesNotContainKey(Ending.Cause.UNDECODABLE);
+      assertThat(statistics.endings()).doesNotContainKey(StreamEnding.Cause.UNDECODABLE);
     }
   }
 

@@ -78,11 +78,11 @@ class DialerTest {
     public void onConnected(Carrier carrier) {
       String name = carrier.resolved();
       var node = new Member(new NodeId(name, 1), new Address(name, 1), "zone");
-      carrier.onControl(new Control.Hello(1, 1, "test", node));
+      carrier.onControl(new StreamControl.Hello(1, 1, "test", node));
     }
 
     @Override
-    public void onHello(Carrier carrier, Control.Hello hello) {
+    public void onHello(Carrier carrier, StreamControl.Hello hello) {
       handshakes.add(hello.member().name());
       carrier.close();
     }
@@ -91,10 +91,10 @@ class DialerTest {
     public void onReady(Carrier carrier, Member peer) {}
 
     @Override
-    public void onAttach(Carrier carrier, Member peer, Control.Attach attach) {}
+    public void onAttach(Carrier carrier, Member peer, StreamControl.Attach attach) {}
 
     @Override
-    public void onRefused(Carrier carrier, Control.Refuse refusal) {}
+    public void onRefused(Carrier carrier, StreamControl.Refuse refusal) {}
 
     @Override
     public void turnAway(Carrier carrier, String reason) {}

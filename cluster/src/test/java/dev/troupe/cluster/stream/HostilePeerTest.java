@@ -4,7 +4,7 @@ import static dev.troupe.cluster.protocol.Lane.LIVE;
 import static dev.troupe.cluster.stream.WireFormat.VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.cluster.stream.Ending.Cause;
+import dev.troupe.cluster.stream.StreamEnding.Cause;
 import dev.troupe.cluster.stream.ToyWorld.Node;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
@@ -98,7 +98,7 @@ class HostilePeerTest {
     var end = node.recorder.all().getFirst();
 
     world.run(2_800);
-    peer.say(WireFormat.encode(new Control.Status(1, 1, new long[3], 0)));
+    peer.say(WireFormat.encode(new StreamControl.Status(1, 1, new long[3], 0)));
     world.run(2_000);
 
     assertThat(end.ending().cause()).isEqualTo(Cause.SILENT);
@@ -111,7 +111,7 @@ class HostilePeerTest {
     end.send(LIVE, 100);
 
     for (int echo = 1; echo <= 12; echo++) {
-      peer.say(WireFormat.encode(new Control.Status(echo, echo, new long[3], 0)));
+      peer.say(WireFormat.encode(new StreamControl.Status(echo, echo, new long[3], 0)));
       world.run(260);
     }
 
@@ -123,7 +123,7 @@ class HostilePeerTest {
     var peer = new Peer().say(greeting(VERSION, VERSION));
 
     for (int stamp = 1; stamp <= 12; stamp++) {
-      peer.say(WireFormat.encode(new Control.Status(stamp, 1, new long[3], 0)));
+      peer.say(WireFormat.encode(new StreamControl.Status(stamp, 1, new long[3], 0)));
       world.run(260);
     }
 
@@ -136,12 +136,12 @@ class HostilePeerTest {
     byte[] hello =
         join(
             WireFormat.PREAMBLE,
-            WireFormat.encode(new Control.Hello(VERSION, VERSION, "test", leader)));
+            WireFormat.encode(new StreamControl.Hello(VERSION, VERSION, "test", leader)));
     var slow = new Peer().say(hello);
     var fast = new Peer().say(hello);
 
-    fast.say(WireFormat.encode(new Control.Attach(1, 2)));
-    slow.say(WireFormat.encode(new Control.Attach(1, 1)));
+    fast.say(WireFormat.encode(new StreamControl.Attach(1, 2)));
+    slow.say(WireFormat.encode(new StreamControl.Attach(1, 1)));
 
     assertThat(slow.closed).isTrue();
     assertThat(fast.closed).isFalse();
@@ -153,9 +153,9 @@ class HostilePeerTest {
     byte[] conversation =
         join(
             greeting(VERSION, VERSION),
-            WireFormat.encode(new Control.Status(1, 1, new long[3], 0)),
+            WireFormat.encode(new StreamControl.Status(1, 1, new long[3], 0)),
             segment(0, frame),
-            WireFormat.encode(new Control.End("bye")));
+            WireFormat.encode(new StreamControl.End("bye")));
 
     for (int round = 0; round < 3_000; round++) {
       byte[] damaged = conversation.clone();
@@ -175,8 +175,8 @@ class HostilePeerTest {
   private static byte[] greeting(int oldestVersion, int newestVersion) {
     return join(
         WireFormat.PREAMBLE,
-        WireFormat.encode(new Control.Hello(oldestVersion, newestVersion, "test", PEER)),
-        WireFormat.encode(new Control.Ready()));
+        WireFormat.encode(new StreamControl.Hello(oldestVersion, newestVersion, "test", PEER)),
+        WireFormat.encode(new StreamControl.Ready()));
   }
 
   private static byte[] segment(long position, byte[] bytes) {

@@ -100,7 +100,8 @@ class RandomFaultsTest {
       world.run(2_000);
       world.nodes.forEach(node -> assertThat(node.recorder.violations()).as(seed).isEmpty());
       for (Node from : live) {
-        assertThat(from.board.statistics().endings()).doesNotContainKey(Ending.Cause.UNDECODABLE);
+        assertThat(from.board.statistics().endings())
+            .doesNotContainKey(StreamEnding.Cause.UNDECODABLE);
         for (Node to : live) {
           if (from != to) {
             assertThat(from.reaches(to)).as(seed).isTrue();

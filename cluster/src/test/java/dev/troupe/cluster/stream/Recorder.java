@@ -68,7 +68,7 @@ public final class Recorder {
     private final Stream stream;
     private final AtomicLongArray sent = new AtomicLongArray(Lane.values().length);
     private final AtomicLongArray received = new AtomicLongArray(Lane.values().length);
-    private volatile @Nullable Ending ending;
+    private volatile @Nullable StreamEnding ending;
     private volatile boolean wasOverdue;
 
     private End(Stream stream) {
@@ -118,7 +118,7 @@ public final class Recorder {
     }
 
     @Override
-    public void onEnded(Ending why) {
+    public void onEnded(StreamEnding why) {
       if (ending != null || stream.isOpen()) {
         violations.add("a stream ended twice, or while it took frames: " + why);
       }
@@ -150,7 +150,7 @@ public final class Recorder {
       return ending != null;
     }
 
-    public Ending ending() {
+    public StreamEnding ending() {
       return Objects.requireNonNull(ending, "the stream has not ended");
     }
   }

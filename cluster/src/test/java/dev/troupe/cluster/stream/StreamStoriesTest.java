@@ -6,8 +6,8 @@ import static dev.troupe.cluster.protocol.Lane.URGENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.troupe.cluster.stream.Ending.Cause;
 import dev.troupe.cluster.stream.Recorder.End;
+import dev.troupe.cluster.stream.StreamEnding.Cause;
 import dev.troupe.cluster.stream.ToyWorld.Node;
 import dev.troupe.cluster.view.Address;
 import java.util.List;

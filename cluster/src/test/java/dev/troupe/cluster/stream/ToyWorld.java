@@ -20,8 +20,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Switchboards on virtual time and a toy TCP, which cuts bytes anywhere, has a speed, and backs off
- * during a cut as Linux does.
+ * Stream managers on virtual time and a toy TCP, which cuts bytes anywhere, has a speed, and backs
+ * off during a cut as Linux does.
  */
 final class ToyWorld {
   static final long MILLISECOND = Timing.MILLISECOND;
@@ -137,7 +137,7 @@ final class ToyWorld {
   /** One start of one node. */
   final class Node implements Network {
     final Member member;
-    final Switchboard board;
+    final StreamManager board;
     final Recorder recorder;
     private final long clockOffset = random.nextLong();
     private final ArrayDeque<Runnable> postponed = new ArrayDeque<>();
@@ -147,7 +147,7 @@ final class ToyWorld {
 
     private Node(Member member, Channel recorded) {
       this.member = member;
-      board = new Switchboard(settings.apply(StreamSettings.of("test", member)), this);
+      board = new StreamManager(settings.apply(StreamSettings.of("test", member)), this);
       recorder = new Recorder(board, recorded);
     }
 

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.security.Security;
-import dev.troupe.cluster.stream.Ending.Cause;
 import dev.troupe.cluster.stream.Recorder.End;
+import dev.troupe.cluster.stream.StreamEnding.Cause;
 import dev.troupe.cluster.transport.SocketNodes.Node;
 import dev.troupe.cluster.view.Address;
 import java.io.IOException;
@@ -204,7 +204,7 @@ class TransportTest {
         var second =
             new ServerSocket(first.getLocalPort(), 1, InetAddress.getByName("127.0.0.3"))) {
       var own = new Address("127.0.0.4", 0);
-      Resolver.Lookup dns =
+      HostResolver.Lookup dns =
           _ -> new InetAddress[] {first.getInetAddress(), second.getInetAddress()};
       Node a = nodes.start(new Transport(nodes.settings("test", "a", own), own, nodes.tls(), dns));
 

@@ -3,7 +3,7 @@ package dev.troupe.log.blocks;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Shards;
-import dev.troupe.log.seat.Seats;
+import dev.troupe.log.seat.LogSeats;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Space;
 import dev.troupe.process.NodeId;
@@ -24,13 +24,13 @@ public final class FullDisks {
   private record Refusing(int shards, BitSet which) {}
 
   private final Host<LogMessage> host;
-  private final Seats seats;
+  private final LogSeats seats;
   private final Set<NodeId> peers = new LinkedHashSet<>();
   private final Set<NodeId> full = new HashSet<>();
   private volatile Refusing refusing = new Refusing(0, new BitSet());
   private volatile boolean isFull;
 
-  public FullDisks(Host<LogMessage> host, Seats seats) {
+  public FullDisks(Host<LogMessage> host, LogSeats seats) {
     this.host = host;
     this.seats = seats;
     peers.add(host.self().id());

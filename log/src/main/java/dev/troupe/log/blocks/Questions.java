@@ -5,8 +5,8 @@ import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Asked;
 import dev.troupe.log.wire.LogMessage.Replied;
-import dev.troupe.log.wire.Question;
-import dev.troupe.log.wire.Reply;
+import dev.troupe.log.wire.LogQuestion;
+import dev.troupe.log.wire.LogReply;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.HashSet;
@@ -18,12 +18,12 @@ import java.util.function.Predicate;
 
 /** This node's open questions. Each gets exactly one reply, in a later step. */
 public final class Questions {
-  static final Reply NONE = new Reply.None();
+  static final LogReply NONE = new LogReply.None();
 
   private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
 
-  private record Open(long id, NodeId to, long asked, Consumer<Reply> then) {}
+  private record Open(long id, NodeId to, long asked, Consumer<LogReply> then) {}
 
   private final Host<LogMessage> host;
   private final Map<Long, Open> open = new LinkedHashMap<>();
@@ -55,7 +55,7 @@ public final class Questions {
     return peers.contains(node);
   }
 
-  void ask(NodeId to, int shard, long roster, Question question, Consumer<Reply> then) {
+  void ask(NodeId to, int shard, long roster, LogQuestion question, Consumer<LogReply> then) {
     if (host.send(to, Lane.BULK, new Asked(++lastId, shard, roster, question))) {
       open.put(lastId, new Open(lastId, to, host.nanoTime(), then));
       lookLater();

@@ -3,13 +3,13 @@ package dev.troupe.log.blocks;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.cluster.view.Shards;
-import dev.troupe.log.seat.Seats;
+import dev.troupe.log.seat.LogSeats;
 import dev.troupe.log.wire.Block;
-import dev.troupe.log.wire.Entry;
-import dev.troupe.log.wire.Question;
-import dev.troupe.log.wire.Question.Fetch;
-import dev.troupe.log.wire.Reply.Fetched;
-import dev.troupe.log.wire.Reply.Named;
+import dev.troupe.log.wire.LogQuestion;
+import dev.troupe.log.wire.LogQuestion.Fetch;
+import dev.troupe.log.wire.LogReply.Fetched;
+import dev.troupe.log.wire.LogReply.Named;
+import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
@@ -39,10 +39,10 @@ public final class Reads {
    *
    * @param isDecided whether its newest block is surely in the log
    */
-  public record Listed(Entry entry, boolean isDecided) {}
+  public record Listed(SeatEntry entry, boolean isDecided) {}
 
   private final Host<?> host;
-  private final Seats seats;
+  private final LogSeats seats;
   private final Questions questions;
 
   /** Bounded by their patience. */
@@ -50,7 +50,7 @@ public final class Reads {
 
   private int running;
 
-  public Reads(Host<?> host, Seats seats, Questions questions) {
+  public Reads(Host<?> host, LogSeats seats, Questions questions) {
     this.host = host;
     this.seats = seats;
     this.questions = questions;
@@ -137,11 +137,11 @@ public final class Reads {
       }
       int shard = Shards.of(name, seats.shards());
       var goal =
-          new Canvass.Goal<Fetched>(
+          new QuorumRead.Goal<Fetched>(
               it -> theNext(it).isPresent(),
-              it -> Canvass.isSurelyGone(it, fetch),
+              it -> QuorumRead.isSurelyGone(it, fetch),
               this::onReplies);
-      new Canvass<>(host, questions, shard, seats.roster(shard), fetch, Fetched.class, goal)
+      new QuorumRead<>(host, questions, shard, seats.roster(shard), fetch, Fetched.class, goal)
           .start();
     }
 
@@ -200,7 +200,7 @@ public final class Reads {
     void ask() {
       Roster roster = seats.roster(shard);
       var goal =
-          new Canvass.Goal<Named>(
+          new QuorumRead.Goal<Named>(
               replies -> replies.size() >= roster.majority(),
               _ -> false,
               replies -> {
@@ -210,21 +210,21 @@ public final class Reads {
                   goOnLater();
                 }
               });
-      var names = new Question.Names(prefix, after);
-      new Canvass<>(host, questions, shard, roster, names, Named.class, goal).start();
+      var names = new LogQuestion.Names(prefix, after);
+      new QuorumRead<>(host, questions, shard, roster, names, Named.class, goal).start();
     }
 
     private void onPages(Collection<Named> pages) {
       Optional<Bytes> through =
           pages.stream().flatMap(page -> page.through().stream()).min(Comparator.naturalOrder());
-      var byName = new TreeMap<Bytes, List<Entry>>();
+      var byName = new TreeMap<Bytes, List<SeatEntry>>();
       for (Named page : pages) {
         page.entries()
             .forEach(it -> byName.computeIfAbsent(it.name(), _ -> new ArrayList<>()).add(it));
       }
-      for (List<Entry> entries :
+      for (List<SeatEntry> entries :
           through.map(it -> byName.headMap(it, true)).orElse(byName).values()) {
-        Entry highest = entries.stream().reduce(Entry::merge).orElseThrow();
+        SeatEntry highest = entries.stream().reduce(SeatEntry::merge).orElseThrow();
         var version = highest.head().version();
         long holding = entries.stream().filter(it -> it.head().version().equals(version)).count();
         all.add(

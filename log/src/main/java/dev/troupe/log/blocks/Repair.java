@@ -2,17 +2,17 @@ package dev.troupe.log.blocks;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Roster;
-import dev.troupe.log.seat.Seats;
+import dev.troupe.log.seat.LogSeats;
 import dev.troupe.log.store.Blocks;
 import dev.troupe.log.store.Entries;
-import dev.troupe.log.store.Store;
+import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
-import dev.troupe.log.wire.Entry;
-import dev.troupe.log.wire.Question;
-import dev.troupe.log.wire.Question.Fetch;
-import dev.troupe.log.wire.Reply;
-import dev.troupe.log.wire.Reply.Fetched;
+import dev.troupe.log.wire.LogQuestion;
+import dev.troupe.log.wire.LogQuestion.Fetch;
+import dev.troupe.log.wire.LogReply;
+import dev.troupe.log.wire.LogReply.Fetched;
+import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
@@ -39,8 +39,8 @@ final class Repair {
   }
 
   private final Host<?> host;
-  private final Seats seats;
-  private final Store store;
+  private final LogSeats seats;
+  private final StorePipeline store;
   private final Questions questions;
   private final int shard;
   private final Bytes name;
@@ -51,8 +51,8 @@ final class Repair {
 
   Repair(
       Host<?> host,
-      Seats seats,
-      Store store,
+      LogSeats seats,
+      StorePipeline store,
       Questions questions,
       int shard,
       Bytes name,
@@ -83,11 +83,11 @@ final class Repair {
       giveUp();
     } else if (lack.gap() instanceof Fetch gap) {
       var goal =
-          new Canvass.Goal<Fetched>(
+          new QuorumRead.Goal<Fetched>(
               replies -> !blocksIn(replies).isEmpty(),
-              replies -> Canvass.isSurelyGone(replies, gap),
+              replies -> QuorumRead.isSurelyGone(replies, gap),
               replies -> onFetched(gap, replies));
-      new Canvass<>(host, questions, shard, roster, gap, Fetched.class, goal).start();
+      new QuorumRead<>(host, questions, shard, roster, gap, Fetched.class, goal).start();
     } else {
       onDisk(entries -> entries.blocks().lackOf(shard, name), this::onLack);
     }
@@ -125,23 +125,23 @@ final class Repair {
     return replies.values().stream().mapToLong(Fetched::goneThrough).max().orElse(0);
   }
 
-  private void offer(Entry entry) {
+  private void offer(SeatEntry entry) {
     if (!(entry.head().chain() instanceof Chain chain)) {
       done.accept(wholeThrough, true);
       return;
     }
     long filedThrough = chain.newest().after();
     List<Long> needless = new ArrayList<>();
-    Consumer<Reply> onReply =
+    Consumer<LogReply> onReply =
         reply -> {
-          needless.add(reply instanceof Reply.Whole(long through) ? through : -1L);
+          needless.add(reply instanceof LogReply.Whole(long through) ? through : -1L);
           if (needless.size() == roster.homes().size()) {
             long through = Math.min(Collections.min(needless), chain.newest().last());
             drop(through, through >= filedThrough);
           }
         };
     for (Roster.Seat home : roster.homes()) {
-      questions.ask(home.node(), shard, roster.number(), new Question.Offer(entry), onReply);
+      questions.ask(home.node(), shard, roster.number(), new LogQuestion.Offer(entry), onReply);
     }
   }
 

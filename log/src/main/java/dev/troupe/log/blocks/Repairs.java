@@ -2,10 +2,10 @@ package dev.troupe.log.blocks;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Roster;
-import dev.troupe.log.seat.Seats;
-import dev.troupe.log.store.Store;
+import dev.troupe.log.seat.LogSeats;
+import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.Chain;
-import dev.troupe.log.wire.Entry;
+import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,8 +31,8 @@ public final class Repairs {
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(500);
 
   private final Host<?> host;
-  private final Seats seats;
-  private final Store store;
+  private final LogSeats seats;
+  private final StorePipeline store;
   private final Questions questions;
   private final Runnable onProgress;
 
@@ -45,7 +45,8 @@ public final class Repairs {
   private volatile int shardsInRepair;
 
   /** {@code onProgress} runs now and then, and when the last seat has settled. */
-  public Repairs(Host<?> host, Seats seats, Store store, Questions questions, Runnable onProgress) {
+  public Repairs(
+      Host<?> host, LogSeats seats, StorePipeline store, Questions questions, Runnable onProgress) {
     this.host = host;
     this.seats = seats;
     this.store = store;
@@ -196,7 +197,7 @@ public final class Repairs {
   }
 
   private record Listed(Bytes name, boolean hasChain, long filedThrough) {
-    static Listed of(Entry entry) {
+    static Listed of(SeatEntry entry) {
       return entry.head().chain() instanceof Chain chain
           ? new Listed(entry.name(), true, chain.newest().after())
           : new Listed(entry.name(), false, 0);

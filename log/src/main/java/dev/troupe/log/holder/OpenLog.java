@@ -6,7 +6,7 @@ import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Head;
-import dev.troupe.log.wire.Operation;
+import dev.troupe.log.wire.LogOperation;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
 import java.time.Duration;
@@ -56,11 +56,11 @@ public final class OpenLog {
 
   private final String name;
   private final Bytes key;
-  private final Holder holder;
+  private final LogHolder holder;
   private final Owner owner;
   private Version version = Version.NONE;
   private Head head = Head.NONE;
-  private @Nullable Round round;
+  private @Nullable QuorumRound round;
   private long deadline;
   private int shard = -1;
 
@@ -80,16 +80,16 @@ public final class OpenLog {
   private boolean isClosed;
 
   /** Touches nothing, so any thread may make one. */
-  public OpenLog(Holder holder, String name, Owner owner) {
+  public OpenLog(LogHolder holder, String name, Owner owner) {
     this(holder, name, false, owner);
   }
 
   /** A name's second log, on the same seats. */
-  public static OpenLog beside(Holder holder, String name, Owner owner) {
+  public static OpenLog beside(LogHolder holder, String name, Owner owner) {
     return new OpenLog(holder, name, true, owner);
   }
 
-  private OpenLog(Holder holder, String name, boolean isBeside, Owner owner) {
+  private OpenLog(LogHolder holder, String name, boolean isBeside, Owner owner) {
     // No kind is empty, so no name begins with a slash.
     key = Bytes.copyOf((isBeside ? "/" + name : name).getBytes(UTF_8));
     this.holder = holder;
@@ -131,7 +131,7 @@ public final class OpenLog {
   public void read() {
     holdsNotes = true;
     deadline = holder.now() + PATIENCE.toNanos();
-    start(new Operation.Read(key), 1);
+    start(new LogOperation.Read(key), 1);
   }
 
   /**
@@ -176,13 +176,13 @@ public final class OpenLog {
     return shard;
   }
 
-  void onAgreed(Operation operation, Head highest, boolean headsDiffer) {
+  void onAgreed(LogOperation operation, Head highest, boolean headsDiffer) {
     round = null;
     switch (operation) {
-      case Operation.Read _ when headsDiffer || !highest.isEmpty() -> bid();
-      case Operation.Read _ -> onStored(highest);
-      case Operation.Promise _ -> onPromised(highest);
-      case Operation.Commit _ -> onStored(proposed);
+      case LogOperation.Read _ when headsDiffer || !highest.isEmpty() -> bid();
+      case LogOperation.Read _ -> onStored(highest);
+      case LogOperation.Promise _ -> onPromised(highest);
+      case LogOperation.Commit _ -> onStored(proposed);
     }
   }
 
@@ -221,8 +221,8 @@ public final class OpenLog {
     }
   }
 
-  void onOutbid(Operation operation, boolean hasRival) {
-    if (isOpen && !hasRival && operation instanceof Operation.Commit) {
+  void onOutbid(LogOperation operation, boolean hasRival) {
+    if (isOpen && !hasRival && operation instanceof LogOperation.Commit) {
       isOpen = false; // Only a sweep has overtaken its ballot, so it takes a new one.
       deferred = proposed;
     }
@@ -245,17 +245,17 @@ public final class OpenLog {
       return;
     }
     version = new Version(holder.nextBallot(), 0);
-    start(new Operation.Promise(key, version.ballot()), 1);
+    start(new LogOperation.Promise(key, version.ballot()), 1);
   }
 
   private void propose(Head next, int needed) {
     proposed = next.with(version);
-    start(holder.packer.pack(key, proposed), needed);
+    start(holder.encoder.pack(key, proposed), needed);
   }
 
-  private void start(Operation operation, int disks) {
+  private void start(LogOperation operation, int disks) {
     if (!isClosed) {
-      round = new Round(holder, this, operation, disks);
+      round = new QuorumRound(holder, this, operation, disks);
       holder.start(round);
     }
   }

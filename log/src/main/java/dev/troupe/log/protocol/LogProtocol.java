@@ -3,26 +3,26 @@ package dev.troupe.log.protocol;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Intake;
+import dev.troupe.cluster.protocol.LogRegistrar;
 import dev.troupe.cluster.protocol.Protocol;
-import dev.troupe.cluster.protocol.Registrar;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
-import dev.troupe.log.blocks.Answerer;
 import dev.troupe.log.blocks.FullDisks;
 import dev.troupe.log.blocks.Questions;
+import dev.troupe.log.blocks.ReadServer;
 import dev.troupe.log.blocks.Reads;
 import dev.troupe.log.blocks.Repairs;
-import dev.troupe.log.blocks.Upkeep;
-import dev.troupe.log.holder.Holder;
+import dev.troupe.log.blocks.RetentionSweeper;
+import dev.troupe.log.holder.LogHolder;
 import dev.troupe.log.holder.OpenLog;
 import dev.troupe.log.seat.Acceptor;
 import dev.troupe.log.seat.FormerSeats;
+import dev.troupe.log.seat.LogSeats;
 import dev.troupe.log.seat.LossMark;
 import dev.troupe.log.seat.Merges;
-import dev.troupe.log.seat.Seats;
 import dev.troupe.log.seat.Sweeps;
-import dev.troupe.log.store.Store;
-import dev.troupe.log.wake.Waker;
+import dev.troupe.log.store.StorePipeline;
+import dev.troupe.log.wake.ReminderScheduler;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Answers;
 import dev.troupe.log.wire.LogMessage.Asked;
@@ -43,8 +43,8 @@ import java.util.function.Supplier;
 
 /**
  * One fenced log for each name, on that name's group. There is no leader: the name's holder writes
- * straight to the seats. See {@link OpenLog} for what that promises, and {@link Seats} for how it
- * survives restarts and changes of the group.
+ * straight to the seats. See {@link OpenLog} for what that promises, and {@link LogSeats} for how
+ * it survives restarts and changes of the group.
  */
 public final class LogProtocol implements Protocol<LogMessage> {
   public static final String NAME = "log";
@@ -60,23 +60,23 @@ public final class LogProtocol implements Protocol<LogMessage> {
   public record Condition(
       int withoutVote, int fetching, List<String> awaited, List<String> excused) {}
 
-  public final Holder holder;
+  public final LogHolder holder;
   public final Reads reads;
-  public final Waker waker;
+  public final ReminderScheduler reminderScheduler;
   public final Intake intake;
   private final Host<LogMessage> host;
-  private final Supplier<Registrar> registrar;
+  private final Supplier<LogRegistrar> registrar;
   private final LossMark lossMark;
-  private final Store store;
-  private final Seats seats;
+  private final StorePipeline store;
+  private final LogSeats seats;
   private final Acceptor acceptor;
   private final Merges merges;
   private final FormerSeats formerSeats;
   private final Questions questions;
-  private final Answerer answerer;
+  private final ReadServer readServer;
   private final Repairs repairs;
   private final FullDisks fullDisks;
-  private final Upkeep upkeep;
+  private final RetentionSweeper retentionSweeper;
   private final Sweeps sweeps;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private Map<Integer, Long> lost = Map.of();
@@ -98,29 +98,30 @@ public final class LogProtocol implements Protocol<LogMessage> {
       Disk disk,
       LogSettings settings,
       LongSupplier wallMillis,
-      Supplier<Registrar> registrar) {
+      Supplier<LogRegistrar> registrar) {
     this.registrar = registrar;
     this.host = host;
     intake = new Intake(host::execute);
-    seats = new Seats(host.self().id(), () -> registrar.get().renewSeats());
+    seats = new LogSeats(host.self().id(), () -> registrar.get().renewSeats());
     lossMark = new LossMark(host, disk);
-    store = new Store(host, storage, this::onStoreLost);
+    store = new StorePipeline(host, storage, this::onStoreLost);
     questions = new Questions(host);
     repairs = new Repairs(host, seats, store, questions, this::onProgress);
     seats.afterEachMerge(repairs::onMerged);
-    answerer = new Answerer(host, seats, store, repairs, wallMillis);
+    readServer = new ReadServer(host, seats, store, repairs, wallMillis);
     reads = new Reads(host, seats, questions);
-    waker = new Waker(host, seats, store, questions, repairs, wallMillis);
+    reminderScheduler = new ReminderScheduler(host, seats, store, questions, repairs, wallMillis);
     fullDisks = new FullDisks(host, seats);
     LongPredicate isFullAt = bytes -> bytes >= settings.budgetBytes() || storage.isNearlyFull();
-    upkeep = new Upkeep(host, store, wallMillis, isFullAt, fullDisks::onOwnSpace);
+    retentionSweeper =
+        new RetentionSweeper(host, store, wallMillis, isFullAt, fullDisks::onOwnSpace);
     acceptor = new Acceptor(host, seats, store, repairs::onCommit);
     merges =
         new Merges(
             host, seats, store, lossMark, wallMillis, settings.abandonedAfter(), this::onProgress);
     sweeps = new Sweeps(host, merges, settings.betweenSweeps());
     formerSeats = new FormerSeats(host, seats, store);
-    holder = new Holder(host, seats, settings.copies(), settings.cluster(), wallMillis);
+    holder = new LogHolder(host, seats, settings.copies(), settings.cluster(), wallMillis);
   }
 
   /**
@@ -160,7 +161,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
     return fullDisks.isFull();
   }
 
-  /** See {@link Store#isFailing}. */
+  /** See {@link StorePipeline#isFailing}. */
   public boolean isDiskFailing() {
     return store.isFailing();
   }
@@ -181,7 +182,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
       case Compare request -> merges.onCompare(from, request);
       case Compared answer -> merges.onCompared(answer);
       case Declined answer -> merges.onDeclined(answer);
-      case Asked asked -> answerer.onAsked(from, asked);
+      case Asked asked -> readServer.onAsked(from, asked);
       case Replied replied -> questions.onReplied(replied);
       case Space space -> fullDisks.onSpace(from, space);
     }
@@ -217,7 +218,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
     seats.onView(view);
     shards = seats.shards();
     if (shards > 0) {
-      upkeep.ensureStarted();
+      retentionSweeper.ensureStarted();
       sweeps.ensureStarted();
     }
     fullDisks.review();

@@ -6,7 +6,7 @@ import dev.troupe.log.Saved;
 import dev.troupe.log.blocks.Reads;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
-import dev.troupe.log.wire.Question.Fetch;
+import dev.troupe.log.wire.LogQuestion.Fetch;
 import dev.troupe.names.resource.Ownership;
 import dev.troupe.process.Bytes;
 import java.time.Duration;
@@ -28,14 +28,14 @@ public final class DurableKind<S> {
 
   private static final int MOST_KEYS_AT_ONCE = 8192;
 
-  private final Site site;
+  private final LogContext logContext;
   private final String kind;
   private final SavedKind<S> saved;
   private final long keptMillis;
   private final long keptBytes;
 
-  DurableKind(Site site, String kind, SavedKind<S> saved, Duration age, long bytes) {
-    this.site = site;
+  DurableKind(LogContext logContext, String kind, SavedKind<S> saved, Duration age, long bytes) {
+    this.logContext = logContext;
     this.kind = kind;
     this.saved = saved;
     keptMillis = age.compareTo(Duration.ofMillis(UNLIMITED)) > 0 ? UNLIMITED : age.toMillis();
@@ -44,7 +44,8 @@ public final class DurableKind<S> {
 
   /** Opens the log of a name that was won. A new log's first record will follow {@code start}. */
   public HeldLog open(Ownership ownership, long start, HeldLog.Listener listener) {
-    var log = new HeldLog(site, kind, ownership, new Tail(start, keptMillis, keptBytes, listener));
+    var log =
+        new HeldLog(logContext, kind, ownership, new Tail(start, keptMillis, keptBytes, listener));
     log.open();
     return log;
   }
@@ -69,7 +70,7 @@ public final class DurableKind<S> {
 
   /** None until the cluster has agreed to use logs. */
   public int shards() {
-    return site.protocol.shards();
+    return logContext.protocol.shards();
   }
 
   /** The kind's logs in one shard, by id. */
@@ -77,7 +78,7 @@ public final class DurableKind<S> {
     Objects.checkIndex(shard, shards());
     Bytes prefix = bytesOf(HeldLog.nameOf(kind, ""));
     var found = new CompletableFuture<List<Reads.Listed>>();
-    site.post(() -> site.protocol.reads.list(shard, prefix, found));
+    logContext.post(() -> logContext.protocol.reads.list(shard, prefix, found));
     return found.thenApply(all -> all.stream().map(it -> listed(prefix.length(), it)).toList());
   }
 
@@ -86,7 +87,7 @@ public final class DurableKind<S> {
     String name = HeldLog.nameOf(kind, id);
     var fetch = new Fetch(bytesOf(name), tip.epoch, tip.end, after, through, enoughBytes, keysOnly);
     var found = new CompletableFuture<Reads.Found>();
-    site.post(() -> site.protocol.reads.fetch(name, fetch, found));
+    logContext.post(() -> logContext.protocol.reads.fetch(name, fetch, found));
     return found.thenApply(it -> recordsIn(it, through));
   }
 

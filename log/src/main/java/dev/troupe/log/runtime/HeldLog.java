@@ -35,7 +35,7 @@ public final class HeldLog implements Resource {
     void onAcknowledged(long last);
   }
 
-  private final Site site;
+  private final LogContext logContext;
   private final Ownership ownership;
   private final Steps steps = new Steps();
   private final OpenLog log;
@@ -71,11 +71,11 @@ public final class HeldLog implements Resource {
 
   private boolean isMarkDue;
 
-  HeldLog(Site site, String kind, Ownership ownership, @Nullable Tail tail) {
-    this.site = site;
+  HeldLog(LogContext logContext, String kind, Ownership ownership, @Nullable Tail tail) {
+    this.logContext = logContext;
     this.ownership = ownership;
     this.tail = tail;
-    log = new OpenLog(site.protocol.holder, nameOf(kind, ownership.id()), steps);
+    log = new OpenLog(logContext.protocol.holder, nameOf(kind, ownership.id()), steps);
   }
 
   static String nameOf(String kind, String id) {
@@ -105,7 +105,8 @@ public final class HeldLog implements Resource {
       }
       isBusy = true;
     }
-    site.protocol.holder.gather(steps); // The thread that this may wake needs the lock at once.
+    logContext.protocol.holder.gather(
+        steps); // The thread that this may wake needs the lock at once.
   }
 
   /** Raises {@link Tip#mark}, with the next commit or within about a second. */
@@ -113,7 +114,7 @@ public final class HeldLog implements Resource {
     requireNonNull(tail).mark(offset);
     if (!isMarkDue) {
       isMarkDue = true;
-      site.post(steps::awaitMark);
+      logContext.post(steps::awaitMark);
     }
   }
 
@@ -124,15 +125,15 @@ public final class HeldLog implements Resource {
         return true;
       }
     }
-    return site.protocol.refusesRecords(log.name());
+    return logContext.protocol.refusesRecords(log.name());
   }
 
   void open() {
-    site.post(log::open);
+    logContext.post(log::open);
   }
 
   void read() {
-    site.post(log::read);
+    logContext.post(log::read);
   }
 
   String id() {
@@ -146,7 +147,7 @@ public final class HeldLog implements Resource {
       while (!commit.isDone()) { // If it fails, the name is given up, which ends this process.
         var over = new Wait();
         var _ = commit.thenRun(over::open);
-        site.engine.await(over, OpenLog.PATIENCE.toNanos());
+        logContext.engine.await(over, OpenLog.PATIENCE.toNanos());
       }
     }
     return state;
@@ -195,21 +196,21 @@ public final class HeldLog implements Resource {
 
   @Override
   public void onReleased(Release release) {
-    site.post(steps::close);
+    logContext.post(steps::close);
     disownLastRun();
   }
 
   private void disownLastRun() {
     if (ifUnconfirmed instanceof Runnable task) {
       ifRunDies(null);
-      site.engine.execute(task);
+      logContext.engine.execute(task);
     }
   }
 
   private void commitSoon() {
     if (!isBusy) {
       isBusy = true;
-      site.protocol.holder.gather(steps);
+      logContext.protocol.holder.gather(steps);
     }
   }
 
@@ -231,7 +232,8 @@ public final class HeldLog implements Resource {
         if (tail != null) {
           next =
               next.with(
-                  tail.extend(requireNonNull(next.chain()), site.protocol.holder.wallMillis()));
+                  tail.extend(
+                      requireNonNull(next.chain()), logContext.protocol.holder.wallMillis()));
         }
       }
       log.commit(next, isSaving);
@@ -246,9 +248,9 @@ public final class HeldLog implements Resource {
 
     /** A commit now and then keeps a quiet log from counting as abandoned. */
     private void renewLater() {
-      long least = Math.max(1, site.abandonedAfter.toMillis() / 16);
-      var delay = Duration.ofMillis(site.protocol.holder.random().nextLong(least, 2 * least));
-      renewal = site.protocol.holder.schedule(delay, this::renew);
+      long least = Math.max(1, logContext.abandonedAfter.toMillis() / 16);
+      var delay = Duration.ofMillis(logContext.protocol.holder.random().nextLong(least, 2 * least));
+      renewal = logContext.protocol.holder.schedule(delay, this::renew);
     }
 
     private void renew() {
@@ -260,7 +262,7 @@ public final class HeldLog implements Resource {
 
     void awaitMark() {
       if (!log.isClosed()) {
-        site.protocol.holder.schedule(A_MARK_WAITS, this::commitMark);
+        logContext.protocol.holder.schedule(A_MARK_WAITS, this::commitMark);
       }
     }
 
@@ -289,7 +291,8 @@ public final class HeldLog implements Resource {
       return tail == null
           ? found
           : found.with(
-              tail.adopt(found.chain(), log.era(), log.ballot(), site.protocol.holder.random()));
+              tail.adopt(
+                  found.chain(), log.era(), log.ballot(), logContext.protocol.holder.random()));
     }
 
     @Override
@@ -319,19 +322,19 @@ public final class HeldLog implements Resource {
         }
       }
       if (hasMore()) {
-        site.protocol.holder.gather(this);
+        logContext.protocol.holder.gather(this);
       }
       if (hasSaved) {
         CompletableFuture<Boolean> save = requireNonNull(unconfirmedSave);
         unconfirmedSave = null;
-        site.saves.increment();
+        logContext.saves.increment();
         save.complete(true);
       }
     }
 
     @Override
     public void onFailed(String why) {
-      site.onFailure(log.name(), why);
+      logContext.onFailure(log.name(), why);
       ownership.giveUp();
     }
 

@@ -3,7 +3,7 @@ package dev.troupe.log.runtime;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Hosts;
-import dev.troupe.cluster.protocol.Registrar;
+import dev.troupe.cluster.protocol.LogRegistrar;
 import dev.troupe.log.Persistence;
 import dev.troupe.log.Saved;
 import dev.troupe.log.protocol.LogProtocol;
@@ -35,8 +35,8 @@ public final class LogService implements Persistence, AutoCloseable {
   private final Storage storage;
   private final Codec codec;
   private final Resources names;
-  private final Supplier<Registrar> registrar;
-  private final Site site;
+  private final Supplier<LogRegistrar> registrar;
+  private final LogContext logContext;
   private final AtomicBoolean hasNotes = new AtomicBoolean();
 
   /**
@@ -53,7 +53,7 @@ public final class LogService implements Persistence, AutoCloseable {
       Codec codec,
       Engine engine,
       Resources names,
-      Supplier<Registrar> registrar,
+      Supplier<LogRegistrar> registrar,
       LongSupplier wallMillis) {
     this.storage = storage;
     this.codec = codec;
@@ -64,8 +64,8 @@ public final class LogService implements Persistence, AutoCloseable {
             LogProtocol.NAME,
             LogMessage.class,
             host -> new LogProtocol(host, storage, disk, settings, wallMillis, registrar));
-    site = new Site(engine, protocol, settings);
-    site.post(() -> protocol.waker.start(names::wake));
+    logContext = new LogContext(engine, protocol, settings);
+    logContext.post(() -> protocol.reminderScheduler.start(names::wake));
   }
 
   /**
@@ -86,7 +86,8 @@ public final class LogService implements Persistence, AutoCloseable {
       S initial,
       Function<Saved<S>, ? extends Behavior<M>> factory,
       KeepAliveOptions options) {
-    return keep(kind, new SavedKind<>(site, kind, codec, type, initial, false), factory, options);
+    return keep(
+        kind, new SavedKind<>(logContext, kind, codec, type, initial, false), factory, options);
   }
 
   @Override
@@ -96,25 +97,25 @@ public final class LogService implements Persistence, AutoCloseable {
       S none,
       Function<Saved<S>, ? extends Behavior<M>> factory,
       KeepAliveOptions options) {
-    return keep(kind, new SavedKind<>(site, kind, codec, type, none, true), factory, options);
+    return keep(kind, new SavedKind<>(logContext, kind, codec, type, none, true), factory, options);
   }
 
   @Override
   public CompletableFuture<Boolean> hasNoNotes(String kind, String id) {
-    return Peek.isEmpty(site, kind + "/" + id);
+    return HeadRead.isEmpty(logContext, kind + "/" + id);
   }
 
   /** The logs of a kind with records, each kept for an {@code age} and up to so many bytes. */
   public <S> DurableKind<S> durableKind(
       String kind, Class<S> type, S initial, Duration age, long bytes) {
-    var saved = new SavedKind<>(site, kind, codec, type, initial, false);
-    site.post(() -> registrar.get().useLogs());
-    return new DurableKind<>(site, kind, saved, age, bytes);
+    var saved = new SavedKind<>(logContext, kind, codec, type, initial, false);
+    logContext.post(() -> registrar.get().useLogs());
+    return new DurableKind<>(logContext, kind, saved, age, bytes);
   }
 
-  /** See {@link Registrar#keepTopicsOf}. */
+  /** See {@link LogRegistrar#keepTopicsOf}. */
   public void keepTopicsOf(String kind) {
-    site.post(() -> registrar.get().keepTopicsOf(kind));
+    logContext.post(() -> registrar.get().keepTopicsOf(kind));
   }
 
   private <M, S> KeepAlive<M> keep(
@@ -126,44 +127,44 @@ public final class LogService implements Persistence, AutoCloseable {
     KeepAlive<M> declared =
         names.<M, HeldLog>keepAlive(
             kind, saved, log -> factory.apply(new SavedRun<>(saved, log)), options);
-    site.post(() -> registrar.get().useLogs());
+    logContext.post(() -> registrar.get().useLogs());
     return declared;
   }
 
   /** Where a kept process notes its writes to shared state. The first use switches logs on. */
   public NoteLog notesOf(Author author) {
     if (!hasNotes.getAndSet(true)) {
-      site.post(() -> registrar.get().useLogs());
+      logContext.post(() -> registrar.get().useLogs());
     }
-    return new WriteNotes(site, author);
+    return new WriteNotes(logContext, author);
   }
 
   /** See {@link LogProtocol#settledView}. */
   public long settledView() {
-    return site.protocol.settledView();
+    return logContext.protocol.settledView();
   }
 
   /** See {@link LogProtocol#whenReady}. */
   public CompletableFuture<Boolean> whenReady() {
-    return site.protocol.whenReady();
+    return logContext.protocol.whenReady();
   }
 
   /** As of a moment ago. */
   public LogStatus status() {
-    LogProtocol.Condition condition = site.protocol.condition();
+    LogProtocol.Condition condition = logContext.protocol.condition();
     return new LogStatus(
-        site.saves.sum(),
-        site.failures.sum(),
+        logContext.saves.sum(),
+        logContext.failures.sum(),
         condition.withoutVote() + condition.fetching(),
         condition.awaited(),
-        site.protocol.isDiskFailing(),
-        site.protocol.isDiskFull());
+        logContext.protocol.isDiskFailing(),
+        logContext.protocol.isDiskFull());
   }
 
   /** Closes the disk. Stop the hosts first. */
   @Override
   public void close() {
-    site.close();
+    logContext.close();
     storage.close();
   }
 }

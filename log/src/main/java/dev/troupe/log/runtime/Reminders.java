@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.troupe.log.wire.Reminder;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Timer;
-import dev.troupe.process.runtime.Summons;
+import dev.troupe.process.runtime.TrackedMessage;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -133,7 +133,7 @@ final class Reminders {
     return new String(reminder.name().toArray(), UTF_8);
   }
 
-  private final class Alarm extends Summons {
+  private final class Alarm extends TrackedMessage {
     private final Reminder reminder;
 
     /** Null once it is cancelled. */

@@ -20,17 +20,23 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
   private static final Logger LOG = LoggerFactory.getLogger(LogService.class);
 
   final S initial;
-  private final Site site;
+  private final LogContext logContext;
   private final String kind;
   private final Codec codec;
   private final Class<S> type;
   private final boolean holdsNotes;
 
-  SavedKind(Site site, String kind, Codec codec, Class<S> type, S initial, boolean holdsNotes) {
+  SavedKind(
+      LogContext logContext,
+      String kind,
+      Codec codec,
+      Class<S> type,
+      S initial,
+      boolean holdsNotes) {
     if (type.isPrimitive()) {
       throw new IllegalArgumentException("A saved state cannot be a " + type + "; name its box");
     }
-    this.site = site;
+    this.logContext = logContext;
     this.kind = kind;
     this.holdsNotes = holdsNotes;
     this.codec = codec.register(type);
@@ -41,7 +47,7 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
 
   @Override
   public HeldLog onHeld(Ownership ownership, @Nullable NodeId previous) {
-    var log = new HeldLog(site, kind, ownership, null);
+    var log = new HeldLog(logContext, kind, ownership, null);
     if (holdsNotes) {
       log.read();
     } else {
@@ -84,12 +90,12 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
   }
 
   void checkSavable(String id, Bytes state) {
-    int members = site.protocol.members();
-    if (members < site.copies && !holdsNotes) {
+    int members = logContext.protocol.members();
+    if (members < logContext.copies && !holdsNotes) {
       throw problem(
           id,
           "needs %d nodes, and the cluster has %d. Add nodes or, for development, set unsafe-single-copy"
-              .formatted(site.copies, members),
+              .formatted(logContext.copies, members),
           null);
     }
     if (state.length() > Saved.MAX_BYTES) {
@@ -132,7 +138,7 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
   }
 
   long nowMillis() {
-    return site.protocol.holder.wallMillis();
+    return logContext.protocol.holder.wallMillis();
   }
 
   SavedStateException problem(String id, String what, @Nullable Throwable cause) {

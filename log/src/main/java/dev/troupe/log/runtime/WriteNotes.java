@@ -8,15 +8,15 @@ import java.util.concurrent.CompletableFuture;
 
 /** The log in which shared state notes a kept process's writes, apart from its saved state. */
 final class WriteNotes implements NoteLog, OpenLog.Owner {
-  private final Site site;
+  private final LogContext logContext;
   private final Author author;
   private final OpenLog log;
   private volatile CompletableFuture<Bytes> call = new CompletableFuture<>();
 
-  WriteNotes(Site site, Author author) {
-    this.site = site;
+  WriteNotes(LogContext logContext, Author author) {
+    this.logContext = logContext;
     this.author = author;
-    log = OpenLog.beside(site.protocol.holder, author.name(), this);
+    log = OpenLog.beside(logContext.protocol.holder, author.name(), this);
   }
 
   @Override
@@ -32,7 +32,7 @@ final class WriteNotes implements NoteLog, OpenLog.Owner {
   private CompletableFuture<Bytes> begin(Runnable step) {
     var begun = new CompletableFuture<Bytes>();
     call = begun;
-    site.post(step);
+    logContext.post(step);
     return begun;
   }
 

@@ -4,18 +4,18 @@ import static java.util.Collections.nCopies;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.log.store.CommitEncoder;
 import dev.troupe.log.store.Entries;
-import dev.troupe.log.store.Packer;
-import dev.troupe.log.store.Store;
+import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.Ballot;
-import dev.troupe.log.wire.Entry;
 import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Answers;
 import dev.troupe.log.wire.LogMessage.Request;
 import dev.troupe.log.wire.LogMessage.Requests;
-import dev.troupe.log.wire.Operation;
+import dev.troupe.log.wire.LogOperation;
+import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.log.wire.Verdict;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
@@ -52,10 +52,10 @@ public final class Acceptor {
 
   private final Host<LogMessage> host;
   private final Chains chains;
-  private final Seats seats;
-  private final Store store;
+  private final LogSeats seats;
+  private final StorePipeline store;
 
-  public Acceptor(Host<LogMessage> host, Seats seats, Store store, Chains chains) {
+  public Acceptor(Host<LogMessage> host, LogSeats seats, StorePipeline store, Chains chains) {
     this.chains = chains;
     this.host = host;
     this.seats = seats;
@@ -102,7 +102,7 @@ public final class Acceptor {
   private static Verdict applyNext(Entries entries, Request request, Applied soFar) {
     int shard = request.shard();
     int index = soFar.verdicts().size();
-    if (!(request.operation() instanceof Operation.Commit commit)) {
+    if (!(request.operation() instanceof LogOperation.Commit commit)) {
       return apply(entries, shard, request.operation());
     }
     if (entries.tryAppend(shard, commit)) {
@@ -115,26 +115,31 @@ public final class Acceptor {
     return verdict;
   }
 
-  static Verdict apply(Entries entries, int shard, Operation operation) {
-    Entry entry = entries.get(shard, operation.name());
-    Head head = operation instanceof Operation.Commit commit ? Packer.unpack(commit) : entry.head();
+  static Verdict apply(Entries entries, int shard, LogOperation operation) {
+    SeatEntry entry = entries.get(shard, operation.name());
+    Head head =
+        operation instanceof LogOperation.Commit commit
+            ? CommitEncoder.unpack(commit)
+            : entry.head();
     Ballot ballot =
-        operation instanceof Operation.Promise promise ? promise.ballot() : head.version().ballot();
+        operation instanceof LogOperation.Promise promise
+            ? promise.ballot()
+            : head.version().ballot();
     if (entry.promise().isAbove(ballot)) {
       return new Verdict.Outbid(entry.promise());
     }
-    if (operation instanceof Operation.Read) {
+    if (operation instanceof LogOperation.Read) {
       return new Verdict.Promised(entry.head()); // A sweep changes no value.
     }
     Floor floor = entries.floor(shard);
     if (floor.promise().isAbove(ballot)) {
       return new Verdict.Outbid(floor.promise());
     }
-    if (operation instanceof Operation.Commit) {
-      entries.put(shard, new Entry(entry.name(), ballot, entry.head().max(head)));
+    if (operation instanceof LogOperation.Commit) {
+      entries.put(shard, new SeatEntry(entry.name(), ballot, entry.head().max(head)));
       return STORED;
     }
-    entries.put(shard, new Entry(entry.name(), ballot, entry.head()));
+    entries.put(shard, new SeatEntry(entry.name(), ballot, entry.head()));
     return new Verdict.Promised(floor.complete(entry.head()));
   }
 

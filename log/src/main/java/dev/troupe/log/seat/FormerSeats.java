@@ -1,8 +1,8 @@
 package dev.troupe.log.seat;
 
 import dev.troupe.cluster.protocol.Host;
-import dev.troupe.log.store.Store;
-import dev.troupe.log.wire.Digest;
+import dev.troupe.log.store.StorePipeline;
+import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Floor;
 import dev.troupe.process.Bytes;
 import java.time.Duration;
@@ -20,15 +20,15 @@ public final class FormerSeats {
   private static final int BYTES_AT_ONCE = 1 << 20;
 
   private final Host<?> host;
-  private final Seats seats;
-  private final Store store;
+  private final LogSeats seats;
+  private final StorePipeline store;
 
   /** The shards that it has not sat in since the last look. */
   private final BitSet unseated = new BitSet();
 
   private final BitSet empty = new BitSet();
 
-  public FormerSeats(Host<?> host, Seats seats, Store store) {
+  public FormerSeats(Host<?> host, LogSeats seats, StorePipeline store) {
     this.host = host;
     this.seats = seats;
     this.store = store;
@@ -62,10 +62,10 @@ public final class FormerSeats {
     store.submit(
         entries -> {
           entries.setFloor(shard, Floor.NONE);
-          Page<Digest> page = Page.ofDigests(entries, shard, after);
+          MergePage<EntryDigest> page = MergePage.ofDigests(entries, shard, after);
           Bytes last = after;
           long enough = entries.bytesTouched() + BYTES_AT_ONCE;
-          for (Digest digest : page.items()) {
+          for (EntryDigest digest : page.items()) {
             if (entries.bytesTouched() >= enough
                 || !entries.blocks().drop(shard, digest.name(), Long.MAX_VALUE)) {
               return Optional.of(last);

@@ -4,7 +4,7 @@ import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.wire.Ballot;
-import dev.troupe.log.wire.Digest;
+import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.LogMessage.Compared;
 import dev.troupe.log.wire.LogMessage.Standing;
@@ -75,7 +75,7 @@ final class Merge {
     for (Roster.Seat seat : roster.seats()) {
       NodeId node = seat.node();
       if (!hasChosen && !voters.contains(node) && !node.equals(merges.self)) {
-        var nothing = new Page<Digest>(List.of(), Optional.of(Bytes.EMPTY));
+        var nothing = new MergePage<EntryDigest>(List.of(), Optional.of(Bytes.EMPTY));
         merges.compare(
             this, node, Bytes.EMPTY, nothing, answer -> onStanding(node, answer.standing()));
       }
@@ -166,7 +166,7 @@ final class Merge {
         this,
         entries -> {
           raise(entries, new Floor(sweep, Ballot.NONE));
-          return Page.ofDigests(entries, shard, after);
+          return MergePage.ofDigests(entries, shard, after);
         },
         known -> merges.compare(this, sources.element(), after, known, this::onCompared));
   }
@@ -202,7 +202,7 @@ final class Merge {
           raise(entries, new Floor(sweep, sweep));
           return sweep.equals(Ballot.NONE)
               ? Optional.<Bytes>empty()
-              : Page.deleteSwept(entries, shard, after, longAgo);
+              : MergePage.deleteSwept(entries, shard, after, longAgo);
         },
         through -> through.ifPresentOrElse(this::deleteSweptAbove, () -> merges.onDone(this)));
   }

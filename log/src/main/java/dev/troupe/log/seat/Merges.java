@@ -4,16 +4,16 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.log.store.Entries;
-import dev.troupe.log.store.Store;
+import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.Ballot;
-import dev.troupe.log.wire.Digest;
-import dev.troupe.log.wire.Entry;
+import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Compare;
 import dev.troupe.log.wire.LogMessage.Compared;
 import dev.troupe.log.wire.LogMessage.Declined;
 import dev.troupe.log.wire.LogMessage.Standing;
+import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
@@ -53,11 +53,11 @@ public final class Merges {
   private record Addressee(int shard, NodeId node) {}
 
   final NodeId self;
-  final Seats seats;
+  final LogSeats seats;
   final LongSupplier wallMillis;
   final Duration abandonedAfter;
   private final Host<LogMessage> host;
-  private final Store store;
+  private final StorePipeline store;
   private final LossMark lossMark;
   private final Runnable onProgress;
   private final Map<Integer, Merge> running = new TreeMap<>();
@@ -80,8 +80,8 @@ public final class Merges {
   /** {@code onProgress} runs now and then while any merge is owed, and after the last. */
   public Merges(
       Host<LogMessage> host,
-      Seats seats,
-      Store store,
+      LogSeats seats,
+      StorePipeline store,
       LossMark lossMark,
       LongSupplier wallMillis,
       Duration abandonedAfter,
@@ -209,7 +209,7 @@ public final class Merges {
         entries -> {
           Floor floor = entries.floor(request.shard()).max(new Floor(request.sweep(), Ballot.NONE));
           entries.setFloor(request.shard(), floor);
-          Page<Entry> page = Page.ofNewer(entries, request);
+          MergePage<SeatEntry> page = MergePage.ofNewer(entries, request);
           return new Compared(request.id(), page.items(), page.through(), standing, floor, now);
         },
         answer -> host.send(from, Lane.BULK, answer),
@@ -252,7 +252,8 @@ public final class Merges {
     }
   }
 
-  void compare(Merge merge, NodeId to, Bytes after, Page<Digest> known, Consumer<Compared> then) {
+  void compare(
+      Merge merge, NodeId to, Bytes after, MergePage<EntryDigest> known, Consumer<Compared> then) {
     var addressee = new Addressee(merge.shard, to);
     if (openTo.get(addressee) instanceof Question earlier) {
       if (earlier.merge() == merge && !merge.hasChosen()) {

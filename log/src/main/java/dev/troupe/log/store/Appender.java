@@ -11,15 +11,15 @@ import java.util.Arrays;
 /**
  * The fast path for nearly all of a topic's commits: the same holder adds the very next block to a
  * head that has nothing else, on a seat that lacks nothing. It works on the bytes of a {@link
- * Held}, and leaves them as the general path would, without decoding or allocating.
+ * CachedSlot}, and leaves them as the general path would, without decoding or allocating.
  */
 final class Appender {
   // Where the fields are in an entry that has a chain, but no state and no reminder.
   private static final int NUMBER = 4 * Long.BYTES;
   private static final int SHAPE = NUMBER + Long.BYTES;
   private static final byte[] ONLY_A_CHAIN = {0, 0, 0, 0, 0, 0, 1};
-  private static final int EPOCH = Rows.ENTRY_BYTES;
-  private static final int BLOCK = Rows.ENTRY_BYTES + Rows.CHAIN_BYTES;
+  private static final int EPOCH = LogLayout.ENTRY_BYTES;
+  private static final int BLOCK = LogLayout.ENTRY_BYTES + LogLayout.CHAIN_BYTES;
   private static final int PREVIOUS = BLOCK + Long.BYTES;
   private static final int AUTHOR = PREVIOUS + Long.BYTES;
   private static final int COUNT = AUTHOR + Long.BYTES;
@@ -45,7 +45,7 @@ final class Appender {
   private final byte[] fields = new byte[ENTRY];
 
   /** Returns false, and changes nothing, unless that is the case and its ballot is not too low. */
-  boolean tryAppend(Held held, Bytes entry, Ballot lowest) {
+  boolean tryAppend(CachedSlot held, Bytes entry, Ballot lowest) {
     if (entry.length() > next.length) {
       return false;
     }
@@ -59,7 +59,7 @@ final class Appender {
     return true;
   }
 
-  private boolean isOfSameHolder(Held held) {
+  private boolean isOfSameHolder(CachedSlot held) {
     byte[] own = held.bytes;
     int old = held.runBytes + ENTRY;
     return hasOnlyAChain(next, 0)
@@ -69,7 +69,7 @@ final class Appender {
         && get(own, old + EPOCH) == get(next, EPOCH);
   }
 
-  private boolean isNextBlock(Held held) {
+  private boolean isNextBlock(CachedSlot held) {
     byte[] own = held.bytes;
     int run = held.runBytes;
     int old = run + ENTRY;
@@ -84,7 +84,7 @@ final class Appender {
   }
 
   /** The old block goes to the end of the run, and the slot's fields move up behind it. */
-  private void append(Held held, int entryBytes) {
+  private void append(CachedSlot held, int entryBytes) {
     int from = held.runBytes;
     int old = from + ENTRY;
     int weight = weightOfBlock(held.bytes, old);

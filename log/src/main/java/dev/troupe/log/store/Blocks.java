@@ -2,11 +2,11 @@ package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
-import dev.troupe.log.wire.Entry;
 import dev.troupe.log.wire.Epoch;
+import dev.troupe.log.wire.LogQuestion.Fetch;
+import dev.troupe.log.wire.LogReply.Fetched;
 import dev.troupe.log.wire.Mark;
-import dev.troupe.log.wire.Question.Fetch;
-import dev.troupe.log.wire.Reply.Fetched;
+import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ public final class Blocks {
   }
 
   /** Gives a slot its next entry. */
-  void onChange(Slot slot, Entry next) {
+  void onChange(LogSlot slot, SeatEntry next) {
     Chain before = slot.entry.head().chain();
     Chain chain = next.head().chain();
     slot.entry = next;
@@ -69,14 +69,14 @@ public final class Blocks {
   }
 
   /** Returns whether it has changed a row. */
-  private boolean onReplaced(Slot slot, Block old, Chain chain) {
+  private boolean onReplaced(LogSlot slot, Block old, Chain chain) {
     Block newest = chain.newest();
     if (newest.start().vouchesFor(old)) {
       return old.last() > slot.top && file(slot, old);
     }
     if (old.hasRecords() && old.last() < newest.after()) {
-      byte[] row = Rows.written(Rows.put(ByteBuffer.allocate(old.weight()), old));
-      draft.put(Rows.strayKey(slot.shard, slot.name, old.end()), row);
+      byte[] row = LogLayout.written(LogLayout.put(ByteBuffer.allocate(old.weight()), old));
+      draft.put(LogLayout.strayKey(slot.shard, slot.name, old.end()), row);
       slot.onKept(old);
       slot.top = Math.max(slot.top, old.last());
       return true;
@@ -88,7 +88,7 @@ public final class Blocks {
   }
 
   /** Returns whether it has changed a row. */
-  private boolean file(Slot slot, Block block) {
+  private boolean file(LogSlot slot, Block block) {
     boolean endsRun =
         slot.run.position() > 0
             && (slot.runLast != block.after() || slot.run.position() >= RUN_BYTES);
@@ -107,7 +107,7 @@ public final class Blocks {
 
   /** Files what {@link #lackOf} has asked for, and gives up what is missing up to an offset. */
   public void onFetched(int shard, Fetch asked, List<Block> found, long goneThrough) {
-    Slot slot = entries.slot(shard, asked.name());
+    LogSlot slot = entries.slot(shard, asked.name());
     if (isOf(slot, asked.epoch())) {
       slot.writeRun(draft);
       slot.whole = Math.max(slot.whole, Math.min(goneThrough, asked.through()));
@@ -118,7 +118,7 @@ public final class Blocks {
 
   /** Up to this offset it needs none of the blocks that a seat with that chain has. */
   public long wholeThrough(int shard, Bytes name, Chain theirs) {
-    Slot slot = entries.slot(shard, name);
+    LogSlot slot = entries.slot(shard, name);
     if (!(slot.entry.head().chain() instanceof Chain chain)) {
       return 0;
     }
@@ -132,13 +132,13 @@ public final class Blocks {
 
   /** Whether {@link #lackOf} has anything to do. It reads no blocks. */
   public boolean mayLack(int shard, Bytes name) {
-    Slot slot = entries.slot(shard, name);
+    LogSlot slot = entries.slot(shard, name);
     return slot.entry.head().chain() instanceof Chain chain && !follows(slot, chain.newest());
   }
 
   /** Looks for the name's lowest gap. */
   public Lack lackOf(int shard, Bytes name) {
-    Slot slot = entries.slot(shard, name);
+    LogSlot slot = entries.slot(shard, name);
     long enough = draft.bytesTouched() + EFFORT_BYTES;
     while (slot.entry.head().chain() instanceof Chain chain && !follows(slot, chain.newest())) {
       if (draft.bytesTouched() >= enough) {
@@ -159,7 +159,7 @@ public final class Blocks {
   }
 
   public Fetched read(int shard, Fetch fetch, long nowMillis, boolean isOfRoster) {
-    Slot slot = entries.slot(shard, fetch.name());
+    LogSlot slot = entries.slot(shard, fetch.name());
     expire(slot, nowMillis);
     if (!(slot.entry.head().chain() instanceof Chain chain)) {
       return new Fetched(List.of(), 0, isOfRoster);
@@ -171,8 +171,8 @@ public final class Blocks {
     long gone = wholeThrough(slot, chain);
     Block unfiled = chain.newest();
     if (found.isEmpty()
-        && draft.get(Rows.strayKey(shard, slot.name, fetch.known())) instanceof byte[] stray) {
-      unfiled = Rows.block(ByteBuffer.wrap(stray));
+        && draft.get(LogLayout.strayKey(shard, slot.name, fetch.known())) instanceof byte[] stray) {
+      unfiled = LogLayout.block(ByteBuffer.wrap(stray));
     }
     if (unfiled.count() > 0 && fetch.known().vouchesFor(unfiled)) {
       boolean isNext =
@@ -195,13 +195,13 @@ public final class Blocks {
   public boolean expireSome(long nowMillis) {
     List<byte[]> due = new ArrayList<>();
     draft.scan(
-        Rows.expiryKey(0, 0, Bytes.EMPTY),
-        Rows.expiryKey(Math.max(0, nowMillis), 0, Bytes.EMPTY),
+        LogLayout.expiryKey(0, 0, Bytes.EMPTY),
+        LogLayout.expiryKey(Math.max(0, nowMillis), 0, Bytes.EMPTY),
         (key, _) -> due.add(key) && due.size() < EXPIRED_AT_ONCE);
     long enough = draft.bytesTouched() + EFFORT_BYTES;
     for (int i = 0; i < due.size() && draft.bytesTouched() < enough; i++) {
-      ByteBuffer key = ByteBuffer.wrap(due.get(i)).position(Rows.EXPIRY_PREFIX_BYTES);
-      Slot slot = entries.slot(key.getShort(), Rows.bytes(key));
+      ByteBuffer key = ByteBuffer.wrap(due.get(i)).position(LogLayout.EXPIRY_PREFIX_BYTES);
+      LogSlot slot = entries.slot(key.getShort(), LogLayout.bytes(key));
       expire(slot, nowMillis);
       entries.write(slot);
     }
@@ -212,8 +212,8 @@ public final class Blocks {
    * Deletes some blocks up to an offset, since other seats keep them. Returns whether that was all.
    */
   public boolean drop(int shard, Bytes name, long through) {
-    Slot slot = entries.slot(shard, name);
-    if (slot.oldestMillis == Slot.NEVER) {
+    LogSlot slot = entries.slot(shard, name);
+    if (slot.oldestMillis == LogSlot.NEVER) {
       return true;
     }
     long floor = slot.floor;
@@ -223,7 +223,7 @@ public final class Blocks {
     return isDone;
   }
 
-  private void expire(Slot slot, long nowMillis) {
+  private void expire(LogSlot slot, long nowMillis) {
     if (!(slot.entry.head().chain() instanceof Chain chain)) {
       return;
     }
@@ -233,7 +233,7 @@ public final class Blocks {
       entries.write(slot);
     }
     Block newest = chain.newest();
-    if (slot.oldestMillis == Slot.NEVER
+    if (slot.oldestMillis == LogSlot.NEVER
         && newest.hasRecords()
         && chain.hasExpired(newest, nowMillis)) {
       setNewest(slot, chain, newest.withRecords(Bytes.EMPTY));
@@ -245,18 +245,18 @@ public final class Blocks {
    * Raises the floor over the oldest blocks that are not wanted, and deletes such strays and the
    * runs below it. Returns whether it has got to the end of those.
    */
-  private boolean deleteWhile(Slot slot, Predicate<Block> isUnwanted) {
+  private boolean deleteWhile(LogSlot slot, Predicate<Block> isUnwanted) {
     slot.writeRun(draft);
-    slot.oldestMillis = slot.oldestBytes = Slot.NEVER;
+    slot.oldestMillis = slot.oldestBytes = LogSlot.NEVER;
     List<byte[]> keys = new ArrayList<>();
     long enough = draft.bytesTouched() + EFFORT_BYTES;
     draft.scan(
-        Rows.runKey(slot.shard, slot.name, slot.floor + 1),
-        Rows.runKey(slot.shard, slot.name, Long.MAX_VALUE),
+        LogLayout.runKey(slot.shard, slot.name, slot.floor + 1),
+        LogLayout.runKey(slot.shard, slot.name, Long.MAX_VALUE),
         (key, row) -> {
           boolean isTired = draft.bytesTouched() >= enough && !keys.isEmpty();
           for (var in = ByteBuffer.wrap(row); in.hasRemaining(); ) {
-            Block block = Rows.block(in);
+            Block block = LogLayout.block(in);
             if (block.last() > slot.floor && (isTired || !isUnwanted.test(block))) {
               slot.onKept(block);
               return false;
@@ -272,15 +272,15 @@ public final class Blocks {
     return isDone;
   }
 
-  private void deleteStrays(Slot slot, Predicate<Block> isUnwanted) {
+  private void deleteStrays(LogSlot slot, Predicate<Block> isUnwanted) {
     List<Block> strays = new ArrayList<>();
     draft.scan(
-        Rows.strayKey(slot.shard, slot.name, new Mark(0, 0)),
-        Rows.strayKey(slot.shard, slot.name, new Mark(Long.MAX_VALUE, 0)),
-        (_, row) -> strays.add(Rows.block(ByteBuffer.wrap(row))));
+        LogLayout.strayKey(slot.shard, slot.name, new Mark(0, 0)),
+        LogLayout.strayKey(slot.shard, slot.name, new Mark(Long.MAX_VALUE, 0)),
+        (_, row) -> strays.add(LogLayout.block(ByteBuffer.wrap(row))));
     for (Block stray : strays) {
       if (isUnwanted.test(stray)) {
-        draft.delete(Rows.strayKey(slot.shard, slot.name, stray.end()));
+        draft.delete(LogLayout.strayKey(slot.shard, slot.name, stray.end()));
       } else {
         slot.onKept(stray);
       }
@@ -288,15 +288,15 @@ public final class Blocks {
   }
 
   /** The log has gone back to this offset, so what is filed above it is of another history. */
-  private void forgetAbove(Slot slot, long offset) {
+  private void forgetAbove(LogSlot slot, long offset) {
     slot.writeRun(draft);
     List<byte[]> keys = new ArrayList<>();
     draft.scan(
-        Rows.runKey(slot.shard, slot.name, offset + 1),
-        Rows.runKey(slot.shard, slot.name, Long.MAX_VALUE),
+        LogLayout.runKey(slot.shard, slot.name, offset + 1),
+        LogLayout.runKey(slot.shard, slot.name, Long.MAX_VALUE),
         (key, row) -> {
           for (var in = ByteBuffer.wrap(row); in.hasRemaining(); ) {
-            Block block = Rows.block(in);
+            Block block = LogLayout.block(in);
             if (block.last() > slot.floor && block.last() <= offset) {
               slot.addToRun(block);
             }
@@ -312,7 +312,7 @@ public final class Blocks {
   }
 
   /** The first filed block with records in the range, and those that follow it without a gap. */
-  private List<Block> consecutive(Slot slot, long after, long through, int enoughBytes) {
+  private List<Block> consecutive(LogSlot slot, long after, long through, int enoughBytes) {
     List<Block> found = new ArrayList<>();
     if (after >= Math.min(through, slot.top)) {
       return found;
@@ -324,7 +324,7 @@ public final class Blocks {
 
           boolean take(ByteBuffer run) {
             while (goesOn && run.hasRemaining()) {
-              Block block = Rows.block(run);
+              Block block = LogLayout.block(run);
               goesOn =
                   block.after() < through
                       && (found.isEmpty() || found.getLast().last() == block.after());
@@ -338,30 +338,31 @@ public final class Blocks {
           }
         };
     draft.scan(
-        Rows.runKey(slot.shard, slot.name, after + 1),
-        Rows.runKey(slot.shard, slot.name, Long.MAX_VALUE),
+        LogLayout.runKey(slot.shard, slot.name, after + 1),
+        LogLayout.runKey(slot.shard, slot.name, Long.MAX_VALUE),
         (_, row) -> reader.take(ByteBuffer.wrap(row)));
     reader.take(slot.run.duplicate().flip());
     return found;
   }
 
-  private static long wholeThrough(Slot slot, Chain chain) {
+  private static long wholeThrough(LogSlot slot, Chain chain) {
     return follows(slot, chain.newest())
         ? Math.max(slot.whole, chain.newest().after())
         : slot.whole;
   }
 
   /** Whether nothing is missing below the block. */
-  private static boolean follows(Slot slot, Block block) {
+  private static boolean follows(LogSlot slot, Block block) {
     return block.after() <= slot.whole || block.previous() == Block.NOBODY;
   }
 
-  private static boolean isOf(Slot slot, Epoch epoch) {
+  private static boolean isOf(LogSlot slot, Epoch epoch) {
     return slot.entry.head().chain() instanceof Chain chain && chain.epoch().equals(epoch);
   }
 
-  private static void setNewest(Slot slot, Chain chain, Block newest) {
-    Entry entry = slot.entry;
-    slot.entry = new Entry(entry.name(), entry.promise(), entry.head().with(chain.with(newest)));
+  private static void setNewest(LogSlot slot, Chain chain, Block newest) {
+    SeatEntry entry = slot.entry;
+    slot.entry =
+        new SeatEntry(entry.name(), entry.promise(), entry.head().with(chain.with(newest)));
   }
 }

@@ -21,7 +21,7 @@ final class Draft {
   Draft(Table table) {
     this.table = table;
     runBytes =
-        table.get(Rows.usageKey()) instanceof byte[] row ? ByteBuffer.wrap(row).getLong() : 0;
+        table.get(LogLayout.usageKey()) instanceof byte[] row ? ByteBuffer.wrap(row).getLong() : 0;
   }
 
   /** What all runs take. */
@@ -31,7 +31,7 @@ final class Draft {
 
   void countRun(long bytes) {
     runBytes += bytes;
-    changes.put(Rows.usageKey(), ByteBuffer.allocate(Long.BYTES).putLong(runBytes).array());
+    changes.put(LogLayout.usageKey(), ByteBuffer.allocate(Long.BYTES).putLong(runBytes).array());
   }
 
   byte @Nullable [] get(byte[] key) {

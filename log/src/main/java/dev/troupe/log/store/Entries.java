@@ -1,11 +1,11 @@
 package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Ballot;
-import dev.troupe.log.wire.Entry;
 import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogMessage.Request;
-import dev.troupe.log.wire.Operation;
+import dev.troupe.log.wire.LogOperation;
+import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
@@ -23,15 +23,15 @@ import org.jspecify.annotations.Nullable;
  * The entries on one disk. Reads see what is not yet synced. The methods block, and throw {@link
  * StorageException}, after which this must be made anew.
  *
- * <p>A change goes to the {@link Journal} and to the name's {@link Slot} in memory. The name's own
- * rows are written only once for each length of the journal, so they take many commits at once.
+ * <p>A change goes to the {@link Journal} and to the name's {@link LogSlot} in memory. The name's
+ * own rows are written only once for each length of the journal, so they take many commits at once.
  *
  * <p>Invariant: a page of the journal is deleted only together with, or after, the writing of every
  * slot that it has changed.
  */
 public final class Entries {
   /** The first byte of the keys of the journal. */
-  public static final byte SHORT_LIVED = Rows.PAGES;
+  public static final byte SHORT_LIVED = LogLayout.PAGES;
 
   /** This bounds the replay at a start to a few seconds. */
   private static final long MOST_MEMORY_BYTES = 256 << 20;
@@ -42,13 +42,13 @@ public final class Entries {
   private final Draft draft;
   private final Journal journal;
   private final Blocks blocks;
-  private final Calendar calendar;
+  private final ReminderIndex reminderIndex;
   private final long memoryBytes;
 
-  /** The slots that were changed of late, by shard and by {@link Held#since}. */
-  private final List<Map<Bytes, Held>> byShard = new ArrayList<>();
+  /** The slots that were changed of late, by shard and by {@link CachedSlot#since}. */
+  private final List<Map<Bytes, CachedSlot>> byShard = new ArrayList<>();
 
-  private final Deque<Held> oldestFirst = new ArrayDeque<>();
+  private final Deque<CachedSlot> oldestFirst = new ArrayDeque<>();
   private final Appender appender = new Appender();
   private final List<Floor> floors = new ArrayList<>();
   private long heldBytes;
@@ -56,7 +56,7 @@ public final class Entries {
   private int touched;
 
   /** So that a put after a get does not read the row again. */
-  private @Nullable Slot lastUsed;
+  private @Nullable LogSlot lastUsed;
 
   /** Reads the journal, and writes nothing. */
   public Entries(Table table, long memoryBytes) {
@@ -65,10 +65,10 @@ public final class Entries {
     draft = new Draft(table);
     journal = new Journal(draft);
     blocks = new Blocks(this, draft);
-    calendar = new Calendar(draft);
+    reminderIndex = new ReminderIndex(draft);
     journal.replay(
         (number, shard, entry) -> {
-          Slot slot = slot(shard, entry.name());
+          LogSlot slot = slot(shard, entry.name());
           if (number >= slot.writtenBelow) {
             change(slot, entry, number);
           }
@@ -79,26 +79,26 @@ public final class Entries {
     return blocks;
   }
 
-  public Calendar calendar() {
-    return calendar;
+  public ReminderIndex reminderIndex() {
+    return reminderIndex;
   }
 
   /** A name that is unknown here has no promise and no head. */
-  public Entry get(int shard, Bytes name) {
+  public SeatEntry get(int shard, Bytes name) {
     return slot(shard, name).entry;
   }
 
-  public void put(int shard, Entry entry) {
-    Slot slot = slot(shard, entry.name());
-    calendar.onChange(shard, entry.name(), slot.entry.head(), entry.head());
+  public void put(int shard, SeatEntry entry) {
+    LogSlot slot = slot(shard, entry.name());
+    reminderIndex.onChange(shard, entry.name(), slot.entry.head(), entry.head());
     change(slot, entry, journal.add(shard, entry));
   }
 
   /**
    * Takes a commit by {@link Appender the fast path}, or returns false. No block is then lacking.
    */
-  public boolean tryAppend(int shard, Operation.Commit commit) {
-    if (heldIn(shard).get(commit.name()) instanceof Held held
+  public boolean tryAppend(int shard, LogOperation.Commit commit) {
+    if (heldIn(shard).get(commit.name()) instanceof CachedSlot held
         && appender.tryAppend(held, commit.entry(), floor(shard).promise())) {
       journal.add(shard, commit.name(), commit.entry());
       held.isAhead = true;
@@ -115,32 +115,32 @@ public final class Entries {
    * @return a number without meaning, so that the loads are not optimized away
    */
   public int prefetch(List<Request> requests) {
-    List<Held> found = new ArrayList<>(requests.size());
+    List<CachedSlot> found = new ArrayList<>(requests.size());
     for (Request request : requests) {
-      if (heldIn(request.shard()).get(request.operation().name()) instanceof Held held) {
+      if (heldIn(request.shard()).get(request.operation().name()) instanceof CachedSlot held) {
         found.add(held);
       }
     }
-    for (Held held : found) {
+    for (CachedSlot held : found) {
       touched += held.touch();
     }
     return touched;
   }
 
   /** Takes what is higher in another seat's entry. */
-  public void merge(int shard, Entry other) {
-    Entry own = get(shard, other.name());
+  public void merge(int shard, SeatEntry other) {
+    SeatEntry own = get(shard, other.name());
     Floor floor = floor(shard);
     if (other.head().version().isAbove(floor.complete(own.head()).version())) {
       put(shard, own.merge(other));
     } else if (other.promise().isAbove(own.promise().max(floor.swept()))) {
-      put(shard, new Entry(own.name(), other.promise(), own.head()));
+      put(shard, new SeatEntry(own.name(), other.promise(), own.head()));
     }
   }
 
   public Floor floor(int shard) {
     while (floors.size() <= shard) {
-      floors.add(Rows.floor(draft.get(Rows.floorKey(floors.size()))));
+      floors.add(LogLayout.floor(draft.get(LogLayout.floorKey(floors.size()))));
     }
     return floors.get(shard);
   }
@@ -148,26 +148,26 @@ public final class Entries {
   public void setFloor(int shard, Floor next) {
     if (!next.equals(floor(shard))) {
       floors.set(shard, next);
-      draft.put(Rows.floorKey(shard), Rows.rowOf(next));
+      draft.put(LogLayout.floorKey(shard), LogLayout.rowOf(next));
     }
   }
 
   /** Its blocks go too. If they may be many, {@linkplain Blocks#drop drop} them first. */
   public void delete(int shard, Bytes name) {
-    put(shard, new Entry(name, Ballot.NONE, Head.NONE));
+    put(shard, new SeatEntry(name, Ballot.NONE, Head.NONE));
     write(slot(shard, name));
   }
 
   /** Visits a shard's entries above a name, in order, until told "false". It may only read. */
-  public void scan(int shard, Bytes after, Predicate<Entry> visitor) {
+  public void scan(int shard, Bytes after, Predicate<SeatEntry> visitor) {
     heldIn(shard).values().forEach(this::writeIfAhead);
-    byte[] last = Rows.headKey(shard, after);
+    byte[] last = LogLayout.headKey(shard, after);
     draft.scan(
         Arrays.copyOf(last, last.length + 1),
-        Rows.headKey(shard + 1, Bytes.EMPTY),
+        LogLayout.headKey(shard + 1, Bytes.EMPTY),
         (key, row) -> {
-          int from = Rows.HEAD_PREFIX_BYTES;
-          return visitor.test(Slot.entryIn(Bytes.copyOf(key, from, key.length - from), row));
+          int from = LogLayout.HEAD_PREFIX_BYTES;
+          return visitor.test(LogSlot.entryIn(Bytes.copyOf(key, from, key.length - from), row));
         });
   }
 
@@ -217,26 +217,26 @@ public final class Entries {
   }
 
   /** Whoever changes it, other than through the journal, must {@link #write} it at once. */
-  Slot slot(int shard, Bytes name) {
+  LogSlot slot(int shard, Bytes name) {
     if (lastUsed == null || lastUsed.shard != shard || !lastUsed.name.equals(name)) {
-      Held held = heldIn(shard).get(name);
-      lastUsed = held == null ? new Slot(draft, shard, name) : new Slot(held);
+      CachedSlot held = heldIn(shard).get(name);
+      lastUsed = held == null ? new LogSlot(draft, shard, name) : new LogSlot(held);
     }
     return lastUsed;
   }
 
-  void write(Slot slot) {
+  void write(LogSlot slot) {
     slot.write(draft, journal.next());
-    if (slot.held instanceof Held held) {
+    if (slot.held instanceof CachedSlot held) {
       held.isAhead = false;
       update(held, slot);
     }
   }
 
-  private void change(Slot slot, Entry entry, long number) {
-    Held held = slot.held;
+  private void change(LogSlot slot, SeatEntry entry, long number) {
+    CachedSlot held = slot.held;
     if (held == null) {
-      held = slot.held = new Held(slot.shard, slot.name);
+      held = slot.held = new CachedSlot(slot.shard, slot.name);
       held.since = number;
       heldIn(slot.shard).put(slot.name, held);
       oldestFirst.add(held);
@@ -246,19 +246,19 @@ public final class Entries {
     update(held, slot);
   }
 
-  private void update(Held held, Slot slot) {
+  private void update(CachedSlot held, LogSlot slot) {
     slot.copyTo(held);
     reweigh(held);
   }
 
-  private void reweigh(Held held) {
+  private void reweigh(CachedSlot held) {
     heldBytes += held.weight() - held.weighed;
     held.weighed = held.weight();
   }
 
   /** One that is in use stays for another round, if there is room. */
   private void passOldest() {
-    Held held = oldestFirst.remove();
+    CachedSlot held = oldestFirst.remove();
     boolean stays = held.isAhead && heldBytes <= memoryBytes;
     writeIfAhead(held);
     if (stays) {
@@ -271,7 +271,7 @@ public final class Entries {
     }
   }
 
-  private void writeIfAhead(Held held) {
+  private void writeIfAhead(CachedSlot held) {
     if (held.isAhead) {
       write(slot(held.shard, held.name));
     }
@@ -281,7 +281,7 @@ public final class Entries {
     return oldestFirst.isEmpty() ? journal.next() : oldestFirst.element().since;
   }
 
-  private Map<Bytes, Held> heldIn(int shard) {
+  private Map<Bytes, CachedSlot> heldIn(int shard) {
     while (byShard.size() <= shard) {
       byShard.add(new LinkedHashMap<>());
     }

@@ -1,7 +1,7 @@
 package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Buffers;
-import dev.troupe.log.wire.Entry;
+import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Journal {
   /** Takes the changes that were found on the disk. */
   interface Replay {
-    void onChange(long number, int shard, Entry entry);
+    void onChange(long number, int shard, SeatEntry entry);
   }
 
   private record Page(long first, long end, int bytes) {}
@@ -35,16 +35,16 @@ final class Journal {
 
   void replay(Replay replay) {
     draft.scan(
-        Rows.pageKey(0),
-        Rows.pageKey(Long.MAX_VALUE),
+        LogLayout.pageKey(0),
+        LogLayout.pageKey(Long.MAX_VALUE),
         (key, _) -> {
           next = ByteBuffer.wrap(key).getLong(1);
           return false;
         });
     firstOfOpen = next;
-    while (draft.get(Rows.pageKey(next)) instanceof byte[] page && page.length > 1) {
-      for (ByteBuffer in = Rows.open(page); in.hasRemaining(); ) {
-        replay.onChange(next++, in.getShort(), Rows.entry(Rows.bytes(in), in));
+    while (draft.get(LogLayout.pageKey(next)) instanceof byte[] page && page.length > 1) {
+      for (ByteBuffer in = LogLayout.open(page); in.hasRemaining(); ) {
+        replay.onChange(next++, in.getShort(), LogLayout.entry(LogLayout.bytes(in), in));
       }
       onClosed(page.length);
     }
@@ -66,31 +66,31 @@ final class Journal {
   }
 
   /** Returns the change's number. */
-  long add(int shard, Entry entry) {
-    Rows.put(begin(shard, entry.name(), Rows.sizeOf(entry)), entry);
+  long add(int shard, SeatEntry entry) {
+    LogLayout.put(begin(shard, entry.name(), LogLayout.sizeOf(entry)), entry);
     return next++;
   }
 
   /** The same for an entry that is encoded. */
   void add(int shard, Bytes name, Bytes entry) {
-    Rows.putBare(begin(shard, name, entry.length()), entry);
+    LogLayout.putBare(begin(shard, name, entry.length()), entry);
     next++;
   }
 
   private ByteBuffer begin(int shard, Bytes name, int entryBytes) {
     ByteBuffer page =
-        open = Buffers.withRoom(open, 1 + Short.BYTES + Rows.sizeOf(name) + entryBytes);
+        open = Buffers.withRoom(open, 1 + Short.BYTES + LogLayout.sizeOf(name) + entryBytes);
     if (page.position() == 0) {
-      page.put(Rows.FORMAT);
+      page.put(LogLayout.FORMAT);
     }
-    return Rows.put(page.putShort((short) shard), name);
+    return LogLayout.put(page.putShort((short) shard), name);
   }
 
   void closePage() {
     if (open != null && open.position() > 0) {
-      byte[] page = Rows.written(open);
+      byte[] page = LogLayout.written(open);
       open.clear();
-      draft.put(Rows.pageKey(firstOfOpen), page);
+      draft.put(LogLayout.pageKey(firstOfOpen), page);
       onClosed(page.length);
     }
   }
@@ -100,9 +100,9 @@ final class Journal {
     while (!pages.isEmpty() && pages.element().end() <= number) {
       Page oldest = pages.remove();
       bytes -= oldest.bytes();
-      draft.delete(Rows.pageKey(oldest.first()));
+      draft.delete(LogLayout.pageKey(oldest.first()));
       if (pages.isEmpty()) {
-        draft.put(Rows.pageKey(oldest.end()), new byte[] {Rows.FORMAT});
+        draft.put(LogLayout.pageKey(oldest.end()), new byte[] {LogLayout.FORMAT});
       }
     }
   }

@@ -7,7 +7,7 @@ import java.util.Optional;
 /** All that the log's protocol sends. Every request is answered, unless its stream ends. */
 public sealed interface LogMessage {
   /** {@code roster} is the number of the roster under which the answer will be counted. */
-  record Request(int shard, long roster, Operation operation) {}
+  record Request(int shard, long roster, LogOperation operation) {}
 
   /**
    * What has gathered for one seat, of any names and shards. They are numbered from {@code first}.
@@ -31,7 +31,7 @@ public sealed interface LogMessage {
       long roster,
       Bytes after,
       Optional<Bytes> through,
-      List<Digest> known,
+      List<EntryDigest> known,
       Ballot sweep)
       implements LogMessage {}
 
@@ -43,7 +43,7 @@ public sealed interface LogMessage {
    */
   record Compared(
       long id,
-      List<Entry> newer,
+      List<SeatEntry> newer,
       Optional<Bytes> through,
       Standing standing,
       Floor floor,
@@ -62,9 +62,9 @@ public sealed interface LogMessage {
   /** A {@link Compare} is refused, for now. */
   record Declined(long id) implements LogMessage {}
 
-  record Asked(long id, int shard, long roster, Question question) implements LogMessage {}
+  record Asked(long id, int shard, long roster, LogQuestion question) implements LogMessage {}
 
-  record Replied(long id, Reply reply) implements LogMessage {}
+  record Replied(long id, LogReply reply) implements LogMessage {}
 
   /** Whether the sender wants no more records. It holds until the next, or the stream's end. */
   record Space(boolean isFull) implements LogMessage {}

@@ -1,16 +1,16 @@
 package dev.troupe.log.wire;
 
-/** A seat's answer to an {@link Operation}. What it agrees to is synced by then. */
+/** A seat's answer to a {@link LogOperation}. What it agrees to is synced by then. */
 public sealed interface Verdict {
   /** About how many bytes it takes on the wire. */
   default int weight() {
-    return Entry.OVERHEAD_BYTES;
+    return SeatEntry.OVERHEAD_BYTES;
   }
 
   record Promised(Head head) implements Verdict {
     @Override
     public int weight() {
-      return Entry.OVERHEAD_BYTES + head.weight();
+      return SeatEntry.OVERHEAD_BYTES + head.weight();
     }
   }
 

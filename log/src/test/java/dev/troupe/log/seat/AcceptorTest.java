@@ -2,12 +2,12 @@ package dev.troupe.log.seat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.log.store.CommitEncoder;
 import dev.troupe.log.store.Entries;
-import dev.troupe.log.store.Packer;
 import dev.troupe.log.wire.Ballot;
-import dev.troupe.log.wire.Entry;
 import dev.troupe.log.wire.Head;
-import dev.troupe.log.wire.Operation;
+import dev.troupe.log.wire.LogOperation;
+import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.log.wire.Verdict;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
@@ -42,7 +42,7 @@ class AcceptorTest {
   @Test
   void aPromiseWithoutAHeadIsMergedToo() {
     commit(LOW, 1);
-    var promised = new Entry(NAME, HIGH, head(LOW, 1));
+    var promised = new SeatEntry(NAME, HIGH, head(LOW, 1));
     assertThat(promised.digest().addsTo(entries.get(0, NAME).digest())).isTrue();
 
     entries.put(0, entries.get(0, NAME).merge(promised));
@@ -51,11 +51,11 @@ class AcceptorTest {
   }
 
   private Verdict promise(Ballot ballot) {
-    return Acceptor.apply(entries, 0, new Operation.Promise(NAME, ballot));
+    return Acceptor.apply(entries, 0, new LogOperation.Promise(NAME, ballot));
   }
 
   private Verdict commit(Ballot ballot, long number) {
-    return Acceptor.apply(entries, 0, new Packer().pack(NAME, head(ballot, number)));
+    return Acceptor.apply(entries, 0, new CommitEncoder().pack(NAME, head(ballot, number)));
   }
 
   private static Head head(Ballot ballot, long number) {

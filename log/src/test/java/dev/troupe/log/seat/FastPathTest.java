@@ -3,15 +3,15 @@ package dev.troupe.log.seat;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.log.store.CommitEncoder;
 import dev.troupe.log.store.Entries;
-import dev.troupe.log.store.Packer;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.Head;
-import dev.troupe.log.wire.Operation;
+import dev.troupe.log.wire.LogOperation;
 import dev.troupe.log.wire.Reminder;
 import dev.troupe.log.wire.Verdict;
 import dev.troupe.log.wire.Version;
@@ -53,11 +53,12 @@ class FastPathTest {
         List.of(fast, slow).forEach(it -> it.setFloor(0, new Floor(rival, Ballot.NONE)));
       } else if (happens(4 * rarity)) {
         List.of(fast, slow)
-            .forEach(it -> Acceptor.apply(it, 0, new Operation.Promise(NAME, rival)));
+            .forEach(it -> Acceptor.apply(it, 0, new LogOperation.Promise(NAME, rival)));
       }
       if (!happens(rarity)) {
         Version late = new Version(head.version().ballot(), 0);
-        commit(fast, slow, new Packer().pack(NAME, happens(rarity) ? head.with(late) : head));
+        commit(
+            fast, slow, new CommitEncoder().pack(NAME, happens(rarity) ? head.with(late) : head));
       }
       if (happens(8)) {
         List.of(fast, slow).forEach(it -> it.writeSomeBelow(Long.MAX_VALUE));
@@ -66,7 +67,7 @@ class FastPathTest {
     assertThat(rowsOf(fast, fastDisk)).isEqualTo(rowsOf(slow, slowDisk));
   }
 
-  private void commit(Entries fast, Entries slow, Operation.Commit commit) {
+  private void commit(Entries fast, Entries slow, LogOperation.Commit commit) {
     Verdict expected = Acceptor.apply(slow, 0, commit);
     if (fast.tryAppend(0, commit)) {
       taken++;

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedStore;
 import dev.troupe.cluster.view.Shards;
-import dev.troupe.log.store.Calendar;
 import dev.troupe.log.store.Entries;
-import dev.troupe.log.wire.Entry;
+import dev.troupe.log.store.ReminderIndex;
+import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.disk.StorageException;
@@ -119,22 +119,22 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   }
 
   /** The entries that a start would find in what is synced. */
-  public List<Entry> entries() {
-    List<Entry> all = new ArrayList<>();
+  public List<SeatEntry> entries() {
+    List<SeatEntry> all = new ArrayList<>();
     for (int shard = 0; shard < MOST_SHARDS; shard++) {
       recovered().scan(shard, Bytes.EMPTY, all::add);
     }
     return all;
   }
 
-  List<Calendar.Due> reminders() {
+  List<ReminderIndex.Due> reminders() {
     return recovered()
-        .calendar()
-        .between(Calendar.Due.before(0), Long.MAX_VALUE, Integer.MAX_VALUE);
+        .reminderIndex()
+        .between(ReminderIndex.Due.before(0), Long.MAX_VALUE, Integer.MAX_VALUE);
   }
 
   /** The entry of one name that a start would find. */
-  Entry entry(String name, int shards) {
+  SeatEntry entry(String name, int shards) {
     return recovered().get(Shards.of(name, shards), Bytes.copyOf(name.getBytes(UTF_8)));
   }
 

@@ -24,7 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The heir of an entity with saved state claims its name, and opens its log while mail waits. */
+/**
+ * The next owner of an entity with saved state claims its name, and opens its log while mail waits.
+ */
 class MovingOnSlowDisksTest {
   /** For each message, the number that had been saved before it, and then its own. */
   private final List<List<Integer>> handled = new ArrayList<>();

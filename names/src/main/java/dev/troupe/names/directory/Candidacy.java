@@ -1,7 +1,7 @@
 package dev.troupe.names.directory;
 
-import dev.troupe.names.site.Backlog;
-import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.rpc.JobBacklog;
+import dev.troupe.names.wire.NamesQuestion.Parting;
 import dev.troupe.process.WorkClass;
 import org.jspecify.annotations.Nullable;
 
@@ -9,22 +9,22 @@ import org.jspecify.annotations.Nullable;
  * The tries of one resident to win its name. Rivals often split a group between them, so a loser
  * gives back what it got, looks for a winner, and tries again after a random pause.
  *
- * <p>Each try waits for its turn in a {@link Backlog}. The claim of a kept process never times out
- * there, nor while replicas are working on it: it is given up only when a try has failed, and the
- * first was {@link Directory#PATIENCE} ago.
+ * <p>Each try waits for its turn in a {@link JobBacklog}. The claim of a kept process never times
+ * out there, nor while replicas are working on it: it is given up only when a try has failed, and
+ * the first was {@link Directory#PATIENCE} ago.
  */
-final class Candidacy implements Backlog.Job {
+final class Candidacy implements JobBacklog.Job {
   private static final long NOT_BEGUN = Long.MAX_VALUE;
 
   private final Directory directory;
   private final Resident resident;
-  private Backlog backlog;
-  private Backlog.@Nullable Slot slot;
+  private JobBacklog backlog;
+  private JobBacklog.@Nullable Slot slot;
   private long deadline = NOT_BEGUN;
   private int failures;
   private boolean queued;
 
-  Candidacy(Directory directory, Resident resident, Backlog backlog) {
+  Candidacy(Directory directory, Resident resident, JobBacklog backlog) {
     this.directory = directory;
     this.resident = resident;
     this.backlog = backlog;
@@ -36,7 +36,7 @@ final class Candidacy implements Backlog.Job {
   }
 
   /** From now on it stands in that line. Its place in the other is skipped. */
-  void moveTo(Backlog faster) {
+  void moveTo(JobBacklog faster) {
     if (backlog != faster) {
       backlog = faster;
       if (queued) {
@@ -46,7 +46,7 @@ final class Candidacy implements Backlog.Job {
   }
 
   @Override
-  public void begin(Backlog.Slot slot) {
+  public void begin(JobBacklog.Slot slot) {
     if (!queued || isOver()) {
       slot.free();
       return;
@@ -54,7 +54,7 @@ final class Candidacy implements Backlog.Job {
     queued = false;
     this.slot = slot;
     if (deadline == NOT_BEGUN) {
-      deadline = directory.site.now() + Directory.PATIENCE.toNanos();
+      deadline = directory.rpc.now() + Directory.PATIENCE.toNanos();
     }
     resident.hold = directory.holder.claim(resident);
     if (resident.hold == null) {
@@ -97,25 +97,25 @@ final class Candidacy implements Backlog.Job {
   private void lookForWinner() {
     directory.askReplicas(
         resident.name(),
-        Lookup.Proof.CONFIRMED,
+        HolderLookup.Proof.CONFIRMED,
         backlog.workClass() == WorkClass.LIVE,
-        this::onSighting);
+        this::onLookupResult);
   }
 
-  private void onSighting(Sighting sighting) {
+  private void onLookupResult(LookupResult lookupResult) {
     if (isOver()) {
       return;
     }
-    resident.onRival(sighting);
+    resident.onRival(lookupResult);
     // To claim again would only take seats that a busy winner is waiting for.
-    retry(sighting instanceof Sighting.Busy ? this::lookForWinner : this::enqueue);
+    retry(lookupResult instanceof LookupResult.Busy ? this::lookForWinner : this::enqueue);
   }
 
   private void retry(Runnable next) {
-    if (directory.site.now() >= deadline) {
+    if (directory.rpc.now() >= deadline) {
       giveUp();
     } else if (!isOver()) {
-      directory.site.retry(failures++, next);
+      directory.rpc.retry(failures++, next);
     }
   }
 }

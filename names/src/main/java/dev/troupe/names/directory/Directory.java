@@ -1,16 +1,16 @@
 package dev.troupe.names.directory;
 
-import dev.troupe.names.directory.Lookup.Proof;
+import dev.troupe.names.directory.HolderLookup.Proof;
 import dev.troupe.names.lock.Fencing;
 import dev.troupe.names.lock.Hold;
-import dev.troupe.names.lock.Holder;
-import dev.troupe.names.site.Backlog;
-import dev.troupe.names.site.Site;
-import dev.troupe.names.wire.Answer;
-import dev.troupe.names.wire.Answer.Plain;
+import dev.troupe.names.lock.LockHolder;
+import dev.troupe.names.rpc.JobBacklog;
+import dev.troupe.names.rpc.NamesRpc;
 import dev.troupe.names.wire.Keys;
-import dev.troupe.names.wire.Question;
-import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.wire.NamesAnswer;
+import dev.troupe.names.wire.NamesAnswer.Plain;
+import dev.troupe.names.wire.NamesQuestion;
+import dev.troupe.names.wire.NamesQuestion.Parting;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -43,24 +43,24 @@ public final class Directory {
   /** In a recovery answers are slow anyway, and more questions would make them slower. */
   private static final long BEFORE_WIDENING_IN_RECOVERY = Duration.ofSeconds(1).toNanos();
 
-  final Site site;
-  final Holder holder;
-  private final Backlog awaitedClaims;
-  private final Backlog otherClaims;
+  final NamesRpc rpc;
+  final LockHolder holder;
+  private final JobBacklog awaitedClaims;
+  private final JobBacklog otherClaims;
   private final Map<String, Resident> residents = new HashMap<>();
 
   /** Look-ups that may so far have asked only some replicas, oldest first. */
-  private final ArrayDeque<Lookup> narrowLive = new ArrayDeque<>();
+  private final ArrayDeque<HolderLookup> narrowLive = new ArrayDeque<>();
 
-  private final ArrayDeque<Lookup> unhedged = new ArrayDeque<>();
-  private final ArrayDeque<Lookup> narrowInRecovery = new ArrayDeque<>();
+  private final ArrayDeque<HolderLookup> unhedged = new ArrayDeque<>();
+  private final ArrayDeque<HolderLookup> narrowInRecovery = new ArrayDeque<>();
 
-  public Directory(Site site, Holder holder) {
-    this.site = site;
+  public Directory(NamesRpc rpc, LockHolder holder) {
+    this.rpc = rpc;
     this.holder = holder;
-    awaitedClaims = Backlog.live(site, CLAIMS_AT_ONCE);
+    awaitedClaims = JobBacklog.live(rpc, CLAIMS_AT_ONCE);
     // Other nodes wait for these names, so the line does not wait for this node's workers.
-    otherClaims = Backlog.recovery(site, CLAIMS_OF_A_RECOVERY, Runnable::run);
+    otherClaims = JobBacklog.recovery(rpc, CLAIMS_OF_A_RECOVERY, Runnable::run);
   }
 
   public @Nullable Resident get(String name) {
@@ -78,11 +78,11 @@ public final class Directory {
     resident.candidacy = candidacy;
     candidacy.enqueue();
     if (!Keys.isKept(resident.name())) {
-      site.afterAbout(PATIENCE.toNanos(), candidacy::giveUp);
+      rpc.afterAbout(PATIENCE.toNanos(), candidacy::giveUp);
     }
   }
 
-  /** Admits the heir of a name. Its claim begins when the task that this returns is run. */
+  /** Admits the next owner of a name. Its claim begins when the task that this returns is run. */
   public Runnable admitLater(Resident resident) {
     residents.put(resident.name(), resident);
     var candidacy = new Candidacy(this, resident, awaitedClaims);
@@ -122,12 +122,12 @@ public final class Directory {
     }
   }
 
-  /** Removes a resident that holds its name. See {@link Holder#handOver}. */
-  public void handOver(Resident resident, NodeId heir, Consumer<Boolean> then) {
+  /** Removes a resident that holds its name. See {@link LockHolder#handOver}. */
+  public void handOver(Resident resident, NodeId nextOwner, Consumer<Boolean> then) {
     Hold hold = resident.hold();
     resident.hold = null;
     remove(resident, Parting.ABANDON);
-    holder.handOver(hold, heir, then);
+    holder.handOver(hold, nextOwner, then);
   }
 
   /**
@@ -167,41 +167,42 @@ public final class Directory {
           }
         };
     for (NodeId cacher : cachers) {
-      site.ask(cacher, new Question.Recall(resident.name()), _ -> onAnswer.run());
+      rpc.ask(cacher, new NamesQuestion.Recall(resident.name()), _ -> onAnswer.run());
     }
     aliases.forEach(alias -> recall(alias, onAnswer));
   }
 
   /** Looks for the holder once. If {@code caching}, its node will recall it before it lets go. */
-  public void lookUp(String name, boolean caching, Consumer<Sighting> then) {
+  public void lookUp(String name, boolean caching, Consumer<LookupResult> then) {
     lookUp(name, caching, true, then);
   }
 
   /** The same, for {@code live} work or for that of a recovery. */
-  public void lookUp(String name, boolean caching, boolean live, Consumer<Sighting> then) {
-    if (!site.hasView()) {
-      then.accept(new Sighting.Unsure());
-    } else if (confirm(site.self(), name, caching) instanceof Answer.Here(long process)) {
-      then.accept(new Sighting.Found(site.self(), process));
+  public void lookUp(String name, boolean caching, boolean live, Consumer<LookupResult> then) {
+    if (!rpc.hasView()) {
+      then.accept(new LookupResult.Unsure());
+    } else if (confirm(rpc.self(), name, caching) instanceof NamesAnswer.Here(long process)) {
+      then.accept(new LookupResult.Found(rpc.self(), process));
     } else {
       askReplicas(name, caching ? Proof.CACHED : Proof.CONFIRMED, live, then);
     }
   }
 
   /**
-   * The same for a caller that will ask the holder itself, so {@link Sighting.Reported} will do.
+   * The same for a caller that will ask the holder itself, so {@link LookupResult.Reported} will
+   * do.
    */
-  public void guess(String name, boolean live, Consumer<Sighting> then) {
-    if (site.hasView()) {
+  public void guess(String name, boolean live, Consumer<LookupResult> then) {
+    if (rpc.hasView()) {
       askReplicas(name, Proof.NONE, live, then);
     } else {
-      then.accept(new Sighting.Unsure());
+      then.accept(new LookupResult.Unsure());
     }
   }
 
-  void askReplicas(String name, Proof proof, boolean live, Consumer<Sighting> then) {
-    var lookup = new Lookup(site, holder, name, proof, live, then);
-    ArrayDeque<Lookup> narrow = live ? narrowLive : narrowInRecovery;
+  void askReplicas(String name, Proof proof, boolean live, Consumer<LookupResult> then) {
+    var lookup = new HolderLookup(rpc, holder, name, proof, live, then);
+    ArrayDeque<HolderLookup> narrow = live ? narrowLive : narrowInRecovery;
     while (!narrow.isEmpty() && narrow.getFirst().isDone()) {
       narrow.remove();
     }
@@ -210,24 +211,24 @@ public final class Directory {
     if (live) {
       unhedged.add(lookup);
       if (unhedged.size() == 1) {
-        site.after(BEFORE_HEDGING, this::hedge);
+        rpc.after(BEFORE_HEDGING, this::hedge);
       }
     }
   }
 
   /** One timer serves all look-ups, so each waits for one or two of its periods. */
   private void hedge() {
-    long begunBy = site.now() - BEFORE_HEDGING.toNanos();
+    long begunBy = rpc.now() - BEFORE_HEDGING.toNanos();
     while (!unhedged.isEmpty() && unhedged.getFirst().startedAt <= begunBy) {
       unhedged.remove().hedge();
     }
     if (!unhedged.isEmpty()) {
-      site.after(BEFORE_HEDGING, this::hedge);
+      rpc.after(BEFORE_HEDGING, this::hedge);
     }
   }
 
-  /** Answers a {@link Question.Confirm}. */
-  public Answer confirm(NodeId asker, String name, boolean caching) {
+  /** Answers a {@link NamesQuestion.Confirm}. */
+  public NamesAnswer confirm(NodeId asker, String name, boolean caching) {
     Resident resident = residents.get(name);
     if (resident == null) {
       return Plain.NO;
@@ -235,12 +236,12 @@ public final class Directory {
     if (resident.candidacy != null) {
       // A sender may as well wait for a kept process here. A rival must not, unless this claim has
       // its majority, or both would give way.
-      boolean winning = resident.hold != null && resident.hold.isValid(site.now());
+      boolean winning = resident.hold != null && resident.hold.isValid(rpc.now());
       return winning || (caching && Keys.isKept(name)) ? Plain.BUSY : Plain.NO;
     }
     // A late renewal may still save a hold that is invalid at this instant.
-    Answer answer = holder.isValid(resident.hold()) ? resident.whereabouts() : Plain.UNSURE;
-    if (caching && answer instanceof Answer.Here) {
+    NamesAnswer answer = holder.isValid(resident.hold()) ? resident.whereabouts() : Plain.UNSURE;
+    if (caching && answer instanceof NamesAnswer.Here) {
       if (!resident.takesMessages()) {
         return Plain.BUSY;
       }
@@ -250,9 +251,9 @@ public final class Directory {
   }
 
   /** Lets a node cache a holder that takes no messages just now. A recall must follow. */
-  public Answer offerWhileLeaving(NodeId asker, String name) {
-    Answer answer = confirm(asker, name, false);
-    if (answer instanceof Answer.Here && residents.get(name) instanceof Resident resident) {
+  public NamesAnswer offerWhileLeaving(NodeId asker, String name) {
+    NamesAnswer answer = confirm(asker, name, false);
+    if (answer instanceof NamesAnswer.Here && residents.get(name) instanceof Resident resident) {
       resident.addCacher(asker);
     }
     return answer;
@@ -260,7 +261,7 @@ public final class Directory {
 
   /** Draws a fencing token, or nothing unless this node's {@code process} holds the name. */
   public void fence(String name, long process, Consumer<OptionalLong> then) {
-    fence(name, new Answer.Here(process), 0, then);
+    fence(name, new NamesAnswer.Here(process), 0, then);
   }
 
   public void tick() {
@@ -270,32 +271,33 @@ public final class Directory {
     widenAfter(BEFORE_WIDENING_IN_RECOVERY, narrowInRecovery);
   }
 
-  private void widenAfter(long nanos, ArrayDeque<Lookup> narrow) {
-    long now = site.now();
+  private void widenAfter(long nanos, ArrayDeque<HolderLookup> narrow) {
+    long now = rpc.now();
     while (!narrow.isEmpty() && now - narrow.getFirst().startedAt >= nanos) {
       narrow.remove().widen();
     }
   }
 
-  private void fence(String name, Answer.Here holder, int failures, Consumer<OptionalLong> then) {
+  private void fence(
+      String name, NamesAnswer.Here holder, int failures, Consumer<OptionalLong> then) {
     Resident resident = residents.get(name);
     if (resident == null || failures == FENCING_TRIES || !isHeldBy(name, holder)) {
       then.accept(OptionalLong.empty());
       return;
     }
     Fencing.draw(
-        site,
+        rpc,
         resident.hold(),
         token -> {
           if (token.isPresent() && isHeldBy(name, holder)) {
             then.accept(token);
           } else {
-            site.retry(failures, () -> fence(name, holder, failures + 1, then));
+            rpc.retry(failures, () -> fence(name, holder, failures + 1, then));
           }
         });
   }
 
-  private boolean isHeldBy(String name, Answer.Here process) {
-    return confirm(site.self(), name, false).equals(process);
+  private boolean isHeldBy(String name, NamesAnswer.Here process) {
+    return confirm(rpc.self(), name, false).equals(process);
   }
 }

@@ -1,10 +1,10 @@
 package dev.troupe.names.directory;
 
 import dev.troupe.cluster.view.Member;
-import dev.troupe.names.lock.Holder;
-import dev.troupe.names.site.Site;
-import dev.troupe.names.wire.Answer;
-import dev.troupe.names.wire.Question;
+import dev.troupe.names.lock.LockHolder;
+import dev.troupe.names.rpc.NamesRpc;
+import dev.troupe.names.wire.NamesAnswer;
+import dev.troupe.names.wire.NamesQuestion;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.HashSet;
@@ -24,49 +24,49 @@ public final class LapsedMembers {
 
   private record Verdict(List<NodeId> lapsed, long until) {}
 
-  private final Site site;
-  private final Holder holder;
+  private final NamesRpc rpc;
+  private final LockHolder holder;
   private volatile Verdict verdict = new Verdict(List.of(), 0);
   private long nextPoll;
 
-  public LapsedMembers(Site site, Holder holder) {
-    this.site = site;
+  public LapsedMembers(NamesRpc rpc, LockHolder holder) {
+    this.rpc = rpc;
     this.holder = holder;
   }
 
   /** Thread-safe. */
   public boolean contains(NodeId member) {
     Verdict last = verdict;
-    return site.now() < last.until() && last.lapsed().contains(member);
+    return rpc.now() < last.until() && last.lapsed().contains(member);
   }
 
   public void tick() {
-    long now = site.now();
-    if (now < nextPoll || !site.hasView()) {
+    long now = rpc.now();
+    if (now < nextPoll || !rpc.hasView()) {
       return;
     }
     nextPoll = now + BETWEEN_POLLS;
-    List<NodeId> members = site.view().members().values().stream().map(Member::id).toList();
-    List<NodeId> missed = members.stream().filter(node -> !site.isUp(node)).toList();
+    List<NodeId> members = rpc.view().members().values().stream().map(Member::id).toList();
+    List<NodeId> missed = members.stream().filter(node -> !rpc.isUp(node)).toList();
     if (!missed.isEmpty() && reachesEveryGroup()) {
-      poll(members.stream().filter(site::isUp).toList(), new Verdict(missed, now + ANSWERS_LAST));
+      poll(members.stream().filter(rpc::isUp).toList(), new Verdict(missed, now + ANSWERS_LAST));
     }
   }
 
   private boolean reachesEveryGroup() {
-    return IntStream.range(0, site.view().groups().size())
+    return IntStream.range(0, rpc.view().groups().size())
         .allMatch(shard -> holder.replicasOf(shard).haveResponsiveMajority());
   }
 
   private void poll(List<NodeId> peers, Verdict ifAllAgree) {
     Set<NodeId> awaited = new HashSet<>(peers);
     for (NodeId peer : peers) {
-      site.askIfRoom(
+      rpc.askIfRoom(
           peer,
           true,
-          new Question.HasLease(ifAllAgree.lapsed()),
+          new NamesQuestion.HasLease(ifAllAgree.lapsed()),
           answer -> {
-            if (answer == Answer.Plain.NO && awaited.remove(peer) && awaited.isEmpty()) {
+            if (answer == NamesAnswer.Plain.NO && awaited.remove(peer) && awaited.isEmpty()) {
               verdict = ifAllAgree;
             }
           });

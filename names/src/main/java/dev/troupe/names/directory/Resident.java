@@ -2,7 +2,7 @@ package dev.troupe.names.directory;
 
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.lock.Memory;
-import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.NamesAnswer;
 import dev.troupe.process.NodeId;
 import java.util.Arrays;
 import java.util.Objects;
@@ -31,13 +31,13 @@ public abstract class Resident implements Hold.Owner {
   protected abstract void onHeld(Memory memory, @Nullable NodeId previous);
 
   /** A claim has failed, and this is who was then found. Leave the directory, or it tries again. */
-  protected abstract void onRival(Sighting rival);
+  protected abstract void onRival(LookupResult rival);
 
   /** The name could not be had in time. Leave the directory. */
   protected abstract void onNoMajority();
 
   /** What to tell those who ask for the holder, while the hold is valid. */
-  protected abstract Answer whereabouts();
+  protected abstract NamesAnswer whereabouts();
 
   /** False while senders must wait, although the process lives and holds the name. */
   protected boolean takesMessages() {

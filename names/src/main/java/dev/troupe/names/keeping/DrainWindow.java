@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * How many processes of a drain may be stopping, or be yet to start on their heirs.
+ * How many processes of a drain may be stopping, or be yet to start on their next owners.
  *
  * <p>Once the cores are busy, more moves at once only make each take longer, and all other traffic
  * waits in the same queues. So the window widens with each move that was not held up, and narrows

@@ -1,26 +1,26 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.directory.Resident;
-import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.lock.Memory;
-import dev.troupe.names.site.Asker;
-import dev.troupe.names.wire.Answer;
-import dev.troupe.names.wire.Answer.Plain;
+import dev.troupe.names.rpc.Asker;
 import dev.troupe.names.wire.Keys;
-import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.wire.NamesAnswer;
+import dev.troupe.names.wire.NamesAnswer.Plain;
+import dev.troupe.names.wire.NamesQuestion.Parting;
 import dev.troupe.process.NodeId;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stops a process that is not running but may be about to: takes its name, and forgets it. */
 final class Eraser extends Resident {
-  private final Keeper keeper;
+  private final EntityHost entityHost;
   private final Asker asker;
   private @Nullable NameRelease release;
 
-  Eraser(Keeper keeper, String name, Asker asker) {
+  Eraser(EntityHost entityHost, String name, Asker asker) {
     super(name);
-    this.keeper = keeper;
+    this.entityHost = entityHost;
     this.asker = asker;
   }
 
@@ -29,7 +29,7 @@ final class Eraser extends Resident {
     asker.isStillWaiting(
         waiting -> {
           if (waiting && isResident()) {
-            release = new NameRelease(keeper, this, this::forget);
+            release = new NameRelease(entityHost, this, this::forget);
             release.afterStopIsWritten(done -> asker.reply(done ? Plain.NO : Plain.UNSURE));
           } else if (isResident()) {
             leave(Plain.UNSURE);
@@ -38,8 +38,8 @@ final class Eraser extends Resident {
   }
 
   @Override
-  protected void onRival(Sighting rival) {
-    rival.host().ifPresent(node -> leave(new Answer.Elsewhere(node)));
+  protected void onRival(LookupResult rival) {
+    rival.host().ifPresent(node -> leave(new NamesAnswer.Elsewhere(node)));
   }
 
   @Override
@@ -53,7 +53,7 @@ final class Eraser extends Resident {
   }
 
   @Override
-  protected Answer whereabouts() {
+  protected NamesAnswer whereabouts() {
     return Plain.BUSY;
   }
 
@@ -68,20 +68,20 @@ final class Eraser extends Resident {
    * no holder is coming for a kind without a host, and its signature would stay for good.
    */
   private void forget(Consumer<Boolean> then) {
-    if (keeper.market.mayBeOffered(Keys.kind(name()))) {
-      keeper.holder.disaffirm(hold(), then);
-      keeper.directory.remove(this, Parting.WITHDRAW);
+    if (entityHost.hostSelector.mayBeOffered(Keys.kind(name()))) {
+      entityHost.holder.disaffirm(hold(), then);
+      entityHost.directory.remove(this, Parting.WITHDRAW);
     } else {
-      keeper.directory.forget(this, then);
+      entityHost.directory.forget(this, then);
     }
   }
 
   private boolean isResident() {
-    return keeper.directory.get(name()) == this;
+    return entityHost.directory.get(name()) == this;
   }
 
-  private void leave(Answer answer) {
-    keeper.directory.remove(this, Parting.WITHDRAW);
+  private void leave(NamesAnswer answer) {
+    entityHost.directory.remove(this, Parting.WITHDRAW);
     asker.reply(answer);
   }
 }

@@ -1,17 +1,17 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.directory.Sighting;
-import dev.troupe.names.keeping.Bookkeeper.History;
+import dev.troupe.names.directory.LookupResult;
+import dev.troupe.names.keeping.LedgerClient.History;
 import dev.troupe.names.keeping.Phase.Dormant;
 import dev.troupe.names.keeping.Phase.Preparing;
 import dev.troupe.names.keeping.Phase.Simple;
 import dev.troupe.names.lock.Memory;
 import dev.troupe.names.resource.Release;
-import dev.troupe.names.site.Asker;
-import dev.troupe.names.wire.Answer;
-import dev.troupe.names.wire.Answer.Plain;
-import dev.troupe.names.wire.Question.Parting;
-import dev.troupe.names.wire.Question.Purpose;
+import dev.troupe.names.rpc.Asker;
+import dev.troupe.names.wire.NamesAnswer;
+import dev.troupe.names.wire.NamesAnswer.Plain;
+import dev.troupe.names.wire.NamesQuestion.Parting;
+import dev.troupe.names.wire.NamesQuestion.Purpose;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import java.time.Duration;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The name of a kept process on this node: it is won and given up here, and this decides whether
- * the process runs. It is a superclass of {@link Ward}, not a field, to spare each process an
+ * the process runs. It is a superclass of {@link Activation}, not a field, to spare each process an
  * object.
  *
  * <p>Having won the name, it runs the process only for one of three reasons: a majority is sure of
@@ -33,13 +33,13 @@ import org.jspecify.annotations.Nullable;
  * both is one member. With none of these reasons it gives up the name, or is {@link Dormant} if the
  * name's resource needs it.
  */
-abstract class KeptName extends Enrolment {
+abstract class KeptName extends ActivationRecord {
   /** Somebody who waits to hear that the process runs, or that the name has its resource. */
   record Summons(Asker asker, Purpose purpose, boolean live) {}
 
   private static final Duration BETWEEN_CONSULTATIONS = Duration.ofSeconds(1);
 
-  final Kind kind;
+  final EntityKind kind;
   Phase phase = Simple.CLAIMING;
   @Nullable List<Summons> waiting;
   @Nullable ResourceHold resourceHold;
@@ -47,8 +47,8 @@ abstract class KeptName extends Enrolment {
   private boolean remembered;
   private boolean partlyRemembered;
 
-  KeptName(Keeper keeper, Kind kind, String name) {
-    super(keeper, name);
+  KeptName(EntityHost entityHost, EntityKind kind, String name) {
+    super(entityHost, name);
     this.kind = kind;
   }
 
@@ -59,7 +59,7 @@ abstract class KeptName extends Enrolment {
   abstract void run();
 
   /** This has left the directory. Everyone who waits gets the answer. */
-  abstract void onGone(Answer answer);
+  abstract void onGone(NamesAnswer answer);
 
   /** Whether the name has been won, and has a resource. */
   boolean hasResource() {
@@ -74,7 +74,7 @@ abstract class KeptName extends Enrolment {
   @Override
   protected void onHeld(Memory memory, @Nullable NodeId previous) {
     if (!hold().wasHandedOver()) {
-      keeper.successions.abandon(this, Reason.NO_CONNECTION);
+      entityHost.successions.abandon(this, Reason.NO_CONNECTION);
     }
     if (memory == Memory.SURE) {
       onRemembered();
@@ -92,8 +92,8 @@ abstract class KeptName extends Enrolment {
   }
 
   @Override
-  protected void onRival(Sighting rival) {
-    rival.host().ifPresent(node -> leave(Parting.WITHDRAW, new Answer.Elsewhere(node)));
+  protected void onRival(LookupResult rival) {
+    rival.host().ifPresent(node -> leave(Parting.WITHDRAW, new NamesAnswer.Elsewhere(node)));
   }
 
   @Override
@@ -151,30 +151,30 @@ abstract class KeptName extends Enrolment {
   }
 
   /** Gives up the name, and answers everyone who waits. */
-  void leave(Parting parting, Answer answer, Release why) {
+  void leave(Parting parting, NamesAnswer answer, Release why) {
     if (resourceHold != null) {
       resourceHold.release(why);
     }
-    keeper.directory.remove(this, parting);
+    entityHost.directory.remove(this, parting);
     onGone(answer);
   }
 
-  void leave(Parting parting, Answer answer) {
+  void leave(Parting parting, NamesAnswer answer) {
     leave(parting, answer, new Release.Lost());
   }
 
   /** Gives the name to the node on which its successor waits. */
-  void leave(HandOver handOver, Release why) {
+  void leave(EntityHandoff handOver, Release why) {
     succession = null;
     if (resourceHold != null) {
       resourceHold.release(why);
     }
-    keeper.directory.handOver(this, handOver.heir, handOver::complete);
-    onGone(new Answer.Elsewhere(handOver.heir));
+    entityHost.directory.handOver(this, handOver.nextOwner, handOver::complete);
+    onGone(new NamesAnswer.Elsewhere(handOver.nextOwner));
   }
 
   Release unused() {
-    return keeper.isClosing() ? new Release.Lost() : new Release.Unused();
+    return entityHost.isClosing() ? new Release.Lost() : new Release.Unused();
   }
 
   /** A slow request must not bring back a process that was stopped after its asker gave up. */
@@ -182,25 +182,25 @@ abstract class KeptName extends Enrolment {
     summons.asker().isStillWaiting(wanted -> onInquired(summons, wanted));
   }
 
-  void answerAll(Answer answer) {
+  void answerAll(NamesAnswer answer) {
     if (waiting != null) {
       waiting.forEach(summons -> summons.asker().reply(answer));
       waiting = null;
     }
   }
 
-  void answer(Predicate<Summons> which, Answer here) {
+  void answer(Predicate<Summons> which, NamesAnswer here) {
     if (waiting != null) {
       waiting.removeIf(summons -> which.test(summons) && serve(summons, here));
       waiting = waiting.isEmpty() ? null : waiting;
     }
   }
 
-  private boolean serve(Summons summons, Answer here) {
+  private boolean serve(Summons summons, NamesAnswer here) {
     if (summons.purpose() != Purpose.USE && !ensureSaved()) {
       return false;
     }
-    if (summons.purpose() == Purpose.USE && !(here instanceof Answer.Elsewhere)) {
+    if (summons.purpose() == Purpose.USE && !(here instanceof NamesAnswer.Elsewhere)) {
       addCacher(summons.asker().node());
     }
     summons.asker().reply(here);
@@ -245,17 +245,17 @@ abstract class KeptName extends Enrolment {
   }
 
   private void consultLedger(Runnable then) {
-    boolean calm = keeper.calm.prevails();
-    if (!calm && !remembered && !(partlyRemembered && keeper.calm.prevailsButForOne())) {
+    boolean calm = entityHost.calm.prevails();
+    if (!calm && !remembered && !(partlyRemembered && entityHost.calm.prevailsButForOne())) {
       stayDown(Dormant.IN_DOUBT, Plain.UNSURE);
-      keeper.site.soon(then);
+      entityHost.rpc.soon(then);
       return;
     }
     // What a majority remembers runs again however long a home is away, so none is waited for.
-    Set<String> dispensable = keeper.calm.dispensable();
-    keeper.bookkeeper.read(
+    Set<String> dispensable = entityHost.calm.dispensable();
+    entityHost.ledgerClient.read(
         name(),
-        remembered ? keeper.calm::missedNames : () -> dispensable,
+        remembered ? entityHost.calm::missedNames : () -> dispensable,
         history -> {
           onConsulted(history, calm);
           then.run();
@@ -272,14 +272,14 @@ abstract class KeptName extends Enrolment {
       run();
     } else if (waiting == null) {
       if (history.started() > 0) {
-        keeper.bookkeeper.removeStartsBefore(name(), history.stopped());
+        entityHost.ledgerClient.removeStartsBefore(name(), history.stopped());
       }
       stayDown(read.isPresent() && calm ? Dormant.CERTAIN : Dormant.IN_DOUBT, Plain.NO);
     }
   }
 
-  /** In doubt, the wardens ask again about a name that is given up, but not about one held. */
-  private void stayDown(Dormant dormant, Answer answer) {
+  /** In doubt, the failovers ask again about a name that is given up, but not about one held. */
+  private void stayDown(Dormant dormant, NamesAnswer answer) {
     if (resourceHold == null) {
       leave(dormant == Dormant.CERTAIN ? Parting.FORGET : Parting.WITHDRAW, answer);
       return;
@@ -287,12 +287,12 @@ abstract class KeptName extends Enrolment {
     phase = dormant;
     leaveIfUnused();
     if (phase == Dormant.IN_DOUBT && (remembered || partlyRemembered)) {
-      keeper.site.after(BETWEEN_CONSULTATIONS, () -> review(() -> {}));
+      entityHost.rpc.after(BETWEEN_CONSULTATIONS, () -> review(() -> {}));
     } else if (phase == Dormant.IN_DOUBT) {
-      keeper.reviewer.reviewLater(this);
+      entityHost.reconciler.reviewLater(this);
     } else if (phase == Dormant.CERTAIN && remembered) {
       remembered = false;
-      keeper.holder.disaffirm(hold(), _ -> {});
+      entityHost.holder.disaffirm(hold(), _ -> {});
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.site.Site;
-import dev.troupe.names.wire.Answer;
+import dev.troupe.names.rpc.NamesRpc;
 import dev.troupe.names.wire.Keys;
-import dev.troupe.names.wire.Question;
+import dev.troupe.names.wire.NamesAnswer;
+import dev.troupe.names.wire.NamesQuestion;
 import dev.troupe.process.NodeId;
 import java.util.Iterator;
 import java.util.List;
@@ -20,9 +20,9 @@ import java.util.function.Consumer;
 public final class KindRetirement {
   private static final int SHARDS_AT_ONCE = 8;
 
-  private final Keeper keeper;
-  private final Seeker seeker;
-  private final Site site;
+  private final EntityHost entityHost;
+  private final EntityLocator locator;
+  private final NamesRpc rpc;
   private final String kind;
   private final Consumer<Optional<String>> then;
   private int begun;
@@ -30,31 +30,31 @@ public final class KindRetirement {
   private boolean isOver;
 
   private KindRetirement(
-      Keeper keeper, Seeker seeker, String kind, Consumer<Optional<String>> then) {
-    this.keeper = keeper;
-    this.seeker = seeker;
+      EntityHost entityHost, EntityLocator locator, String kind, Consumer<Optional<String>> then) {
+    this.entityHost = entityHost;
+    this.locator = locator;
     this.kind = kind;
     this.then = then;
-    site = keeper.site;
+    rpc = entityHost.rpc;
   }
 
   /** {@code then} runs once all are stopped, or is told of the first problem. */
   public static void begin(
-      Keeper keeper, Seeker seeker, String kind, Consumer<Optional<String>> then) {
-    var retirement = new KindRetirement(keeper, seeker, kind, then);
+      EntityHost entityHost, EntityLocator locator, String kind, Consumer<Optional<String>> then) {
+    var retirement = new KindRetirement(entityHost, locator, kind, then);
     for (int count = 0; count < SHARDS_AT_ONCE; count++) {
       retirement.takeNextShard();
     }
   }
 
   private void takeNextShard() {
-    if (!site.hasView()) {
+    if (!rpc.hasView()) {
       fail("this node has not joined a cluster yet");
-    } else if (finished == site.view().groups().size()) {
+    } else if (finished == rpc.view().groups().size()) {
       end(Optional.empty());
-    } else if (!isOver && begun < site.view().groups().size()) {
+    } else if (!isOver && begun < rpc.view().groups().size()) {
       int shard = begun++;
-      keeper.bookkeeper.list(
+      entityHost.ledgerClient.list(
           shard,
           listed ->
               listed.ifPresentOrElse(
@@ -65,13 +65,13 @@ public final class KindRetirement {
   private void onListed(int shard, List<String> started) {
     Set<String> names = new TreeSet<>();
     started.stream().filter(name -> Keys.kind(name).equals(kind)).forEach(names::add);
-    askSeats(shard, site.view().group(shard).seats().iterator(), names);
+    askSeats(shard, rpc.view().group(shard).seats().iterator(), names);
   }
 
   private void askSeats(int shard, Iterator<String> seats, Set<String> names) {
     if (seats.hasNext()) {
       askSeat(seats.next(), shard, "", names, () -> askSeats(shard, seats, names));
-    } else if (keeper.market.mayBeOffered(kind)) {
+    } else if (entityHost.hostSelector.mayBeOffered(kind)) {
       fail("some node still hosts it, or is out of reach");
     } else {
       stop(names);
@@ -79,16 +79,16 @@ public final class KindRetirement {
   }
 
   private void askSeat(String seat, int shard, String after, Set<String> names, Runnable next) {
-    if (!(site.reachable(seat) instanceof NodeId replica)) {
+    if (!(rpc.reachable(seat) instanceof NodeId replica)) {
       fail("node " + seat + " is out of reach");
       return;
     }
-    site.ask(
+    rpc.ask(
         replica,
         false,
-        new Question.ListKind(shard, kind, after),
+        new NamesQuestion.ListKind(shard, kind, after),
         answer -> {
-          if (!(answer instanceof Answer.Listed(List<String> page))) {
+          if (!(answer instanceof NamesAnswer.Listed(List<String> page))) {
             fail("node " + seat + " is out of reach, or not ready");
           } else if (page.isEmpty()) {
             next.run();
@@ -104,7 +104,7 @@ public final class KindRetirement {
       onShardFinished();
     }
     for (String name : List.copyOf(names)) {
-      seeker.stop(
+      locator.stop(
           name,
           stopped -> {
             if (stopped.isEmpty()) {

@@ -1,7 +1,7 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.names.directory.Resident;
-import dev.troupe.names.site.Asker;
+import dev.troupe.names.rpc.Asker;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -21,15 +21,15 @@ final class NameRelease {
     void forget(Consumer<Boolean> then);
   }
 
-  private final Keeper keeper;
+  private final EntityHost entityHost;
   private final Resident resident;
   private final Forgetter forgetter;
   private final CompletableFuture<Boolean> forgotten = new CompletableFuture<>();
   private boolean drawingStamp;
   private boolean wanted;
 
-  NameRelease(Keeper keeper, Resident resident, Forgetter forgetter) {
-    this.keeper = keeper;
+  NameRelease(EntityHost entityHost, Resident resident, Forgetter forgetter) {
+    this.entityHost = entityHost;
     this.resident = resident;
     this.forgetter = forgetter;
   }
@@ -37,7 +37,7 @@ final class NameRelease {
   /** {@code then} hears whether the stop is certain, unless the name is lost first. */
   void afterStopIsWritten(Consumer<Boolean> then) {
     drawingStamp = true;
-    keeper.bookkeeper.erase(
+    entityHost.ledgerClient.erase(
         resident,
         () -> {
           drawingStamp = false;
@@ -66,7 +66,7 @@ final class NameRelease {
   }
 
   void release() {
-    if (keeper.directory.get(resident.name()) == resident) {
+    if (entityHost.directory.get(resident.name()) == resident) {
       forgetter.forget(forgotten::complete);
     }
   }

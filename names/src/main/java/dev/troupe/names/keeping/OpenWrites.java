@@ -1,6 +1,6 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.site.Site;
+import dev.troupe.names.rpc.NamesRpc;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -14,12 +14,12 @@ import java.util.concurrent.ConcurrentHashMap;
  * Otherwise those of a successor on another node could overtake them.
  */
 public final class OpenWrites {
-  private final Site site;
+  private final NamesRpc rpc;
   private final Map<String, Integer> counts = new ConcurrentHashMap<>();
   private final Map<String, Runnable> waiting = new ConcurrentHashMap<>();
 
-  OpenWrites(Site site) {
-    this.site = site;
+  OpenWrites(NamesRpc rpc) {
+    this.rpc = rpc;
   }
 
   /** A process of this name has made a write. Thread-safe. */
@@ -32,7 +32,7 @@ public final class OpenWrites {
     if (counts.computeIfPresent(name, (_, count) -> count > 1 ? count - 1 : null) == null) {
       Runnable then = waiting.remove(name);
       if (then != null) {
-        site.soon(then);
+        rpc.soon(then);
       }
     }
   }

@@ -1,6 +1,6 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.site.Timeouts;
+import dev.troupe.names.rpc.Timeouts;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.IdleRequest;
 import java.util.Optional;
@@ -13,20 +13,20 @@ import org.jspecify.annotations.Nullable;
  * for {@link Timeouts#TRY}.
  */
 final class Passivation implements Phase {
-  private final Ward ward;
-  private final Worker worker;
+  private final Activation activation;
+  private final EntityProcess worker;
   private final IdleRequest request;
   private boolean hasWaitingSender;
 
   /** With no reason {@code ifUnused}, only the process's own {@code onIdle} can stop it. */
-  Passivation(Ward ward, Worker worker, @Nullable Reason ifUnused) {
-    this.ward = ward;
+  Passivation(Activation activation, EntityProcess worker, @Nullable Reason ifUnused) {
+    this.activation = activation;
     this.worker = worker;
     request = worker.stopIfIdle(ifUnused, this::onAlive);
   }
 
   void start() {
-    ward.keeper.aliases.recall(ward, () -> worker.afterArrivals(request::submit));
+    activation.entityHost.aliases.recall(activation, () -> worker.afterArrivals(request::submit));
   }
 
   @Override
@@ -45,24 +45,24 @@ final class Passivation implements Phase {
       onAlive(Optional.empty());
     } else if (!hasWaitingSender) {
       hasWaitingSender = true;
-      ward.keeper.site.after(Timeouts.TRY, () -> onSenderOverdue(ward.phase));
+      activation.entityHost.rpc.after(Timeouts.TRY, () -> onSenderOverdue(activation.phase));
     }
   }
 
   private void onSenderOverdue(Phase now) {
-    if (now instanceof Departure departure) {
+    if (now instanceof EntityDeparture departure) {
       departure.shutdown().callOffTry(); // The same sender may be waiting for that by now.
     } else if (callOff()) {
       onAlive(Optional.empty());
     } else {
-      ward.keeper.aliases.serve(ward);
+      activation.entityHost.aliases.serve(activation);
     }
   }
 
   /** With a reason, the process has asked to stop, but has work to finish first. */
   private void onAlive(Optional<Reason> stopsLater) {
-    if (ward.phase == this) {
-      stopsLater.ifPresentOrElse(ward::retire, ward::stay);
+    if (activation.phase == this) {
+      stopsLater.ifPresentOrElse(activation::retire, activation::stay);
     }
   }
 }

@@ -4,15 +4,15 @@ import dev.troupe.names.lock.Memory;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 
-/** Where a {@link Ward} is in its life. */
+/** Where an {@link Activation} is in its life. */
 sealed interface Phase
     permits Phase.Simple,
         Phase.Preparing,
         Phase.Dormant,
         Phase.Failed,
         Passivation,
-        Restart,
-        Departure {
+        EntityRestart,
+        EntityDeparture {
   /** Whether a try to stop the process has committed. */
   default boolean isCommitted() {
     return false;
@@ -26,7 +26,7 @@ sealed interface Phase
   /** A sender has been held back, by any of the process's names. */
   default void onSenderWaits() {}
 
-  /** See {@link dev.troupe.names.wire.Question.Hurry}. */
+  /** See {@link dev.troupe.names.wire.NamesQuestion.Hurry}. */
   default void onHurriedBy(NodeId node) {}
 
   /** The phases that need no state of their own. */

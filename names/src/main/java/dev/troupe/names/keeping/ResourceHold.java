@@ -10,22 +10,22 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ties a {@link Resource} to one hold on a name. A {@link Ward} lasts only until its process has
- * ended for good. If the resource still needs the name then, this passes with the hold to a new
- * ward, which is dormant; so whatever was still under way for the old one finds it gone.
+ * Ties a {@link Resource} to one hold on a name. An {@link Activation} lasts only until its process
+ * has ended for good. If the resource still needs the name then, this passes with the hold to a new
+ * activation, which is dormant; so whatever was still under way for the old one finds it gone.
  *
  * <p>Invariant: the resource is made before any process runs under the hold, and is told of the
  * release once, after the last process and before the replicas.
  */
 final class ResourceHold implements Ownership {
-  private final Keeper keeper;
+  private final EntityHost entityHost;
   private final String name;
   private final Hold hold;
 
   /** The resources of a lost node become ready by the thousand, and must not hold up look-ups. */
   private final boolean isLive;
 
-  private KeptName ward;
+  private KeptName activation;
 
   /** Null only while the factory runs. */
   private volatile @Nullable Resource resource;
@@ -33,15 +33,15 @@ final class ResourceHold implements Ownership {
   private volatile boolean ready;
   private volatile @Nullable Release released;
 
-  ResourceHold(KeptName ward) {
-    this.ward = ward;
-    keeper = ward.keeper;
-    name = ward.name();
-    hold = ward.hold();
-    isLive = ward.isAwaited();
+  ResourceHold(KeptName activation) {
+    this.activation = activation;
+    entityHost = activation.entityHost;
+    name = activation.name();
+    hold = activation.hold();
+    isLive = activation.isAwaited();
   }
 
-  /** Makes the resource, and tells whether it is ready. If not, the ward hears when it is. */
+  /** Makes the resource, and tells whether it is ready. If not, the activation hears when it is. */
   boolean open(Resource.Factory<?> factory, @Nullable NodeId previous) {
     resource = factory.onHeld(this, previous);
     return ready;
@@ -53,17 +53,17 @@ final class ResourceHold implements Ownership {
 
   /** Whether the name stays here although no process runs under it. */
   boolean keepsName() {
-    return !keeper.isClosing() && resource().needsName();
+    return !entityHost.isClosing() && resource().needsName();
   }
 
-  /** With every seat's signature, the heir learns of this hold even if the group changes. */
+  /** With every seat's signature, the next owner learns of this hold even if the group changes. */
   boolean mayMove() {
-    return resource().mayMove() && keeper.holder.isGrantedByAllInReach(hold);
+    return resource().mayMove() && entityHost.holder.isGrantedByAllInReach(hold);
   }
 
   void passTo(KeptName next) {
-    keeper.directory.replace(ward, next);
-    ward = next;
+    entityHost.directory.replace(activation, next);
+    activation = next;
   }
 
   void release(Release why) {
@@ -80,44 +80,44 @@ final class ResourceHold implements Ownership {
 
   @Override
   public boolean isValid() {
-    return keeper.holder.isValid(hold) && released == null;
+    return entityHost.holder.isValid(hold) && released == null;
   }
 
   @Override
   public boolean isLost() {
-    return !keeper.holder.isValid(hold) || released instanceof Release.Lost;
+    return !entityHost.holder.isValid(hold) || released instanceof Release.Lost;
   }
 
   @Override
   public void onReady() {
     ready = true;
     if (resource != null) {
-      keeper.site.soon(isLive, () -> ward.onResourceReady());
+      entityHost.rpc.soon(isLive, () -> activation.onResourceReady());
     }
   }
 
   @Override
   public void giveUp() {
-    keeper.site.soon(
+    entityHost.rpc.soon(
         () -> {
           if (released == null) {
-            ward.onLost();
+            activation.onLost();
           }
         });
   }
 
   @Override
   public void beginWrite() {
-    keeper.writes.onMade(name);
+    entityHost.writes.onMade(name);
   }
 
   @Override
   public void endWrite() {
-    keeper.writes.onEnded(name);
+    entityHost.writes.onEnded(name);
   }
 
   @Override
   public void onUnused() {
-    keeper.site.soon(() -> ward.leaveIfUnused());
+    entityHost.rpc.soon(() -> activation.leaveIfUnused());
   }
 }

@@ -2,8 +2,8 @@ package dev.troupe.names.keeping;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.names.Kept;
-import dev.troupe.names.site.Site;
-import dev.troupe.names.site.Timeouts;
+import dev.troupe.names.rpc.NamesRpc;
+import dev.troupe.names.rpc.Timeouts;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.StopRequest;
@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * process has caught up. The work may depend on a waiting message, as when two processes that have
  * asked each other move at once. So a sender that asks for a hurry is let in during the try.
  *
- * <p>If the work makes no {@link Headway} for half the stop timeout, the last try commits although
- * work is left. After the whole timeout the process stops with {@link Kept#UNFINISHED}, or is
- * killed.
+ * <p>If the work makes no {@link ShutdownProgress} for half the stop timeout, the last try commits
+ * although work is left. After the whole timeout the process stops with {@link Kept#UNFINISHED}, or
+ * is killed.
  */
 final class Shutdown {
   private static final long FIRST_LOOK = Duration.ofMillis(50).toNanos();
@@ -45,11 +45,11 @@ final class Shutdown {
     CANCELLED
   }
 
-  private final Ward ward;
-  private final Site site;
+  private final Activation activation;
+  private final NamesRpc rpc;
   private final Reason reason;
   private final Runnable then;
-  private final Headway headway;
+  private final ShutdownProgress progress;
   private final boolean beganWhileClosing;
   private Runnable whenWaiting = () -> {};
   private @Nullable Runnable onGivenUp;
@@ -88,13 +88,13 @@ final class Shutdown {
   private Host.@Nullable Scheduled patience;
 
   /** {@code then} runs once the process is dead, and all that was sent by name has arrived. */
-  Shutdown(Ward ward, Reason reason, Runnable then) {
-    this.ward = ward;
-    this.site = ward.keeper.site;
+  Shutdown(Activation activation, Reason reason, Runnable then) {
+    this.activation = activation;
+    this.rpc = activation.entityHost.rpc;
     this.reason = reason;
     this.then = then;
-    headway = new Headway(site.now());
-    beganWhileClosing = ward.keeper.isClosing();
+    progress = new ShutdownProgress(rpc.now());
+    beganWhileClosing = activation.entityHost.isClosing();
   }
 
   /** {@code whenWaiting} runs, perhaps often, if the process is not about to stop. */
@@ -102,13 +102,14 @@ final class Shutdown {
     this.whenWaiting = whenWaiting;
     timeout = Clock.nanos(stopTimeout);
     // At random, so that of two processes that need each other, one is still there for the other.
-    beforeLastTry = timeout / 2 - site.random().nextLong(timeout / 10 + 1);
-    if (ward.worker() instanceof Worker worker) {
-      headway.onWork(worker.work(), site.now());
+    beforeLastTry = timeout / 2 - rpc.random().nextLong(timeout / 10 + 1);
+    if (activation.worker() instanceof EntityProcess worker) {
+      progress.onWork(worker.work(), rpc.now());
       lookLater(worker);
     }
     beginTry();
-    if (ward.hasWaitingSenders() || !ward.keeper.aliases.waitingFor(ward).isEmpty()) {
+    if (activation.hasWaitingSenders()
+        || !activation.entityHost.aliases.waitingFor(activation).isEmpty()) {
       onSenderWaits();
     }
   }
@@ -140,8 +141,8 @@ final class Shutdown {
     if (patience == null && isTrying()) {
       long longest = (isLastTry ? Timeouts.LAST_TRY : Timeouts.TRY).toNanos();
       // At random, so that of two processes that wait for each other, one gives way first.
-      long delay = site.random().nextLong(longest * 3 / 4, longest);
-      patience = site.after(Duration.ofNanos(delay), this::callOffTry);
+      long delay = rpc.random().nextLong(longest * 3 / 4, longest);
+      patience = rpc.after(Duration.ofNanos(delay), this::callOffTry);
     }
   }
 
@@ -151,13 +152,13 @@ final class Shutdown {
       state = State.OPEN;
       endTry();
       whenWaiting.run();
-      ward.serve();
+      activation.serve();
     }
   }
 
-  /** See {@link dev.troupe.names.wire.Question.Hurry}. */
+  /** See {@link dev.troupe.names.wire.NamesQuestion.Hurry}. */
   void onHurriedBy(NodeId node) {
-    hurriedAt = hurrying.isEmpty() ? site.now() : hurriedAt;
+    hurriedAt = hurrying.isEmpty() ? rpc.now() : hurriedAt;
     hurrying.add(node);
     if (hurryTimer == null) {
       letInIfHurried();
@@ -193,7 +194,7 @@ final class Shutdown {
     state = State.RECALLING;
     Runnable onAnswered = isRecallOpen ? () -> {} : this::onRecalled; // It joins an open one.
     isRecallOpen = true;
-    ward.keeper.aliases.recall(ward, onAnswered);
+    activation.entityHost.aliases.recall(activation, onAnswered);
   }
 
   private void onRecalled() {
@@ -201,11 +202,11 @@ final class Shutdown {
     if (state == State.OPEN
         && hasLetIn
         && !isLastTryDue
-        && ward.worker() instanceof Worker worker) {
+        && activation.worker() instanceof EntityProcess worker) {
       awaitCatchingUp(worker);
     } else if (state == State.OPEN) {
       beginTry(); // The last one failed for a slow node, which says nothing of the work.
-    } else if (state == State.RECALLING && ward.worker() instanceof Worker worker) {
+    } else if (state == State.RECALLING && activation.worker() instanceof EntityProcess worker) {
       askToStop(worker);
     } else if (state == State.RECALLING) {
       commit();
@@ -213,7 +214,7 @@ final class Shutdown {
     }
   }
 
-  private void askToStop(Worker worker) {
+  private void askToStop(EntityProcess worker) {
     state = State.FINISHING;
     StopRequest asked = worker.stopWhenFinished(reason, this::onFinished);
     request = asked;
@@ -230,7 +231,7 @@ final class Shutdown {
   }
 
   /** A request that is withdrawn from the start only tells when the process has no work. */
-  private void awaitCatchingUp(Worker worker) {
+  private void awaitCatchingUp(EntityProcess worker) {
     StopRequest probe = worker.stopWhenFinished(reason, this::onFinished);
     request = probe;
     if (probe.withdraw()) {
@@ -249,9 +250,9 @@ final class Shutdown {
   private void commit() {
     if (state != State.COMMITTED) {
       state = State.COMMITTED;
-      committedAt = site.now();
+      committedAt = rpc.now();
       endTry();
-      ward.keeper.aliases.serve(ward);
+      activation.entityHost.aliases.serve(activation);
     }
   }
 
@@ -266,21 +267,22 @@ final class Shutdown {
     hurryTimer = null;
     if (hurrying.isEmpty() || !isTrying() || isLastTry) {
       hurrying.clear();
-    } else if ((isWaitingForWork() || site.now() - hurriedAt > Timeouts.HURRY.toNanos())
+    } else if ((isWaitingForWork() || rpc.now() - hurriedAt > Timeouts.HURRY.toNanos())
         && isAnyHurrierWaiting()
         && withdraw()) {
       hurrying.clear();
       hasLetIn = true;
-      ward.admitHurriedSenders();
+      activation.admitHurriedSenders();
       recall();
     } else {
-      hurryTimer = site.after(LOOKS_IN_A_HURRY, this::letInIfHurried);
+      hurryTimer = rpc.after(LOOKS_IN_A_HURRY, this::letInIfHurried);
     }
   }
 
   private boolean isAnyHurrierWaiting() {
-    return ward.waitingSenders().stream().anyMatch(sender -> hurrying.contains(sender.node()))
-        || ward.keeper.aliases.waitingFor(ward).stream().anyMatch(hurrying::contains);
+    return activation.waitingSenders().stream().anyMatch(sender -> hurrying.contains(sender.node()))
+        || activation.entityHost.aliases.waitingFor(activation).stream()
+            .anyMatch(hurrying::contains);
   }
 
   /** Whether it has worked off its mailbox in this try, and has callbacks or postponed messages. */
@@ -300,31 +302,31 @@ final class Shutdown {
         || (state == State.FINISHING && request != null && request.withdraw());
   }
 
-  private void lookLater(Worker worker) {
-    timer = site.after(Duration.ofNanos(betweenLooks), () -> look(worker));
+  private void lookLater(EntityProcess worker) {
+    timer = rpc.after(Duration.ofNanos(betweenLooks), () -> look(worker));
     betweenLooks = Math.min(2 * betweenLooks, Math.clamp(timeout / 20, FIRST_LOOK, SLOWEST_LOOKS));
   }
 
-  private void look(Worker worker) {
-    long now = site.now();
-    boolean isClosing = ward.keeper.isClosing();
+  private void look(EntityProcess worker) {
+    long now = rpc.now();
+    boolean isClosing = activation.entityHost.isClosing();
     if (!isClosing) { // A node that closes does not wait for more.
-      headway.onWork(worker.work(), now);
+      progress.onWork(worker.work(), now);
       if (state == State.COMMITTED && request != null) {
-        headway.onOwed(request.workLeft(), now);
+        progress.onOwed(request.workLeft(), now);
       }
     }
     if (isWaitingForWork()) {
       whenWaiting.run();
     }
-    long stalled = headway.stalledFor(now);
+    long stalled = progress.stalledFor(now);
     if (state == State.COMMITTED && stalled >= timeout && now - committedAt >= timeout / 2) {
       cutShort(worker);
       return;
     }
     lookLater(worker);
     if (!isLastTryDue && (stalled >= beforeLastTry || isClosing != beganWhileClosing)) {
-      onLastTryDue(isClosing || ward.succession != null ? null : onGivenUp);
+      onLastTryDue(isClosing || activation.succession != null ? null : onGivenUp);
     }
   }
 
@@ -345,12 +347,12 @@ final class Shutdown {
     }
   }
 
-  private void cutShort(Worker worker) {
+  private void cutShort(EntityProcess worker) {
     if (reason.equals(Kept.MOVED)) {
       worker.blameTheMove();
     }
     worker.stopAfterBacklog(Kept.UNFINISHED);
-    timer = site.after(Timeouts.STOP_HOOK, () -> worker.evict(Reason.KILLED));
+    timer = rpc.after(Timeouts.STOP_HOOK, () -> worker.evict(Reason.KILLED));
   }
 
   private static void cancel(Host.@Nullable Scheduled scheduled) {

@@ -1,12 +1,12 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.names.keeping.KeptName.Summons;
-import dev.troupe.names.lock.Holder;
-import dev.troupe.names.site.Asker;
-import dev.troupe.names.site.Timeouts;
-import dev.troupe.names.wire.Answer.Plain;
-import dev.troupe.names.wire.Question;
-import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.lock.LockHolder;
+import dev.troupe.names.rpc.Asker;
+import dev.troupe.names.rpc.Timeouts;
+import dev.troupe.names.wire.NamesAnswer.Plain;
+import dev.troupe.names.wire.NamesQuestion;
+import dev.troupe.names.wire.NamesQuestion.Parting;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.time.Clock;
@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives senders the pid of an entity's next activation, so that none waits for a stop hook, a
- * backoff or a resource. That pid is a {@link Successor} on this node, or on the heir of a {@link
- * HandOver}.
+ * backoff or a resource. That pid is a {@link Successor} on this node, or on the next owner of an
+ * {@link EntityHandoff}.
  *
  * <p>Invariant: once an entity has a succession, no look-up finds the activation before it. And
  * without a fault the successor starts, whatever the entity was ending for: its mail is a use.
@@ -25,16 +25,16 @@ import org.jspecify.annotations.Nullable;
  * senders keep their mail for {@link Timeouts#SUCCESSOR}, and no successor is made.
  */
 final class Successions {
-  private final Keeper keeper;
+  private final EntityHost entityHost;
 
   /** The successors here that have not started. */
   private int open;
 
-  /** The heirs that still need this node. */
+  /** The next owners that still need this node. */
   private int handOvers;
 
-  Successions(Keeper keeper) {
-    this.keeper = keeper;
+  Successions(EntityHost entityHost) {
+    this.entityHost = entityHost;
   }
 
   /** A node that closes waits for this. */
@@ -51,9 +51,11 @@ final class Successions {
    * Sees to it that a sender which goes on waiting gets a successor. A search of a recovery has no
    * message, and can wait for the start.
    */
-  void watch(Ward ward, Summons summons) {
-    if (summons.purpose() == Question.Purpose.USE && summons.live() && ward.isAwaitedBy(summons)) {
-      keeper.site.afterAbout(Timeouts.SUCCESSOR.toNanos(), () -> look(ward, summons));
+  void watch(Activation activation, Summons summons) {
+    if (summons.purpose() == NamesQuestion.Purpose.USE
+        && summons.live()
+        && activation.isAwaitedBy(summons)) {
+      entityHost.rpc.afterAbout(Timeouts.SUCCESSOR.toNanos(), () -> look(activation, summons));
     }
   }
 
@@ -61,136 +63,142 @@ final class Successions {
    * An activation that has crashed or stopped itself has recalled nobody. If it is slow to die, its
    * senders must not go on filling a mailbox that nobody reads.
    */
-  void onStopping(Ward ward, Worker last) {
-    if (!ward.isCommitted()) {
-      keeper.site.afterAbout(
+  void onStopping(Activation activation, EntityProcess last) {
+    if (!activation.isCommitted()) {
+      entityHost.rpc.afterAbout(
           Timeouts.SUCCESSOR.toNanos(),
           () -> {
-            if (ward.worker() == last) {
-              keeper.aliases.recall(ward, () -> {});
+            if (activation.worker() == last) {
+              entityHost.aliases.recall(activation, () -> {});
             }
           });
     }
   }
 
-  /** Has the heir make the ward's successor, unless it has one. */
-  void handOver(Ward ward, NodeId heir) {
-    if (needsSuccessor(ward)) {
-      var handOver = new HandOver(ward, heir);
-      ward.succession = handOver;
+  /** Has the next owner make the activation's successor, unless it has one. */
+  void handOver(Activation activation, NodeId nextOwner) {
+    if (needsSuccessor(activation)) {
+      var handOver = new EntityHandoff(activation, nextOwner);
+      activation.succession = handOver;
       handOvers++;
       handOver.begin(() -> handOvers--);
     }
   }
 
-  /** Answers {@link Question.Expect}. A node that has the name, or is claiming it, is no heir. */
-  void onExpect(Asker origin, String name, @Nullable Kind kind) {
-    if (kind == null || keeper.isDraining() || keeper.directory.get(name) != null) {
+  /**
+   * Answers {@link NamesQuestion.Expect}. A node that has the name, or is claiming it, is no next
+   * owner.
+   */
+  void onExpect(Asker origin, String name, @Nullable EntityKind kind) {
+    if (kind == null || entityHost.isDraining() || entityHost.directory.get(name) != null) {
       origin.reply(Plain.NO);
       return;
     }
-    var ward = new Ward(keeper, kind, name);
-    Runnable claim = keeper.directory.admitLater(ward);
-    makeSuccessor(ward);
-    keeper.site.ask(
+    var activation = new Activation(entityHost, kind, name);
+    Runnable claim = entityHost.directory.admitLater(activation);
+    makeSuccessor(activation);
+    entityHost.rpc.ask(
         origin.node(),
-        new Question.AwaitName(name),
+        new NamesQuestion.AwaitName(name),
         answer -> {
           origin.reply(Plain.YES);
           if (answer == Plain.YES) {
-            keeper.latecomers.expect(ward);
+            entityHost.slowStarts.expect(activation);
             claim.run();
-            keeper.site.after(Holder.RESERVATION, () -> abandonIfUnwon(ward));
+            entityHost.rpc.after(LockHolder.RESERVATION, () -> abandonIfUnwon(activation));
           } else {
-            ward.leave(Parting.WITHDRAW, Plain.UNSURE);
+            activation.leave(Parting.WITHDRAW, Plain.UNSURE);
           }
         });
   }
 
-  /** Answers {@link Question.AwaitName}. */
-  void onAwaitName(Asker heir, String name) {
-    if (!(keeper.directory.get(name) instanceof Ward ward
-        && ward.succession instanceof HandOver handOver
-        && handOver.onReady(heir))) {
-      heir.reply(Plain.NO);
+  /** Answers {@link NamesQuestion.AwaitName}. */
+  void onAwaitName(Asker nextOwner, String name) {
+    if (!(entityHost.directory.get(name) instanceof Activation activation
+        && activation.succession instanceof EntityHandoff handOver
+        && handOver.onReady(nextOwner))) {
+      nextOwner.reply(Plain.NO);
     }
   }
 
-  /** Takes the ward's successor in order to start it. */
-  @Nullable Successor take(Ward ward) {
-    assert !(ward.succession instanceof HandOver) : ward.name() + " has mail on another node";
-    if (!(ward.succession instanceof Successor successor)) {
+  /** Takes the activation's successor in order to start it. */
+  @Nullable Successor take(Activation activation) {
+    assert !(activation.succession instanceof EntityHandoff)
+        : activation.name() + " has mail on another node";
+    if (!(activation.succession instanceof Successor successor)) {
       return null;
     }
-    ward.succession = null;
+    activation.succession = null;
     open--;
     return successor;
   }
 
-  /** Ends the ward's successor, if it has one on any node. */
-  void abandon(KeptName ward, Reason reason) {
-    if (ward.succession instanceof Succession succession) {
-      ward.succession = null;
+  /** Ends the activation's successor, if it has one on any node. */
+  void abandon(KeptName activation, Reason reason) {
+    if (activation.succession instanceof Succession succession) {
+      activation.succession = null;
       open -= succession instanceof Successor ? 1 : 0;
       succession.abandon(reason);
     }
   }
 
   /** Another node may run the entity from now on, so no more mail must gather here. */
-  private void abandonIfUnwon(Ward ward) {
-    if (ward.phase == Phase.Simple.CLAIMING) {
-      abandon(ward, Reason.NO_CONNECTION);
+  private void abandonIfUnwon(Activation activation) {
+    if (activation.phase == Phase.Simple.CLAIMING) {
+      abandon(activation, Reason.NO_CONNECTION);
     }
   }
 
   /** A slow request must not bring back a process that was stopped after its sender gave up. */
-  private void look(Ward ward, Summons sender) {
-    if (!ward.isAwaitedBy(sender)) {
+  private void look(Activation activation, Summons sender) {
+    if (!activation.isAwaitedBy(sender)) {
       return;
     }
-    if (!needsSuccessor(ward)) {
-      watch(ward, sender);
+    if (!needsSuccessor(activation)) {
+      watch(activation, sender);
       return;
     }
     sender
         .asker()
         .isStillWaiting(
             waiting -> {
-              if (waiting && ward.isAwaitedBy(sender)) {
-                provide(ward);
-                watch(ward, sender);
+              if (waiting && activation.isAwaitedBy(sender)) {
+                provide(activation);
+                watch(activation, sender);
               }
             });
   }
 
-  private boolean needsSuccessor(Ward ward) {
-    return ward.succession == null && ward.isBetweenActivations() && keeper.directory.holds(ward);
+  private boolean needsSuccessor(Activation activation) {
+    return activation.succession == null
+        && activation.isBetweenActivations()
+        && entityHost.directory.holds(activation);
   }
 
-  private void provide(Ward ward) {
-    if (!needsSuccessor(ward)) {
+  private void provide(Activation activation) {
+    if (!needsSuccessor(activation)) {
       return;
     }
-    if (ward.phase instanceof Departure departure
-        && departure.chooseHeir() instanceof NodeId heir) {
-      handOver(ward, heir);
-    } else if (!keeper.isClosing()) {
-      makeSuccessor(ward);
-      limitStopHook(ward);
-      ward.serve();
+    if (activation.phase instanceof EntityDeparture departure
+        && departure.chooseNextOwner() instanceof NodeId nextOwner) {
+      handOver(activation, nextOwner);
+    } else if (!entityHost.isClosing()) {
+      makeSuccessor(activation);
+      limitStopHook(activation);
+      activation.serve();
     }
   }
 
-  private void makeSuccessor(Ward ward) {
-    ward.succession = new Successor(ward);
+  private void makeSuccessor(Activation activation) {
+    activation.succession = new Successor(activation);
     open++;
   }
 
   /** One that has crashed or stopped itself has had no deadline so far. A departure has its own. */
-  private void limitStopHook(Ward ward) {
-    if (ward.isRunning() && ward.worker() instanceof Worker last) {
-      long limit = Clock.nanos(ward.kind.options.stopTimeout());
-      keeper.site.after(
+  private void limitStopHook(Activation activation) {
+    if (activation.isRunning() && activation.worker() instanceof EntityProcess last) {
+      long limit = Clock.nanos(activation.kind.options.stopTimeout());
+      entityHost.rpc.after(
           Duration.ofNanos(limit).plus(Timeouts.STOP_HOOK), () -> last.evict(Reason.KILLED));
     }
   }

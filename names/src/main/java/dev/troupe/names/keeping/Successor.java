@@ -2,8 +2,8 @@ package dev.troupe.names.keeping;
 
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.resource.Resource;
-import dev.troupe.names.wire.Answer;
-import dev.troupe.names.wire.Question;
+import dev.troupe.names.wire.NamesAnswer;
+import dev.troupe.names.wire.NamesQuestion;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import java.util.LinkedHashSet;
@@ -17,19 +17,19 @@ import org.jspecify.annotations.Nullable;
  * in between. Otherwise it dies, which signals the loss of its mail.
  */
 final class Successor implements Succession {
-  private final Ward ward;
+  private final Activation activation;
   private final Set<NodeId> senders = new LinkedHashSet<>(0);
-  private Worker.Unstarted next;
+  private EntityProcess.Unstarted next;
 
-  Successor(Ward ward) {
-    this.ward = ward;
-    next = ward.kind.factory.prepare(ward.name());
+  Successor(Activation activation) {
+    this.activation = activation;
+    next = activation.kind.factory.prepare(activation.name());
   }
 
   /** Its process. One that has been killed is replaced, as it would be if it had been running. */
-  private Worker worker() {
+  private EntityProcess worker() {
     if (!next.worker().isAlive()) {
-      next = ward.kind.factory.prepare(ward.name());
+      next = activation.kind.factory.prepare(activation.name());
     }
     return next.worker();
   }
@@ -37,20 +37,22 @@ final class Successor implements Succession {
   /** That node has been given its pid, and is to hold heavy senders back until the start. */
   void onOfferedTo(NodeId node) {
     senders.add(node);
-    ward.keeper.site.tell(node, new Question.Unstarted(ward.name(), true));
+    activation.entityHost.rpc.tell(node, new NamesQuestion.Unstarted(activation.name(), true));
   }
 
-  Worker start(Hold hold, @Nullable Resource resource) {
-    Worker worker = worker();
+  EntityProcess start(Hold hold, @Nullable Resource resource) {
+    EntityProcess worker = worker();
     next.start(hold, resource);
     senders.forEach(
-        node -> ward.keeper.site.tell(node, new Question.Unstarted(ward.name(), false)));
+        node ->
+            activation.entityHost.rpc.tell(
+                node, new NamesQuestion.Unstarted(activation.name(), false)));
     return worker;
   }
 
   @Override
-  public Answer forSenders() {
-    return new Answer.Here(worker().number());
+  public NamesAnswer forSenders() {
+    return new NamesAnswer.Here(worker().number());
   }
 
   @Override

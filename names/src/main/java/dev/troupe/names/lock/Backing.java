@@ -17,7 +17,7 @@ final class Backing {
 
   int holds;
   private volatile long until;
-  private @Nullable Bench counted;
+  private @Nullable ReplicaSet counted;
   private Lease[] voters = {};
 
   Backing(List<Seat> seats) {
@@ -39,15 +39,15 @@ final class Backing {
    * stays good, which gives the holder time to claim a new seat.
    */
   @SuppressWarnings("ReferenceEquality") // Another object only costs a second look.
-  void recount(Bench bench) {
-    if (bench != counted) {
-      counted = bench;
-      voters = votersOn(bench);
+  void recount(ReplicaSet replicaSet) {
+    if (replicaSet != counted) {
+      counted = replicaSet;
+      voters = votersOn(replicaSet);
     }
     long best = until;
     for (Lease voter : voters) {
       long candidate = voter.until();
-      if (candidate > best && votesLasting(candidate) >= bench.majority()) {
+      if (candidate > best && votesLasting(candidate) >= replicaSet.majority()) {
         best = candidate;
       }
     }
@@ -56,11 +56,11 @@ final class Backing {
     }
   }
 
-  private Lease[] votersOn(Bench bench) {
+  private Lease[] votersOn(ReplicaSet replicaSet) {
     var leases = new Lease[seats.size()];
     int count = 0;
     for (Seat seat : seats) {
-      if (bench.bitOf(seat.lease.replica) != 0) {
+      if (replicaSet.bitOf(seat.lease.replica) != 0) {
         leases[count++] = seat.lease;
       }
     }

@@ -14,7 +14,7 @@ final class Backings {
   private @Nullable Step last;
 
   /** Counts a seat's grant, in place of an older one from the same node. */
-  void add(Hold hold, Seat seat, Bench bench, long now) {
+  void add(Hold hold, Seat seat, ReplicaSet replicaSet, long now) {
     Backing from = hold.backing;
     if (last != null && last.from == from && last.seat == seat && last.to.holds > 0) {
       last.to.holds++;
@@ -29,15 +29,15 @@ final class Backings {
       }
     }
     wanted.add(seat);
-    moveToWanted(hold, bench);
+    moveToWanted(hold, replicaSet);
     last = new Step(from, seat, hold.backing);
   }
 
-  void remove(Hold hold, Seat seat, Bench bench) {
+  void remove(Hold hold, Seat seat, ReplicaSet replicaSet) {
     wanted.clear();
     wanted.addAll(hold.backing.seats);
     wanted.remove(seat);
-    moveToWanted(hold, bench);
+    moveToWanted(hold, replicaSet);
   }
 
   void clear(Hold hold) {
@@ -45,10 +45,10 @@ final class Backings {
   }
 
   /** Counts the leases again, and tells until when those that are valid now will stay so. */
-  long recount(Bench bench, long now) {
+  long recount(ReplicaSet replicaSet, long now) {
     long safeUntil = Long.MAX_VALUE;
     for (Backing backing : all) {
-      backing.recount(bench);
+      backing.recount(replicaSet);
       if (backing.until() > now) {
         safeUntil = Math.min(safeUntil, backing.until());
       }
@@ -65,9 +65,9 @@ final class Backings {
     return true;
   }
 
-  private void moveToWanted(Hold hold, Bench bench) {
+  private void moveToWanted(Hold hold, ReplicaSet replicaSet) {
     Backing backing = ofWanted();
-    backing.recount(bench);
+    backing.recount(replicaSet);
     backing.holds++;
     move(hold, backing);
   }

@@ -2,9 +2,9 @@ package dev.troupe.names.lock;
 
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
-import dev.troupe.names.site.Site;
-import dev.troupe.names.wire.Answer;
-import dev.troupe.names.wire.Question;
+import dev.troupe.names.rpc.NamesRpc;
+import dev.troupe.names.wire.NamesAnswer;
+import dev.troupe.names.wire.NamesQuestion;
 import dev.troupe.process.NodeId;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -20,23 +20,23 @@ import java.util.function.Consumer;
 public final class Fencing {
   private static final int COUNT_BITS = Long.SIZE - 1 - View.NUMBER_BITS;
 
-  private final Site site;
-  private final Shard shard;
+  private final NamesRpc rpc;
+  private final ShardHolds shard;
   private final Group group;
   private final Consumer<OptionalLong> then;
   private long highest;
 
-  private Fencing(Site site, Hold hold, Consumer<OptionalLong> then) {
-    this.site = site;
+  private Fencing(NamesRpc rpc, Hold hold, Consumer<OptionalLong> then) {
+    this.rpc = rpc;
     shard = hold.shard;
     this.then = then;
     group = hold.shard.group();
   }
 
   /** Gives {@code then} a token for the hold's whole shard, or nothing if this try has failed. */
-  public static void draw(Site site, Hold hold, Consumer<OptionalLong> then) {
-    var fencing = new Fencing(site, hold, then);
-    fencing.raise(floorOf(site.view()), fencing::write);
+  public static void draw(NamesRpc rpc, Hold hold, Consumer<OptionalLong> then) {
+    var fencing = new Fencing(rpc, hold, then);
+    fencing.raise(floorOf(rpc.view()), fencing::write);
   }
 
   /** A number above every token that begins with an older view. */
@@ -56,7 +56,7 @@ public final class Fencing {
 
   private void raise(long atLeast, Runnable next) {
     var poll =
-        new Poll(
+        new VoteCounter(
             group.seats().size(),
             group.majority(),
             reached -> {
@@ -67,20 +67,20 @@ public final class Fencing {
               }
             });
     for (String seat : group.seats()) {
-      NodeId replica = site.reachable(seat);
+      NodeId replica = rpc.reachable(seat);
       if (replica == null) {
         poll.count(false);
       } else {
-        site.ask(
+        rpc.ask(
             replica,
-            new Question.Fence(shard.number(), atLeast),
+            new NamesQuestion.Fence(shard.number(), atLeast),
             answer -> poll.count(note(answer)));
       }
     }
   }
 
-  private boolean note(Answer answer) {
-    if (answer instanceof Answer.Token(long value)) {
+  private boolean note(NamesAnswer answer) {
+    if (answer instanceof NamesAnswer.Token(long value)) {
       highest = Math.max(highest, value);
       return true;
     }

@@ -1,12 +1,12 @@
 package dev.troupe.names.lock;
 
-import dev.troupe.names.lock.Tenant.Standing;
-import dev.troupe.names.site.Site;
-import dev.troupe.names.wire.Answer.Plain;
+import dev.troupe.names.lock.GrantedLease.Standing;
+import dev.troupe.names.rpc.NamesRpc;
 import dev.troupe.names.wire.Keys;
-import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.wire.NamesAnswer.Plain;
+import dev.troupe.names.wire.NamesQuestion.Parting;
 import dev.troupe.names.wire.Signature;
-import dev.troupe.names.wire.Spelling;
+import dev.troupe.names.wire.Utf8Name;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,8 +44,8 @@ public final class Grants {
   private static final int MOST_SHARED = 4096;
   private static final int MOST_LISTED = 64;
 
-  private final Site site;
-  private final Tenant nobody;
+  private final NamesRpc rpc;
+  private final GrantedLease nobody;
   private final NameTable<Grant> table;
 
   /** Lets names share their signed grants. To forget one costs only memory. */
@@ -54,18 +54,18 @@ public final class Grants {
   /** The newest group that a holder has spoken for. */
   private long since;
 
-  Grants(Site site) {
-    this.site = site;
-    nobody = new Tenant(site.self(), 0, 0);
-    table = new NameTable<>(site.random().nextLong());
+  Grants(NamesRpc rpc) {
+    this.rpc = rpc;
+    nobody = new GrantedLease(rpc.self(), 0, 0);
+    table = new NameTable<>(rpc.random().nextLong());
   }
 
   /** The orphans, by the lease that left them. */
   public List<Orphans> orphans() {
-    long now = site.now();
+    long now = rpc.now();
     Map<Grant, String> samples = new LinkedHashMap<>();
     table
-        .samplesWhere(grant -> isOrphan(grant, now), site.random().nextInt())
+        .samplesWhere(grant -> isOrphan(grant, now), rpc.random().nextInt())
         .forEach((grant, sample) -> samples.putIfAbsent(grant.unsigned(), sample));
     List<Orphans> orphans = new ArrayList<>();
     samples.forEach(
@@ -85,7 +85,7 @@ public final class Grants {
    * @return the node that has the grant without having said that the process runs, if any
    */
   public @Nullable NodeId remember(String text) {
-    Spelling name = Spelling.of(text);
+    Utf8Name name = Utf8Name.of(text);
     Grant grant = table.get(name);
     if (grant == null) {
       leaveAs(Standing.DOUBTFUL, null, name);
@@ -95,21 +95,22 @@ public final class Grants {
       // The claim that has it now may yet be withdrawn.
       put(name, grant.with(Standing.DOUBTFUL, grant.standing()));
     }
-    boolean doubtful = grant.standing() == Standing.DOUBTFUL && grant.tenant().isLive(site.now());
-    return doubtful ? grant.tenant().node : null;
+    boolean doubtful =
+        grant.standing() == Standing.DOUBTFUL && grant.grantedLease().isLive(rpc.now());
+    return doubtful ? grant.grantedLease().node : null;
   }
 
   /** Drops the orphans, which are for the shard's seats to look after. */
   public void forgetOrphans() {
-    long now = site.now();
+    long now = rpc.now();
     table.removeIf(grant -> isOrphan(grant, now));
   }
 
   /** The names of processes that are to run again if this lease runs out. */
-  List<String> keptBy(Tenant tenant) {
+  List<String> keptBy(GrantedLease grantedLease) {
     return table.namesWhere(
         grant ->
-            grant.tenant() == tenant
+            grant.grantedLease() == grantedLease
                 && (grant.standing() == Standing.SURE || grant.standing() == Standing.FADED));
   }
 
@@ -127,7 +128,8 @@ public final class Grants {
   }
 
   /** {@code previous} is given the last holder's signature, if the grant comes with one. */
-  Plain claim(Tenant claimant, long group, Spelling name, long now, Consumer<Signature> previous) {
+  Plain claim(
+      GrantedLease claimant, long group, Utf8Name name, long now, Consumer<Signature> previous) {
     follow(group);
     Grant grant = table.get(name);
     if (grant != null && isRivals(grant, claimant.node, now)) {
@@ -136,7 +138,8 @@ public final class Grants {
     Standing before = grant == null ? Standing.NONE : grant.standing();
     boolean isNew = before == Standing.NONE && name.isKept();
     // Under one lease, a release would have come first. So this is the same claim, made again.
-    Signature signature = grant == null ? null : grant.signatureLeft(grant.tenant() == claimant);
+    Signature signature =
+        grant == null ? null : grant.signatureLeft(grant.grantedLease() == claimant);
     put(name, claimant.grant(before, isNew ? Standing.DOUBTFUL : before).with(signature, true));
     if (signature != null) {
       previous.accept(signature);
@@ -148,7 +151,7 @@ public final class Grants {
     };
   }
 
-  Plain affirm(Tenant holder, long group, Spelling name) {
+  Plain affirm(GrantedLease holder, long group, Utf8Name name) {
     follow(group);
     return group == since
         ? change(holder, name, grant -> grant.with(Standing.SURE, Standing.SURE))
@@ -156,7 +159,7 @@ public final class Grants {
   }
 
   /** Lets the next holder believe the ledger without calm, and makes nobody sure. */
-  Plain noteRevival(Tenant holder, Spelling name) {
+  Plain noteRevival(GrantedLease holder, Utf8Name name) {
     return change(
         holder,
         name,
@@ -166,58 +169,58 @@ public final class Grants {
 
   /**
    * Leaves the grant as if it had been the first that this replica made of the name. A stop has
-   * then come between a hand-over and its heir, even if this claim is withdrawn.
+   * then come between a hand-over and its next owner, even if this claim is withdrawn.
    */
-  Plain disaffirm(Tenant holder, Spelling name) {
+  Plain disaffirm(GrantedLease holder, Utf8Name name) {
     return change(
         holder,
         name,
         grant ->
-            (grant.heir() == null ? grant : grant.unsigned())
+            (grant.nextOwner() == null ? grant : grant.unsigned())
                 .with(Standing.NONE, Standing.DOUBTFUL));
   }
 
-  Plain sign(Tenant holder, Spelling name, Signature signature) {
+  Plain sign(GrantedLease holder, Utf8Name name, Signature signature) {
     return change(holder, name, grant -> grant.with(signature, false));
   }
 
-  boolean isGrantedTo(Tenant tenant, Spelling name) {
+  boolean isGrantedTo(GrantedLease grantedLease, Utf8Name name) {
     Grant grant = table.get(name);
-    return grant != null && grant.tenant() == tenant;
+    return grant != null && grant.grantedLease() == grantedLease;
   }
 
   /**
-   * If the holder has signed its grant over to an heir, grants the name to that node under a lease
-   * that is never renewed. Nobody counts on this grant, so all it does is refuse other nodes.
+   * If the holder has signed its grant over to a next owner, grants the name to that node under a
+   * lease that is never renewed. Nobody counts on this grant, so all it does is refuse other nodes.
    */
-  boolean reserveForHeir(Tenant holder, Spelling name, long now) {
+  boolean reserveForNextOwner(GrantedLease holder, Utf8Name name, long now) {
     Grant grant = table.get(name);
     if (grant == null
-        || grant.tenant() != holder
+        || grant.grantedLease() != holder
         || grant.inherited()
-        || !(grant.heir() instanceof NodeId heir)) {
+        || !(grant.nextOwner() instanceof NodeId nextOwner)) {
       return false;
     }
-    var reservation = new Tenant(heir, 0, now + Terms.AT_REPLICA);
+    var reservation = new GrantedLease(nextOwner, 0, now + LeaseTerms.AT_REPLICA);
     table.put(
         name, reservation.grant(grant.standing(), grant.standing()).with(grant.signature(), false));
     return true;
   }
 
   /** Returns whether this left an orphan. */
-  boolean release(Tenant holder, Spelling name, Parting parting, long now) {
+  boolean release(GrantedLease holder, Utf8Name name, Parting parting, long now) {
     Grant grant = table.get(name);
     if (grant == null || isRivals(grant, holder.node, now)) {
       return false;
     }
     Standing left =
         switch (parting) {
-          case WITHDRAW -> grant.tenant().isLive(now) ? grant.before() : grant.standing();
+          case WITHDRAW -> grant.grantedLease().isLive(now) ? grant.before() : grant.standing();
           case ABANDON -> grant.standing();
           case FORGET -> Standing.NONE;
         };
     // Under an older lease, an earlier claim of the same node may have won.
-    boolean unused = parting == Parting.WITHDRAW && grant.tenant() == holder;
+    boolean unused = parting == Parting.WITHDRAW && grant.grantedLease() == holder;
     Signature signature = parting == Parting.FORGET ? null : grant.signatureLeft(unused);
     // A signature stays only with an orphan, which somebody will claim and in the end forget.
     left = left == Standing.NONE && signature != null ? Standing.DOUBTFUL : left;
@@ -226,16 +229,16 @@ public final class Grants {
   }
 
   /** The lease that has the name, or has left it as an orphan. */
-  @Nullable Tenant tenantOf(Spelling name, long now) {
+  @Nullable GrantedLease grantedLeaseOf(Utf8Name name, long now) {
     Grant grant = table.get(name);
-    return grant != null && (grant.tenant().isLive(now) || isOrphan(grant, now))
-        ? grant.tenant()
+    return grant != null && (grant.grantedLease().isLive(now) || isOrphan(grant, now))
+        ? grant.grantedLease()
         : null;
   }
 
   /** Gives back the memory of registered names whose lease is over. They are free already. */
   void sweep(long now) {
-    table.removeIf(grant -> grant.standing() == Standing.NONE && !grant.tenant().isLive(now));
+    table.removeIf(grant -> grant.standing() == Standing.NONE && !grant.grantedLease().isLive(now));
   }
 
   private void follow(long group) {
@@ -249,16 +252,16 @@ public final class Grants {
     return standing == Standing.SURE ? Standing.FADED : standing;
   }
 
-  private Plain change(Tenant holder, Spelling name, UnaryOperator<Grant> change) {
+  private Plain change(GrantedLease holder, Utf8Name name, UnaryOperator<Grant> change) {
     Grant grant = table.get(name);
-    if (grant == null || grant.tenant() != holder) {
+    if (grant == null || grant.grantedLease() != holder) {
       return Plain.NO;
     }
     put(name, change.apply(grant));
     return Plain.YES;
   }
 
-  private void put(Spelling name, Grant grant) {
+  private void put(Utf8Name name, Grant grant) {
     table.put(name, share(grant));
   }
 
@@ -272,7 +275,7 @@ public final class Grants {
     return shared.computeIfAbsent(grant, _ -> grant);
   }
 
-  private void leaveAs(Standing standing, @Nullable Signature signature, Spelling name) {
+  private void leaveAs(Standing standing, @Nullable Signature signature, Utf8Name name) {
     if (standing == Standing.NONE) {
       table.remove(name);
     } else {
@@ -282,10 +285,10 @@ public final class Grants {
 
   /** A node has one hold of a name at a time, so it may take over from its own older lease. */
   private static boolean isRivals(Grant grant, NodeId node, long now) {
-    return grant.tenant().isLive(now) && !grant.tenant().node.equals(node);
+    return grant.grantedLease().isLive(now) && !grant.grantedLease().node.equals(node);
   }
 
   private static boolean isOrphan(Grant grant, long now) {
-    return grant.standing() != Standing.NONE && !grant.tenant().isLive(now);
+    return grant.standing() != Standing.NONE && !grant.grantedLease().isLive(now);
   }
 }

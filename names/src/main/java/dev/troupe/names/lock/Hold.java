@@ -42,9 +42,9 @@ public final class Hold {
   }
 
   Owner owner;
-  final Shard shard;
+  final ShardHolds shard;
   volatile Backing backing = Backing.NONE;
-  @Nullable Ballot ballot = new Ballot();
+  @Nullable ClaimVotes claimVotes = new ClaimVotes();
 
   /** Its place among the shard's holds, or -1 once it has been released. */
   int index;
@@ -54,19 +54,21 @@ public final class Hold {
 
   boolean handedOver;
 
-  Hold(Owner owner, Shard shard) {
+  Hold(Owner owner, ShardHolds shard) {
     this.owner = owner;
     this.shard = shard;
   }
 
-  /** Whether no other node can hold the name at {@code now}, by the site's clock. Thread-safe. */
+  /**
+   * Whether no other node can hold the name at {@code now}, by the RPC layer's clock. Thread-safe.
+   */
   public boolean isValid(long now) {
     return now < backing.until();
   }
 
   /**
    * Whether it has won, and it is certain that the hold just before it was {@linkplain
-   * Holder#handOver handed over} to this node.
+   * LockHolder#handOver handed over} to this node.
    */
   public boolean wasHandedOver() {
     return handedOver;

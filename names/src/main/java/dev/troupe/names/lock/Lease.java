@@ -33,7 +33,7 @@ final class Lease {
 
   /** For how long nothing that was sent has been confirmed. */
   long silence(long now) {
-    return now - Math.max(openedAt, until - Terms.AT_HOLDER);
+    return now - Math.max(openedAt, until - LeaseTerms.AT_HOLDER);
   }
 
   void onRenewed(Renewed renewed, long view) {
@@ -44,7 +44,7 @@ final class Lease {
   /** In a view that this node has not seen, the replica's grants may no longer make a majority. */
   void onView(long view) {
     while (!early.isEmpty() && early.getFirst().view() <= view) {
-      until = early.remove().sentAt() + Terms.AT_HOLDER;
+      until = early.remove().sentAt() + LeaseTerms.AT_HOLDER;
     }
   }
 

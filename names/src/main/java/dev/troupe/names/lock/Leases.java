@@ -1,6 +1,6 @@
 package dev.troupe.names.lock;
 
-import dev.troupe.names.site.Site;
+import dev.troupe.names.rpc.NamesRpc;
 import dev.troupe.names.wire.NamesMessage;
 import dev.troupe.process.NodeId;
 import java.util.HashMap;
@@ -18,27 +18,27 @@ import org.jspecify.annotations.Nullable;
  * claims everything anew, and whatever was left under the old one runs out by itself.
  */
 final class Leases {
-  private final Site site;
+  private final NamesRpc rpc;
   private final Runnable onChange;
   private final Map<NodeId, Lease> current = new LinkedHashMap<>();
 
   /** Replicas that have not answered since their last lease was given up. */
   private final Set<NodeId> silent = new LinkedHashSet<>();
 
-  private final Map<Lease, Docket> dockets = new HashMap<>();
+  private final Map<Lease, LockBatcher> batchers = new HashMap<>();
   private boolean renewed;
   private long count;
   private long nextRenewal;
 
   /** {@code onChange} runs when a lease has opened or closed. */
-  Leases(Site site, Runnable onChange) {
-    this.site = site;
+  Leases(NamesRpc rpc, Runnable onChange) {
+    this.rpc = rpc;
     this.onChange = onChange;
   }
 
   /** The open lease with the node {@code name}, if any. One is asked for if there is none. */
   @Nullable Lease with(String name) {
-    NodeId replica = site.reachable(name);
+    NodeId replica = rpc.reachable(name);
     if (replica == null) {
       return null;
     }
@@ -51,8 +51,8 @@ final class Leases {
   }
 
   /** Where to speak under a lease that is open. */
-  Docket docketOf(Lease lease) {
-    return dockets.computeIfAbsent(lease, _ -> new Docket(site, lease));
+  LockBatcher batcherOf(Lease lease) {
+    return batchers.computeIfAbsent(lease, _ -> new LockBatcher(rpc, lease));
   }
 
   /** Whether any lease may have been extended since this was last asked. */
@@ -63,19 +63,19 @@ final class Leases {
   }
 
   boolean isResponsive(NodeId node) {
-    return hasAnsweredWithin(node, Terms.UNRESPONSIVE);
+    return hasAnsweredWithin(node, LeaseTerms.UNRESPONSIVE);
   }
 
   /** Whether it may only be late: its lease, or the time to open one, has not run out. */
   boolean mayStillAnswer(NodeId node) {
-    return hasAnsweredWithin(node, Terms.AT_HOLDER);
+    return hasAnsweredWithin(node, LeaseTerms.AT_HOLDER);
   }
 
   private boolean hasAnsweredWithin(NodeId node, long nanos) {
     Lease lease = current.get(node);
-    return site.isUp(node)
+    return rpc.isUp(node)
         && !silent.contains(node)
-        && (lease == null || lease.silence(site.now()) < nanos);
+        && (lease == null || lease.silence(rpc.now()) < nanos);
   }
 
   void onRenewed(NodeId from, NamesMessage.Renewed renewal) {
@@ -83,7 +83,7 @@ final class Leases {
     Lease lease = current.get(from);
     if (lease != null && lease.number == renewal.lease()) {
       boolean wasOpen = lease.isOpen();
-      lease.onRenewed(renewal, site.view().number());
+      lease.onRenewed(renewal, rpc.view().number());
       silent.remove(from);
       if (lease.isOpen() != wasOpen) {
         onChange.run();
@@ -100,7 +100,7 @@ final class Leases {
 
   void onView() {
     renewed = true;
-    current.values().forEach(lease -> lease.onView(site.view().number()));
+    current.values().forEach(lease -> lease.onView(rpc.view().number()));
   }
 
   void onPeerDown(NodeId peer) {
@@ -116,9 +116,9 @@ final class Leases {
     if (now < nextRenewal) {
       return;
     }
-    nextRenewal = now + Terms.BETWEEN_RENEWALS - Holder.TICK.toNanos() / 2;
+    nextRenewal = now + LeaseTerms.BETWEEN_RENEWALS - LockHolder.TICK.toNanos() / 2;
     for (Lease lease : List.copyOf(current.values())) {
-      if (lease.silence(now) > Terms.AT_REPLICA + Terms.UNRESPONSIVE) {
+      if (lease.silence(now) > LeaseTerms.AT_REPLICA + LeaseTerms.UNRESPONSIVE) {
         silent.add(lease.replica);
         replace(lease);
       } else {
@@ -129,7 +129,7 @@ final class Leases {
 
   private void close(Lease lease) {
     lease.close();
-    dockets.remove(lease);
+    batchers.remove(lease);
   }
 
   private void replace(Lease lease) {
@@ -139,17 +139,17 @@ final class Leases {
   }
 
   private void open(NodeId replica) {
-    var lease = new Lease(replica, ++count, site.now());
+    var lease = new Lease(replica, ++count, rpc.now());
     current.put(replica, lease);
     renew(lease);
   }
 
   private void renew(Lease lease) {
-    var renew = new NamesMessage.Renew(lease.number, site.now());
+    var renew = new NamesMessage.Renew(lease.number, rpc.now());
     if (lease.isOpen()) {
-      site.sendRoutinely(lease.replica, renew);
+      rpc.sendRoutinely(lease.replica, renew);
     } else {
-      site.sendUrgently(lease.replica, renew);
+      rpc.sendUrgently(lease.replica, renew);
     }
   }
 }

@@ -2,7 +2,7 @@ package dev.troupe.names.lock;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.troupe.names.wire.Spelling;
+import dev.troupe.names.wire.Utf8Name;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -40,11 +40,11 @@ final class NameTable<V> {
     return size;
   }
 
-  @Nullable V get(Spelling name) {
+  @Nullable V get(Utf8Name name) {
     return valueAt(slotOf(name));
   }
 
-  void put(Spelling name, V value) {
+  void put(Utf8Name name, V value) {
     int slot = slotOf(name);
     if (offsets[slot] == 0) {
       if (occupied >= offsets.length * 3 / 4) {
@@ -57,7 +57,7 @@ final class NameTable<V> {
     values[slot] = value;
   }
 
-  void remove(Spelling name) {
+  void remove(Utf8Name name) {
     int slot = slotOf(name);
     if (values[slot] != null) {
       values[slot] = null;
@@ -121,7 +121,7 @@ final class NameTable<V> {
     return new String(texts, offsets[slot], lengthAt(texts, offsets[slot]), UTF_8);
   }
 
-  private int slotOf(Spelling name) {
+  private int slotOf(Utf8Name name) {
     return slotOf(name.bytes, name.from, name.to);
   }
 

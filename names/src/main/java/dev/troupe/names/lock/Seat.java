@@ -5,15 +5,15 @@ final class Seat {
   private static final long NEVER = Long.MAX_VALUE;
 
   final Lease lease;
-  final Docket docket;
+  final LockBatcher batcher;
   private long leavesAt = NEVER;
   private boolean vacated;
 
   /** One bit, for its place in the group. */
   private int bit;
 
-  Seat(Lease lease, Docket docket) {
-    this.docket = docket;
+  Seat(Lease lease, LockBatcher batcher) {
+    this.batcher = batcher;
     this.lease = lease;
   }
 
@@ -28,7 +28,7 @@ final class Seat {
 
   /** Whether it votes, and has not gone silent. */
   boolean isAnswering(long now) {
-    return votes() && lease.silence(now) < Terms.UNRESPONSIVE;
+    return votes() && lease.silence(now) < LeaseTerms.UNRESPONSIVE;
   }
 
   /**
@@ -36,10 +36,10 @@ final class Seat {
    *
    * @return whether it has just joined the group, for the first time or again
    */
-  boolean follow(Bench bench, long now) {
+  boolean follow(ReplicaSet replicaSet, long now) {
     boolean wasOut = bit == 0;
-    bit = bench.bitOf(lease.replica);
-    leavesAt = bit != 0 ? NEVER : Math.min(leavesAt, now + Terms.AT_REPLICA);
+    bit = replicaSet.bitOf(lease.replica);
+    leavesAt = bit != 0 ? NEVER : Math.min(leavesAt, now + LeaseTerms.AT_REPLICA);
     return wasOut && bit != 0;
   }
 

@@ -1,6 +1,6 @@
 package dev.troupe.names.lock;
 
-import dev.troupe.names.site.Site;
+import dev.troupe.names.rpc.NamesRpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,16 +23,16 @@ public final class SharedTokens {
 
   private record Waiter(Hold hold, long mark, Runnable then) {}
 
-  private final Site site;
-  private final Map<Shard, Drawn> latest = new ConcurrentHashMap<>();
+  private final NamesRpc rpc;
+  private final Map<ShardHolds, Drawn> latest = new ConcurrentHashMap<>();
 
   /** A shard is here while a draw is under way, with those who wait for the next one. */
-  private final Map<Shard, List<Waiter>> drawing = new HashMap<>();
+  private final Map<ShardHolds, List<Waiter>> drawing = new HashMap<>();
 
   private long draws;
 
-  public SharedTokens(Site site) {
-    this.site = site;
+  public SharedTokens(NamesRpc rpc) {
+    this.rpc = rpc;
   }
 
   /** Stands for the present moment. Take it once a name has been won. */
@@ -65,14 +65,14 @@ public final class SharedTokens {
     drawing.put(hold.shard, new ArrayList<>());
     long draw = ++draws;
     Fencing.draw(
-        site,
+        rpc,
         hold,
         token -> {
           if (token.isPresent()) {
             latest.merge(hold.shard, new Drawn(token.getAsLong(), draw), SharedTokens::newer);
-            site.soon(() -> onEnded(waiter, true));
+            rpc.soon(() -> onEnded(waiter, true));
           } else {
-            site.after(AFTER_A_FAILURE, () -> onEnded(waiter, false));
+            rpc.after(AFTER_A_FAILURE, () -> onEnded(waiter, false));
           }
         });
   }

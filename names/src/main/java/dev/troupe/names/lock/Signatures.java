@@ -30,10 +30,10 @@ final class Signatures {
   }
 
   /** The signature of the node that held the name last, if that is certain. */
-  @Nullable Signature previous(Hold hold, Bench bench, long now) {
+  @Nullable Signature previous(Hold hold, ReplicaSet replicaSet, long now) {
     for (Signature signature : bySeat.values()) {
-      int needed = Math.max(signature.majority(), bench.majority());
-      if (bench.since() - signature.view() <= MOST_VIEWS_APART
+      int needed = Math.max(signature.majority(), replicaSet.majority());
+      if (replicaSet.since() - signature.view() <= MOST_VIEWS_APART
           && countSeats(signature, hold, now) >= needed) {
         return signature;
       }
@@ -48,7 +48,7 @@ final class Signatures {
       Signature signature = bySeat.get(seat);
       if (signature != null
           && signature.holder().equals(wanted.holder())
-          && Objects.equals(signature.heir(), wanted.heir())
+          && Objects.equals(signature.nextOwner(), wanted.nextOwner())
           && signature.group() == wanted.group()
           && seat.votes()
           && now < seat.lease.until()) {

@@ -9,10 +9,10 @@
  * The rest is six rules, without any one of which the model in {@code verify} finds two holders:
  *
  * <ol>
- *   <li>A lease that has expired never revives ({@code Tenant}).
- *   <li>An answer counts only for the claim that it answers ({@code Shard}).
+ *   <li>A lease that has expired never revives ({@code GrantedLease}).
+ *   <li>An answer counts only for the claim that it answers ({@code ShardHolds}).
  *   <li>A replica that takes over the seats of its last start waits out its leases ({@code
- *       Replica}). Any other start counts as a new node ({@code Bench}).
+ *       Replica}). Any other start counts as a new node ({@code ReplicaSet}).
  *   <li>A renewal counts only once the holder has the view that the replica had ({@code Lease}).
  *   <li>A group gains or loses one seat, and changes again only when a majority has not renewed a
  *       lease under an older view for a whole term ({@code Settlement}).
@@ -21,8 +21,8 @@
  *       Replica}, and {@code Replacements} in membership).
  * </ol>
  *
- * <p>In a hand-over the holder signs its grants over to an heir and releases them. The replicas
- * then refuse other nodes for one lease, and the signatures prove to the heir that no hold has come
- * in between ({@code Signatures}). The heir's claim is like any other.
+ * <p>In a hand-over the holder signs its grants over to a next owner and releases them. The
+ * replicas then refuse other nodes for one lease, and the signatures prove to the next owner that
+ * no hold has come in between ({@code Signatures}). The next owner's claim is like any other.
  */
 package dev.troupe.names.lock;

@@ -6,18 +6,18 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.directory.Directory;
 import dev.troupe.names.directory.LapsedMembers;
-import dev.troupe.names.directory.Registrar;
-import dev.troupe.names.keeping.Keeper;
-import dev.troupe.names.keeping.Ledger;
-import dev.troupe.names.keeping.Seeker;
-import dev.troupe.names.keeping.Warden;
-import dev.troupe.names.lock.Holder;
-import dev.troupe.names.lock.Replica;
-import dev.troupe.names.site.Asker;
-import dev.troupe.names.site.Site;
-import dev.troupe.names.wire.Answer;
+import dev.troupe.names.directory.NameRegistrar;
+import dev.troupe.names.keeping.EntityHost;
+import dev.troupe.names.keeping.EntityLedger;
+import dev.troupe.names.keeping.EntityLocator;
+import dev.troupe.names.keeping.Failover;
+import dev.troupe.names.lock.LockHolder;
+import dev.troupe.names.lock.LockReplica;
+import dev.troupe.names.rpc.Asker;
+import dev.troupe.names.rpc.NamesRpc;
+import dev.troupe.names.wire.NamesAnswer;
 import dev.troupe.names.wire.NamesMessage;
-import dev.troupe.names.wire.Question;
+import dev.troupe.names.wire.NamesQuestion;
 import dev.troupe.process.NodeId;
 import java.util.concurrent.Executor;
 
@@ -31,19 +31,19 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
     /** Stops sending by this name to {@code holder}; {@code then} is a step after the last send. */
     void recall(NodeId holder, String name, Runnable then);
 
-    /** See {@link Question.Unstarted}. */
+    /** See {@link NamesQuestion.Unstarted}. */
     default void setUnstarted(NodeId holder, String name, boolean isSo) {}
   }
 
-  public final Site site;
-  public final Holder holder;
-  public final Replica replica;
+  public final NamesRpc rpc;
+  public final LockHolder holder;
+  public final LockReplica replica;
   public final Directory directory;
   public final LapsedMembers lapsed;
-  public final Registrar registrar;
-  public final Keeper keeper;
-  public final Seeker seeker;
-  public final Warden warden;
+  public final NameRegistrar registrar;
+  public final EntityHost entityHost;
+  public final EntityLocator locator;
+  public final Failover failover;
   private final Cache cache;
 
   /**
@@ -51,17 +51,18 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
    *
    * @param workers runs a task on any thread, after the work of recovery that is waiting now
    */
-  public NamesProtocol(Host<NamesMessage> host, Ledger ledger, Cache cache, Executor workers) {
+  public NamesProtocol(
+      Host<NamesMessage> host, EntityLedger ledger, Cache cache, Executor workers) {
     this.cache = cache;
-    site = new Site(host, this::onQuestion);
-    holder = new Holder(site);
-    replica = new Replica(site, new Orphanage());
-    directory = new Directory(site, holder);
-    lapsed = new LapsedMembers(site, holder);
-    registrar = new Registrar(directory);
-    keeper = new Keeper(site, holder, directory, ledger, workers);
-    seeker = new Seeker(keeper, task -> afterRepair(ledger, task), workers);
-    warden = new Warden(keeper, replica);
+    rpc = new NamesRpc(host, this::onQuestion);
+    holder = new LockHolder(rpc);
+    replica = new LockReplica(rpc, new Orphanage());
+    directory = new Directory(rpc, holder);
+    lapsed = new LapsedMembers(rpc, holder);
+    registrar = new NameRegistrar(directory);
+    entityHost = new EntityHost(rpc, holder, directory, ledger, workers);
+    locator = new EntityLocator(entityHost, task -> afterRepair(ledger, task), workers);
+    failover = new Failover(entityHost, replica);
   }
 
   @Override
@@ -76,53 +77,55 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
       case NamesMessage.Renew renew -> replica.onRenew(from, renew);
       case NamesMessage.Renewed renewed -> holder.onRenewed(from, renewed);
       case NamesMessage.Expired expired -> holder.onExpired(from, expired);
-      case NamesMessage.Batch batch -> site.onBatch(from, batch);
-      case NamesMessage.Receipt receipt -> site.onReceipt(from, receipt);
+      case NamesMessage.Batch batch -> rpc.onBatch(from, batch);
+      case NamesMessage.Receipt receipt -> rpc.onReceipt(from, receipt);
     }
   }
 
   @Override
   public void onPeerUp(Member peer) {
-    site.onPeerUp(peer.id());
+    rpc.onPeerUp(peer.id());
     holder.onPeerUp();
-    keeper.onPeerUp(peer.id());
+    entityHost.onPeerUp(peer.id());
   }
 
   @Override
   public void onPeerDown(NodeId peer) {
-    site.onPeerDown(peer);
+    rpc.onPeerDown(peer);
     holder.onPeerDown(peer);
     replica.onPeerDown(peer);
-    keeper.onPeerDown(peer);
+    entityHost.onPeerDown(peer);
   }
 
   @Override
   public void onView(View view) {
-    site.adopt(view);
+    rpc.adopt(view);
     replica.onView(view);
     holder.onView();
-    keeper.onView(view);
-    warden.onView(view);
+    entityHost.onView(view);
+    failover.onView(view);
   }
 
-  private void onQuestion(Asker asker, Question question) {
+  private void onQuestion(Asker asker, NamesQuestion question) {
     NodeId from = asker.node();
     switch (question) {
-      case Question.ToReplica toReplica -> asker.reply(replica.answer(from, toReplica));
-      case Question.ToKeeper toKeeper -> keeper.onQuestion(asker, toKeeper);
-      case Question.Confirm(String name, boolean caching) ->
-          keeper.aliases.confirm(asker, name, caching);
-      case Question.Recall(String name) ->
-          cache.recall(from, name, () -> asker.reply(Answer.Plain.YES));
-      case Question.Unstarted(String name, boolean isSo) -> cache.setUnstarted(from, name, isSo);
-      case Question.StillWanted _ -> throw new IllegalStateException("a conversation answers this");
+      case NamesQuestion.ToReplica toReplica -> asker.reply(replica.answer(from, toReplica));
+      case NamesQuestion.ToKeeper toEntityHost -> entityHost.onQuestion(asker, toEntityHost);
+      case NamesQuestion.Confirm(String name, boolean caching) ->
+          entityHost.aliases.confirm(asker, name, caching);
+      case NamesQuestion.Recall(String name) ->
+          cache.recall(from, name, () -> asker.reply(NamesAnswer.Plain.YES));
+      case NamesQuestion.Unstarted(String name, boolean isSo) ->
+          cache.setUnstarted(from, name, isSo);
+      case NamesQuestion.StillWanted _ ->
+          throw new IllegalStateException("a conversation answers this");
     }
   }
 
   /** Replicas must agree within 3 s of a heal. The crowd that returns then has no such deadline. */
-  private void afterRepair(Ledger ledger, Runnable task) {
+  private void afterRepair(EntityLedger ledger, Runnable task) {
     if (ledger.isRepairing()) {
-      site.after(Holder.TICK, () -> afterRepair(ledger, task));
+      rpc.after(LockHolder.TICK, () -> afterRepair(ledger, task));
     } else {
       task.run();
     }
@@ -130,7 +133,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
 
   private void tickLeases() {
     holder.tickLeases();
-    site.afterUrgently(Holder.TICK, this::tickLeases);
+    rpc.afterUrgently(LockHolder.TICK, this::tickLeases);
   }
 
   private void tick() {
@@ -138,26 +141,26 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
     replica.tick();
     directory.tick();
     lapsed.tick();
-    keeper.tick();
-    seeker.tick();
-    warden.tick();
-    site.after(Holder.TICK, this::tick);
+    entityHost.tick();
+    locator.tick();
+    failover.tick();
+    rpc.after(LockHolder.TICK, this::tick);
   }
 
-  private final class Orphanage implements Replica.Listener {
+  private final class Orphanage implements LockReplica.Listener {
     @Override
-    public void onSilence(Replica.Silence silence) {
-      warden.onSilence(silence);
+    public void onSilence(LockReplica.Silence silence) {
+      failover.onSilence(silence);
     }
 
     @Override
     public void onLapse(NodeId holder) {
-      warden.onLapse(holder);
+      failover.onLapse(holder);
     }
 
     @Override
     public void onAbandoned(int shard) {
-      warden.onAbandoned(shard);
+      failover.onAbandoned(shard);
     }
   }
 }

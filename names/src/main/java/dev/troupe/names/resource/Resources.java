@@ -27,7 +27,7 @@ public interface Resources {
    * the name, but this starts no process that would not run otherwise. Those who ask are served at
    * a pace, and waiting through a partition costs nothing.
    *
-   * @param likely the heir of a move, which is asked first
+   * @param likely the next owner of a move, which is asked first
    * @param isFirst whether a crowd waits for it, so that it goes ahead. Callers keep these few
    * @param mayGuess whether the word of one replica will do, which is seldom wrong and spares a
    *     question to the holder. It is for a caller that will ask the holder itself

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A cached holder. Senders count themselves in and out, so that a recall can tell when the last
  * message has left, without a lock that a sender could be paused in.
  */
-final class Binding extends Watch implements Slot {
+final class Binding extends Watch implements RouteSlot {
   private static final int CLOSED = Integer.MIN_VALUE;
   private static final VarHandle STATE = Fields.handle(MethodHandles.lookup(), "state", int.class);
 

@@ -4,9 +4,9 @@ import dev.troupe.process.time.Alarm;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** The one alarm for all the deadlines in a lobby, whose lock guards this. */
+/** The one alarm for all the deadlines in a send buffer, whose lock guards this. */
 final class Expiry {
-  /** Parcels that are due within this time of each other expire together. */
+  /** Buffered sends that are due within this time of each other expire together. */
   static final long GRAIN = Duration.ofMillis(100).toNanos();
 
   private final Router router;

@@ -1,6 +1,6 @@
 package dev.troupe.names.route;
 
-import dev.troupe.names.site.Timeouts;
+import dev.troupe.names.rpc.Timeouts;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.OwnThreads;

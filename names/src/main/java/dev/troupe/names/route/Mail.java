@@ -4,7 +4,7 @@ import dev.troupe.names.NameUnavailableException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Outbox;
+import dev.troupe.process.runtime.SenderOutbox;
 import java.util.concurrent.CompletableFuture;
 
 /** The ways to send by name, which differ in how the sender learns what became of its message. */
@@ -59,7 +59,7 @@ sealed interface Mail permits Mail.Plain, Mail.Tracked, NameCall {
     }
 
     @Override
-    public void deliverBehind(Outbox outbox, M message, int bytes) {
+    public void deliverBehind(SenderOutbox outbox, M message, int bytes) {
       route().post(this, outbox, message, bytes);
     }
 

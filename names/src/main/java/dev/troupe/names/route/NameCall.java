@@ -2,7 +2,7 @@ package dev.troupe.names.route;
 
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Outbox;
+import dev.troupe.process.runtime.SenderOutbox;
 import dev.troupe.process.runtime.Watch;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ final class NameCall<M> extends SingleUse<M> implements Mail {
   }
 
   @Override
-  public void deliverBehind(Outbox outbox, M request, int bytes) {
+  public void deliverBehind(SenderOutbox outbox, M request, int bytes) {
     route().post(this, outbox, request, bytes);
   }
 

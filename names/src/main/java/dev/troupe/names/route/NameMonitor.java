@@ -1,10 +1,10 @@
 package dev.troupe.names.route;
 
-import dev.troupe.names.site.Timeouts;
+import dev.troupe.names.rpc.Timeouts;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Outbox;
+import dev.troupe.process.runtime.SenderOutbox;
 import dev.troupe.process.runtime.Watch;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +21,10 @@ final class NameMonitor<M> extends SingleUse<M> {
    * end the holder by its pid, and the monitor would find only the successor. It waits for no older
    * entry itself, since a watch that comes early misses nothing.
    */
-  private final class Place extends Parcel {
+  private final class Place extends BufferedSend {
     Place() {
       super(
-          Outbox.ofCaller(engine()),
+          SenderOutbox.ofCaller(engine()),
           route(),
           WEIGHTLESS,
           engine().nanoTime() + Timeouts.MONITOR_LOOK_UP.toNanos());

@@ -5,7 +5,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.Outbox;
+import dev.troupe.process.runtime.SenderOutbox;
 import dev.troupe.process.runtime.Watch;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +41,12 @@ public abstract class Route<M> extends Destination<M> {
   @Override
   public final void deliver(M message, int bytes) {
     if (!deliverOffered(message, bytes)) {
-      new SendByName(Outbox.ofCaller(engine()), new Mail.Plain(this), message, bytes).send();
+      new SendByName(SenderOutbox.ofCaller(engine()), new Mail.Plain(this), message, bytes).send();
     }
   }
 
   @Override
-  public final void deliverBehind(Outbox outbox, M message, int bytes) {
+  public final void deliverBehind(SenderOutbox outbox, M message, int bytes) {
     post(new Mail.Plain(this), outbox, message, bytes);
   }
 
@@ -67,7 +67,7 @@ public abstract class Route<M> extends Destination<M> {
   }
 
   @Override
-  public final boolean waitsIn(Outbox outbox) {
+  public final boolean waitsIn(SenderOutbox outbox) {
     return binding() instanceof Binding binding ? outbox.holds(binding.holder) : true;
   }
 
@@ -96,8 +96,9 @@ public abstract class Route<M> extends Destination<M> {
     Binding binding = binding();
     if (binding != null) {
       binding.pace();
-    } else if (routes.slot(id) instanceof Lobby lobby && lobby.getInTurn(lobby::isCongested)) {
-      lobby.holdBack();
+    } else if (routes.slot(id) instanceof SendBuffer sendBuffer
+        && sendBuffer.getInTurn(sendBuffer::isCongested)) {
+      sendBuffer.holdBack();
     }
   }
 
@@ -106,7 +107,8 @@ public abstract class Route<M> extends Destination<M> {
     Binding binding = binding();
     return binding != null
         ? binding.holder.holdsCallerBack()
-        : routes.slot(id) instanceof Lobby lobby && lobby.getInTurn(lobby::isCongested);
+        : routes.slot(id) instanceof SendBuffer sendBuffer
+            && sendBuffer.getInTurn(sendBuffer::isCongested);
   }
 
   @Override
@@ -114,7 +116,8 @@ public abstract class Route<M> extends Destination<M> {
     Binding binding = binding();
     return binding != null
         ? binding.holder.isCongested()
-        : routes.slot(id) instanceof Lobby lobby && lobby.getInTurn(lobby::isCongested);
+        : routes.slot(id) instanceof SendBuffer sendBuffer
+            && sendBuffer.getInTurn(sendBuffer::isCongested);
   }
 
   /** Only the holder knows how much room it has, so an offer waits until that is found. */
@@ -136,7 +139,7 @@ public abstract class Route<M> extends Destination<M> {
     if (binding() != null) {
       return Long.MAX_VALUE;
     }
-    return routes.slot(id) instanceof Lobby lobby ? lobby.age() : 0;
+    return routes.slot(id) instanceof SendBuffer sendBuffer ? sendBuffer.age() : 0;
   }
 
   @Override
@@ -178,7 +181,7 @@ public abstract class Route<M> extends Destination<M> {
   }
 
   /** Sends for the caller, whose outbox is null if it has none. */
-  final void post(Mail mail, @Nullable Outbox outbox, Object message, int bytes) {
+  final void post(Mail mail, @Nullable SenderOutbox outbox, Object message, int bytes) {
     Binding binding = binding();
     if (binding != null && binding.enter()) {
       try {
@@ -194,7 +197,7 @@ public abstract class Route<M> extends Destination<M> {
         binding.leave();
       }
     }
-    new SendByName(outbox != null ? outbox : Outbox.ofCaller(engine()), mail, message, bytes)
+    new SendByName(outbox != null ? outbox : SenderOutbox.ofCaller(engine()), mail, message, bytes)
         .send();
   }
 
@@ -205,7 +208,7 @@ public abstract class Route<M> extends Destination<M> {
 
   private void extendCallersTrail(Binding binding) {
     NodeId node = binding.holder.node();
-    if (!node.equals(engine().id()) && Trail.ofCaller(engine()) instanceof Trail trail) {
+    if (!node.equals(engine().id()) && SendTrail.ofCaller(engine()) instanceof SendTrail trail) {
       trail.extendTo(node);
     }
   }
@@ -215,10 +218,10 @@ public abstract class Route<M> extends Destination<M> {
     return engine().nanoTime() + routes.router.resolver.patience(name()).toNanos();
   }
 
-  /** See {@link Lobby#hurry}. */
+  /** See {@link SendBuffer#hurry}. */
   final void hurry() {
-    if (routes.slot(id) instanceof Lobby lobby) {
-      lobby.runInTurn(lobby::hurry);
+    if (routes.slot(id) instanceof SendBuffer sendBuffer) {
+      sendBuffer.runInTurn(sendBuffer::hurry);
     }
   }
 

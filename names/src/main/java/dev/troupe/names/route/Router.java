@@ -20,12 +20,12 @@ public final class Router {
   private static final long BETWEEN_WARNINGS = Duration.ofSeconds(5).toNanos();
 
   final Engine engine;
-  final Resolver resolver;
+  final NameResolver resolver;
   private final Map<String, Routes> byKind = new ConcurrentHashMap<>();
   private final AtomicLong undelivered = new AtomicLong();
   private volatile long lastWarning;
 
-  public Router(Engine engine, Resolver resolver) {
+  public Router(Engine engine, NameResolver resolver) {
     this.engine = engine;
     this.resolver = resolver;
     lastWarning = engine.nanoTime() - BETWEEN_WARNINGS;

@@ -15,7 +15,7 @@ public final class Routes {
   final Router router;
   final NameMonitors monitors = new NameMonitors();
   private final String kind;
-  private final ConcurrentHashMap<String, Slot> slots = new ConcurrentHashMap<>();
+  private final ConcurrentHashMap<String, RouteSlot> slots = new ConcurrentHashMap<>();
 
   /** The bindings that a recall must find although they are in no slot. */
   private final ConcurrentHashMap<String, List<Binding>> listed = new ConcurrentHashMap<>();
@@ -33,47 +33,48 @@ public final class Routes {
     return (kind.isEmpty() ? "the name" : kind) + " '" + id + "'";
   }
 
-  @Nullable Slot slot(String id) {
+  @Nullable RouteSlot slot(String id) {
     return slots.get(id);
   }
 
-  /** Hands the parcel to the cached holder, or leaves it in the name's lobby. */
-  void dispatch(String id, Parcel parcel) {
+  /** Hands the buffered send to the cached holder, or leaves it in the name's send buffer. */
+  void dispatch(String id, BufferedSend bufferedSend) {
     while (true) {
-      switch (slotOrNewLobby(id)) {
-        case Lobby lobby when lobby.getInTurn(() -> lobby.add(parcel)) -> {
-          if (lobby.isOutOfReach()) {
-            parcel.excuse();
+      switch (slotOrNewSendBuffer(id)) {
+        case SendBuffer sendBuffer
+            when sendBuffer.getInTurn(() -> sendBuffer.add(bufferedSend)) -> {
+          if (sendBuffer.isOutOfReach()) {
+            bufferedSend.excuse();
           }
           return;
         }
         case Binding binding when binding.enter() -> {
           try {
-            parcel.outbox().update(() -> parcel.hand(binding, true));
+            bufferedSend.outbox().update(() -> bufferedSend.hand(binding, true));
           } finally {
             binding.leave();
           }
           return;
         }
-        case Slot closed -> vacate(id, closed);
+        case RouteSlot closed -> vacate(id, closed);
       }
     }
   }
 
   void onOffer(String id) {
-    if (slotOrNewLobby(id) instanceof Lobby lobby) {
-      lobby.runInTurn(lobby::onOffer);
+    if (slotOrNewSendBuffer(id) instanceof SendBuffer sendBuffer) {
+      sendBuffer.runInTurn(sendBuffer::onOffer);
     }
   }
 
   /** The key is interned, so that an application's own table of ids can share its cache lines. */
-  private Slot slotOrNewLobby(String id) {
-    return slots.get(id) instanceof Slot slot
+  private RouteSlot slotOrNewSendBuffer(String id) {
+    return slots.get(id) instanceof RouteSlot slot
         ? slot
-        : slots.computeIfAbsent(id.intern(), key -> new Lobby(this, key));
+        : slots.computeIfAbsent(id.intern(), key -> new SendBuffer(this, key));
   }
 
-  /** A lobby is handing parcels to this binding. */
+  /** A send buffer is handing buffered sends to this binding. */
   void list(String id, Binding binding) {
     listed.merge(
         id, List.of(binding), (old, one) -> Stream.concat(old.stream(), one.stream()).toList());
@@ -97,14 +98,14 @@ public final class Routes {
   }
 
   void close() {
-    for (Slot slot : slots.values()) {
-      if (slot instanceof Lobby lobby) {
-        lobby.onNodeClosed();
+    for (RouteSlot slot : slots.values()) {
+      if (slot instanceof SendBuffer sendBuffer) {
+        sendBuffer.onNodeClosed();
       }
     }
   }
 
-  void vacate(String id, Slot slot) {
+  void vacate(String id, RouteSlot slot) {
     slots.remove(id, slot);
   }
 

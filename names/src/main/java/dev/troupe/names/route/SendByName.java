@@ -1,12 +1,12 @@
 package dev.troupe.names.route;
 
 import dev.troupe.names.NameUnavailableException;
-import dev.troupe.names.site.Timeouts;
+import dev.troupe.names.rpc.Timeouts;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Undelivered;
 import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Outbox;
+import dev.troupe.process.runtime.SenderOutbox;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,23 +16,23 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: from when it is given a holder until it leaves, it stays inside that binding. So a
  * recall waits for it, and it never needs a second holder.
  */
-final class SendByName extends Parcel {
+final class SendByName extends BufferedSend {
   private final Mail mail;
   private final Object message;
   private final int bytes;
   private final long sentAt;
   private final long newestMonitor;
-  private final @Nullable Trail trail;
+  private final @Nullable SendTrail trail;
   private @Nullable Binding binding;
 
-  SendByName(Outbox outbox, Mail mail, Object message, int bytes) {
+  SendByName(SenderOutbox outbox, Mail mail, Object message, int bytes) {
     super(outbox, mail.route(), bytes, mail.route().deadline());
     this.mail = mail;
     this.message = message;
     this.bytes = bytes;
     sentAt = route.engine().nanoTime();
     newestMonitor = route.routes.monitors.newest();
-    trail = Trail.ofCaller(route.engine());
+    trail = SendTrail.ofCaller(route.engine());
   }
 
   /** Runs on the sender's thread, and may throw. */

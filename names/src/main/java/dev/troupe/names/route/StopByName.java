@@ -1,26 +1,26 @@
 package dev.troupe.names.route;
 
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.Outbox;
+import dev.troupe.process.runtime.SenderOutbox;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The place of a stop, behind all that would start the entity again if it were overtaken: its
  * caller's earlier sends, and a search that this node has begun.
  */
-final class StopByName extends Parcel {
+final class StopByName extends BufferedSend {
   private final CompletableFuture<?> turn = new CompletableFuture<>();
 
   private StopByName(Route<?> route) {
-    super(Outbox.ofCaller(route.engine()), route, WEIGHTLESS, route.deadline());
+    super(SenderOutbox.ofCaller(route.engine()), route, WEIGHTLESS, route.deadline());
   }
 
   /** Completes when it is the stop's turn. Its stages must be brief. */
   static CompletableFuture<?> whenDue(Route<?> route) {
     var stop = new StopByName(route);
     stop.add();
-    if (!(route.routes.slot(route.id()) instanceof Lobby lobby
-        && lobby.getInTurn(() -> lobby.add(stop)))) {
+    if (!(route.routes.slot(route.id()) instanceof SendBuffer sendBuffer
+        && sendBuffer.getInTurn(() -> sendBuffer.add(stop)))) {
       stop.goOn();
     }
     return stop.turn;

@@ -1,12 +1,12 @@
 package dev.troupe.names.runtime;
 
 import dev.troupe.names.Placement;
-import dev.troupe.names.directory.Sighting;
-import dev.troupe.names.keeping.Seeker;
-import dev.troupe.names.route.Resolver;
-import dev.troupe.names.site.Timeouts;
-import dev.troupe.names.wire.Answer;
+import dev.troupe.names.directory.LookupResult;
+import dev.troupe.names.keeping.EntityLocator;
+import dev.troupe.names.route.NameResolver;
+import dev.troupe.names.rpc.Timeouts;
 import dev.troupe.names.wire.Keys;
+import dev.troupe.names.wire.NamesAnswer;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -16,55 +16,55 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Answers the routes' questions from the protocol, and turns its sightings into pids. */
+/** Answers the routes' questions from the protocol, and turns its lookup results into pids. */
 record Finder(
-    Desk desk,
+    NamesClient client,
     Reaches reaches,
     BiFunction<NodeId, Long, Pid<?>> pids,
     Function<String, Placement> placementOfKind)
-    implements Resolver {
+    implements NameResolver {
 
-  /** What a watcher is told of a sighting that found no process. */
-  static Reason reasonOf(Sighting sighting) {
-    return switch (sighting) {
-      case Sighting.GivenUp givenUp -> new Answer.GivenUp(givenUp.reason()).toReason();
-      case Sighting.Unsure _ -> Reason.NO_CONNECTION;
-      case Sighting.Vacant _,
-          Sighting.Busy _,
-          Sighting.Dormant _,
-          Sighting.Found _,
-          Sighting.Reported _,
-          Sighting.Leaving _ ->
+  /** What a watcher is told of a lookup result that found no process. */
+  static Reason reasonOf(LookupResult lookupResult) {
+    return switch (lookupResult) {
+      case LookupResult.GivenUp givenUp -> new NamesAnswer.GivenUp(givenUp.reason()).toReason();
+      case LookupResult.Unsure _ -> Reason.NO_CONNECTION;
+      case LookupResult.Vacant _,
+          LookupResult.Busy _,
+          LookupResult.Dormant _,
+          LookupResult.Found _,
+          LookupResult.Reported _,
+          LookupResult.Leaving _ ->
           Reason.NO_PROCESS;
     };
   }
 
   @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.
-  <M> Pid<M> pid(Sighting.Found found) {
+  <M> Pid<M> pid(LookupResult.Found found) {
     return (Pid<M>) pids.apply(found.node(), found.process());
   }
 
   @Override
   public void resolve(String name, Duration patience, Search search) {
-    Consumer<Sighting> then =
-        sighting -> {
-          if (sighting instanceof Sighting.Found holder) {
+    Consumer<LookupResult> then =
+        lookupResult -> {
+          if (lookupResult instanceof LookupResult.Found holder) {
             search.onFound(pid(holder));
-          } else if (sighting instanceof Sighting.Leaving(var holder)) {
+          } else if (lookupResult instanceof LookupResult.Leaving(var holder)) {
             search.onLeaving(pid(holder));
           } else {
-            search.onFailed(reasonOf(sighting));
+            search.onFailed(reasonOf(lookupResult));
           }
         };
-    Seeker seeker = desk.protocol.seeker;
-    if (desk.isClosed()) {
+    EntityLocator locator = client.protocol.locator;
+    if (client.isClosed()) {
       search.onFailed(Reason.SHUTDOWN);
     } else if (Keys.isKept(name)) {
       Placement placement = placementOfKind.apply(Keys.kind(name));
       boolean isLive = WorkClass.current() == WorkClass.LIVE;
-      desk.post(
+      client.post(
           () ->
-              seeker.use(
+              locator.use(
                   name,
                   placement,
                   isLive,
@@ -73,13 +73,13 @@ record Finder(
                   search::onOutOfReach,
                   then));
     } else {
-      desk.post(() -> seeker.findInReach(name, patience, search::onOutOfReach, then));
+      client.post(() -> locator.findInReach(name, patience, search::onOutOfReach, then));
     }
   }
 
   @Override
   public void hurry(String name) {
-    desk.post(() -> desk.protocol.seeker.hurry(name));
+    client.post(() -> client.protocol.locator.hurry(name));
   }
 
   @Override

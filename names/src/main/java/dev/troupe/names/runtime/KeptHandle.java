@@ -2,8 +2,8 @@ package dev.troupe.names.runtime;
 
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
-import dev.troupe.names.directory.Sighting;
-import dev.troupe.names.keeping.Urgency;
+import dev.troupe.names.directory.LookupResult;
+import dev.troupe.names.keeping.SearchUrgency;
 import dev.troupe.names.route.Routes;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Pid;
@@ -18,7 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A kept process, running or not. */
-final class KeptHandle<M> extends Handle<M> implements Kept<M> {
+final class KeptHandle<M> extends AbstractHandle<M> implements Kept<M> {
   KeptHandle(Finder finder, Routes routes, String id) {
     super(finder, routes, checked("An id", id));
   }
@@ -39,15 +39,15 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
     return request(
         request ->
             protocol()
-                .seeker
+                .locator
                 .start(
                     name(),
                     placement,
-                    sighting -> {
-                      if (sighting instanceof Sighting.Found found) {
+                    lookupResult -> {
+                      if (lookupResult instanceof LookupResult.Found found) {
                         request.succeed(finder.pid(found));
                       } else {
-                        fail(request, "start", Finder.reasonOf(sighting));
+                        fail(request, "start", Finder.reasonOf(lookupResult));
                       }
                     }));
   }
@@ -58,12 +58,12 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
     }
-    Urgency urgency = Urgency.ofCaller();
+    SearchUrgency urgency = SearchUrgency.ofCaller();
     Placement placement = finder.placementOfKind().apply(Keys.kind(name()));
     Pid<?> caller = Engine.currentProcess();
     BooleanSupplier hasLeft = () -> caller instanceof AnyPid<?> pid && pid.hasEndedAbnormally();
     return request(
-        urgency != Urgency.RECOVERY,
+        urgency != SearchUrgency.RECOVERY,
         request -> {
           var waiter = new Reaches.Waiter(hasLeft, found -> onReached(found, hasLeft, request));
           finder.reaches().add(name(), placement, urgency, waiter);
@@ -73,14 +73,14 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
   @Override
   public CompletableFuture<Boolean> moveTo(String node) {
     Objects.requireNonNull(node, "node");
-    return yesOrNo("move", then -> protocol().seeker.move(name(), node, then));
+    return yesOrNo("move", then -> protocol().locator.move(name(), node, then));
   }
 
   /** An earlier message or monitor that the stop had overtaken would start the process again. */
   @Override
   public CompletableFuture<Boolean> stop() {
     CompletableFuture<?> earlier = whenStopIsDue();
-    return yesOrNo("stop", then -> after(earlier, () -> protocol().seeker.stop(name(), then)));
+    return yesOrNo("stop", then -> after(earlier, () -> protocol().locator.stop(name(), then)));
   }
 
   /** From within the protocol. */
@@ -88,17 +88,17 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
     if (earlier.isDone()) {
       task.run();
     } else {
-      var _ = earlier.thenRun(() -> finder.desk().post(task));
+      var _ = earlier.thenRun(() -> finder.client().post(task));
     }
   }
 
   /** Both requests end the process, which may be the very one that is asking. */
   private CompletableFuture<Boolean> yesOrNo(
-      String action, Consumer<Consumer<Optional<Boolean>>> quest) {
+      String action, Consumer<Consumer<Optional<Boolean>>> retryLoop) {
     CompletableFuture<Boolean> result =
         request(
             request ->
-                quest.accept(
+                retryLoop.accept(
                     answer ->
                         answer.ifPresentOrElse(
                             request::succeed, () -> fail(request, action, Reason.NO_CONNECTION))));
@@ -107,7 +107,7 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
         : result;
   }
 
-  private void fail(Desk.Request<?> request, String action, Reason reason) {
+  private void fail(NamesClient.Request<?> request, String action, Reason reason) {
     request.fail(
         ("The %s of %s was not confirmed: %s. It needs a majority of %s, a node that hosts its kind,"
                 + " and shared state that takes writes")
@@ -115,14 +115,15 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
         reason);
   }
 
-  private void onReached(Sighting sighting, BooleanSupplier hasLeft, Desk.Request<Pid<M>> request) {
-    Reason reason = Finder.reasonOf(sighting);
-    switch (sighting) {
-      case Sighting.Found found -> request.succeed(finder.pid(found));
-      case Sighting.Leaving(var found) -> request.succeed(finder.pid(found));
-      case Sighting.Unsure _ when hasLeft.getAsBoolean() ->
+  private void onReached(
+      LookupResult lookupResult, BooleanSupplier hasLeft, NamesClient.Request<Pid<M>> request) {
+    Reason reason = Finder.reasonOf(lookupResult);
+    switch (lookupResult) {
+      case LookupResult.Found found -> request.succeed(finder.pid(found));
+      case LookupResult.Leaving(var found) -> request.succeed(finder.pid(found));
+      case LookupResult.Unsure _ when hasLeft.getAsBoolean() ->
           request.fail("The process that wanted to reach " + this + " has died; ask again", reason);
-      case Sighting.Unsure _ ->
+      case LookupResult.Unsure _ ->
           request.fail(this + " has been out of reach for a minute; try again", reason);
       default -> request.fail(this + " is not running: " + reason, reason);
     }

@@ -1,11 +1,11 @@
 package dev.troupe.names.runtime;
 
 import dev.troupe.names.Kept;
+import dev.troupe.names.keeping.EntityProcess;
 import dev.troupe.names.keeping.OpenWrites;
-import dev.troupe.names.keeping.Worker;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.resource.Resource;
-import dev.troupe.names.route.Trail;
+import dev.troupe.names.route.SendTrail;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -16,7 +16,7 @@ import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.IdleRequest;
 import dev.troupe.process.runtime.StopRequest;
 import dev.troupe.process.runtime.Stops;
-import dev.troupe.process.runtime.Unborn;
+import dev.troupe.process.runtime.UnstartedProcess;
 import dev.troupe.process.schedule.Fields;
 import dev.troupe.process.supervision.RestartBudget;
 import dev.troupe.state.author.Author;
@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a kept process. */
-final class KeptRun extends Tenure implements Worker, Author, Trail {
+final class KeptRun extends Tenure implements EntityProcess, Author, SendTrail {
   private static final Reason LINK_MOVED = new Reason.Failed("a linked process was moved");
 
   private static final VarHandle TRAIL = Fields.handle(MethodHandles.lookup(), "trail", long.class);
@@ -46,8 +46,8 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   private volatile byte idleness;
   private volatile long trail;
 
-  private KeptRun(Desk desk, String name) {
-    super(desk, name);
+  private KeptRun(NamesClient client, String name) {
+    super(client, name);
   }
 
   @Override
@@ -60,21 +60,22 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
     Behavior<M> make(String id, @Nullable Resource resource);
   }
 
-  static <M> Worker.Factory factory(Desk desk, Behaviors<M> behaviors, SpawnOptions options) {
-    return new Worker.Factory() {
+  static <M> EntityProcess.Factory factory(
+      NamesClient client, Behaviors<M> behaviors, SpawnOptions options) {
+    return new EntityProcess.Factory() {
       @Override
       public void onRestart(String name, Reason reason) {
-        desk.engine.restarts().add(Keys.kind(name), Keys.id(name), reason);
+        client.engine.restarts().add(Keys.kind(name), Keys.id(name), reason);
       }
 
       @Override
-      public Worker.Unstarted prepare(String name) {
-        var birth = new Birth<>(new KeptRun(desk, name), behaviors);
+      public EntityProcess.Unstarted prepare(String name) {
+        var birth = new Birth<>(new KeptRun(client, name), behaviors);
         try {
-          birth.process = desk.engine.prepare(birth, options, birth.run);
+          birth.process = client.engine.prepare(birth, options, birth.run);
           birth.run.pid = birth.process.pid();
         } catch (IllegalStateException closed) {
-          birth.run.pid = desk.engine.nobody();
+          birth.run.pid = client.engine.nobody();
         }
         return birth;
       }
@@ -101,7 +102,7 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
     if (idleness != 0) {
       idleness = 0;
     }
-    if (desk.protocol.holder.isValid(hold())) {
+    if (client.protocol.holder.isValid(hold())) {
       return null;
     }
     lostName = true;
@@ -115,14 +116,14 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   @Override
   void onDeath(Pid<?> dead, Reason reason) {
     ended = true;
-    desk.post(
+    client.post(
         () -> {
           if (trail != 0 && reason != Reason.NAME_LOST) {
-            OpenWrites open = desk.protocol.keeper.writes;
+            OpenWrites open = client.protocol.entityHost.writes;
             open.onMade(name);
-            desk.transit.afterMessagesFrom(dead.number(), this, () -> open.onEnded(name));
+            client.transit.afterMessagesFrom(dead.number(), this, () -> open.onEnded(name));
           }
-          desk.protocol.keeper.onDeath(name, this, reason);
+          client.protocol.entityHost.onDeath(name, this, reason);
         });
   }
 
@@ -138,13 +139,13 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
 
   @Override
   public void afterArrivals(Runnable then) {
-    desk.transit.afterMessagesFor(number(), then);
+    client.transit.afterMessagesFor(number(), then);
   }
 
   @Override
   public List<String> registeredNames() {
     List<String> names = new ArrayList<>(0);
-    for (var attachment : desk.engine.attachmentsOf(pid())) {
+    for (var attachment : client.engine.attachmentsOf(pid())) {
       if (attachment instanceof Registrant registrant) {
         names.add(registrant.name);
       }
@@ -154,7 +155,7 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
 
   @Override
   public boolean wasDisplaced() {
-    return lostName || desk.isClosing();
+    return lostName || client.isClosing();
   }
 
   @Override
@@ -187,29 +188,29 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
 
   @Override
   public void stopAfterBacklog(Reason reason) {
-    desk.engine.stopAfterBacklog(pid(), reason);
+    client.engine.stopAfterBacklog(pid(), reason);
   }
 
   @Override
   public int work() {
-    return new Stops(desk.engine).workOf(pid());
+    return new Stops(client.engine).workOf(pid());
   }
 
   @Override
   public StopRequest stopWhenFinished(Reason reason, Consumer<StopRequest> whenFinished) {
-    return new Stops(desk.engine)
-        .whenFinished(pid(), reason, request -> desk.post(() -> whenFinished.accept(request)));
+    return new Stops(client.engine)
+        .whenFinished(pid(), reason, request -> client.post(() -> whenFinished.accept(request)));
   }
 
   @Override
   public IdleRequest stopIfIdle(@Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive) {
-    return new Stops(desk.engine)
-        .ifIdle(pid(), ifUnused, stopsLater -> desk.post(() -> ifAlive.accept(stopsLater)));
+    return new Stops(client.engine)
+        .ifIdle(pid(), ifUnused, stopsLater -> client.post(() -> ifAlive.accept(stopsLater)));
   }
 
   @Override
   public void onStopping() {
-    desk.post(() -> desk.protocol.keeper.onStopping(name, this));
+    client.post(() -> client.protocol.entityHost.onStopping(name, this));
   }
 
   @Override
@@ -220,7 +221,7 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   /** The senders are recalled first, so that a stop in {@code onIdle} loses nothing. */
   @Override
   public boolean deferIdle() {
-    desk.post(() -> desk.protocol.keeper.onIdle(name, this));
+    client.post(() -> client.protocol.entityHost.onIdle(name, this));
     return true;
   }
 
@@ -241,39 +242,39 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
     if (ended) {
       return false;
     }
-    desk.protocol.keeper.writes.onMade(name);
+    client.protocol.entityHost.writes.onMade(name);
     return true;
   }
 
   @Override
   public void endWrite() {
-    desk.protocol.keeper.writes.onEnded(name);
+    client.protocol.entityHost.writes.onEnded(name);
   }
 
   @Override
   public long token() {
-    return desk.protocol.keeper.tokens.tokenFor(hold(), tokenMark);
+    return client.protocol.entityHost.tokens.tokenFor(hold(), tokenMark);
   }
 
   @Override
   public void drawToken(Runnable then) {
-    desk.post(() -> desk.protocol.keeper.tokens.draw(hold(), tokenMark, then));
+    client.post(() -> client.protocol.entityHost.tokens.draw(hold(), tokenMark, then));
   }
 
   /** This outlives the process, so it cannot use the quick check, which ignores a release. */
   @Override
   public boolean holdsName() {
-    return hold().isValid(desk.protocol.site.now());
+    return hold().isValid(client.protocol.rpc.now());
   }
 
   /** Runs the application's factory inside the new process, where it may be slow or throw. */
-  private static final class Birth<M> implements Behavior<M>, Worker.Unstarted {
+  private static final class Birth<M> implements Behavior<M>, EntityProcess.Unstarted {
     private final KeptRun run;
     private final Behaviors<M> behaviors;
     private @Nullable Resource resource;
 
     /** Null if the node has been closed. */
-    private @Nullable Unborn<M> process;
+    private @Nullable UnstartedProcess<M> process;
 
     Birth(KeptRun run, Behaviors<M> behaviors) {
       this.run = run;
@@ -281,14 +282,14 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
     }
 
     @Override
-    public Worker worker() {
+    public EntityProcess worker() {
       return run;
     }
 
     @Override
     public void start(Hold hold, @Nullable Resource resource) {
       this.resource = resource;
-      run.tokenMark = run.desk.protocol.keeper.tokens.mark();
+      run.tokenMark = run.client.protocol.entityHost.tokens.mark();
       if (process != null) {
         process.keepOverdraft();
         run.hold = hold;

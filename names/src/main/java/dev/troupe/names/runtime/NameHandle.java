@@ -2,14 +2,14 @@ package dev.troupe.names.runtime;
 
 import dev.troupe.names.Name;
 import dev.troupe.names.Registration;
-import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.route.Routes;
 import dev.troupe.process.Pid;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A name that processes register. */
-final class NameHandle<M> extends Handle<M> implements Name<M> {
+final class NameHandle<M> extends AbstractHandle<M> implements Name<M> {
   NameHandle(Finder finder, Routes routes, String text) {
     super(finder, routes, checked("A name", text));
   }
@@ -22,7 +22,7 @@ final class NameHandle<M> extends Handle<M> implements Name<M> {
   @Override
   public CompletableFuture<Registration<M>> register(Pid<? super M> local) {
     requireLocal(local);
-    var registrant = new Registrant(finder.desk(), name(), local);
+    var registrant = new Registrant(finder.client(), name(), local);
     return request(
         request -> {
           engine().attach(local, registrant);
@@ -38,10 +38,10 @@ final class NameHandle<M> extends Handle<M> implements Name<M> {
   }
 
   private void report(
-      Pid<?> local, Optional<Sighting> rival, Desk.Request<Registration<M>> request) {
+      Pid<?> local, Optional<LookupResult> rival, NamesClient.Request<Registration<M>> request) {
     if (rival.isEmpty()) {
       request.succeed(new Registration.Held<>());
-    } else if (rival.get() instanceof Sighting.Found found) {
+    } else if (rival.get() instanceof LookupResult.Found found) {
       Pid<M> holder = finder.pid(found);
       request.succeed(
           holder.equals(local) ? new Registration.Held<>() : new Registration.Taken<>(holder));

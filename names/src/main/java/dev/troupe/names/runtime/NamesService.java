@@ -8,18 +8,18 @@ import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
 import dev.troupe.names.Names;
 import dev.troupe.names.Placement;
-import dev.troupe.names.directory.Sighting;
-import dev.troupe.names.keeping.Keeper;
-import dev.troupe.names.keeping.Kind;
+import dev.troupe.names.directory.LookupResult;
+import dev.troupe.names.keeping.EntityHost;
+import dev.troupe.names.keeping.EntityKind;
+import dev.troupe.names.keeping.EntityLedger;
 import dev.troupe.names.keeping.KindRetirement;
-import dev.troupe.names.keeping.Ledger;
-import dev.troupe.names.keeping.Urgency;
+import dev.troupe.names.keeping.SearchUrgency;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.resource.Resource;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.names.route.Router;
 import dev.troupe.names.route.Routes;
-import dev.troupe.names.site.Timeouts;
+import dev.troupe.names.rpc.Timeouts;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.NamesMessage;
 import dev.troupe.process.Behavior;
@@ -82,7 +82,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   /** The drains that have not been called off. Guarded by this. */
   private int drains;
 
-  private final Desk desk;
+  private final NamesClient client;
   private final Finder finder;
   private final Router router;
   private final NamesProtocol protocol;
@@ -110,11 +110,11 @@ public final class NamesService implements Names, Resources, AutoCloseable {
    * @param ledgers makes the ledger from what will tell the number of shards
    */
   public NamesService(
-      Function<IntSupplier, Ledger> ledgers,
+      Function<IntSupplier, EntityLedger> ledgers,
       Hosts hosts,
       Engine engine,
       BiFunction<NodeId, Long, Pid<?>> pids) {
-    Ledger ledger = ledgers.apply(this::shards);
+    EntityLedger ledger = ledgers.apply(this::shards);
     protocol =
         hosts.install(
             NamesProtocol.NAME,
@@ -122,8 +122,8 @@ public final class NamesService implements Names, Resources, AutoCloseable {
             host ->
                 new NamesProtocol(
                     host, ledger, new Lobbies(), task -> engine.execute(WorkClass.RECOVERY, task)));
-    desk = new Desk(engine, protocol, new Transit(protocol.site, pids));
-    finder = new Finder(desk, new Reaches(desk.protocol.seeker), pids, this::placementOf);
+    client = new NamesClient(engine, protocol, new Transit(protocol.rpc, pids));
+    finder = new Finder(client, new Reaches(client.protocol.locator), pids, this::placementOf);
     router = new Router(engine, finder);
   }
 
@@ -153,20 +153,20 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   @Override
   public CompletableFuture<Optional<NodeId>> locate(
       String kind, String id, @Nullable NodeId likely, boolean isFirst, boolean mayGuess) {
-    String name = Keys.kept(kind, Handle.checked("An id", id));
-    if (desk.isClosed()) {
+    String name = Keys.kept(kind, AbstractHandle.checked("An id", id));
+    if (client.isClosed()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     Placement placement = declared.getOrDefault(kind, KeepAliveOptions.DEFAULT).placement();
-    Urgency urgency = isFirst ? Urgency.LIVE : Urgency.ofCaller();
+    SearchUrgency urgency = isFirst ? SearchUrgency.LIVE : SearchUrgency.ofCaller();
     var holder = new CompletableFuture<Optional<NodeId>>();
-    protocol.site.soon(
-        urgency != Urgency.RECOVERY,
+    protocol.rpc.soon(
+        urgency != SearchUrgency.RECOVERY,
         () -> {
-          if (protocol.keeper.hasResource(name)) {
-            holder.complete(Optional.of(protocol.site.self()));
+          if (protocol.entityHost.hasResource(name)) {
+            holder.complete(Optional.of(protocol.rpc.self()));
           } else {
-            protocol.seeker.locate(
+            protocol.locator.locate(
                 name, placement, likely, mayGuess, urgency, holder::isDone, holder::complete);
           }
         });
@@ -182,15 +182,15 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   public CompletableFuture<Boolean> wake(String name) {
     Placement placement =
         declared.getOrDefault(Keys.kind(name), KeepAliveOptions.DEFAULT).placement();
-    return desk.request(
+    return client.request(
         false,
         request ->
-            protocol.seeker.reach(
+            protocol.locator.reach(
                 name,
                 placement,
-                Urgency.RECOVERY,
+                SearchUrgency.RECOVERY,
                 () -> false,
-                sighting -> request.succeed(sighting instanceof Sighting.Found)));
+                lookupResult -> request.succeed(lookupResult instanceof LookupResult.Found)));
   }
 
   private <M> KeepAlive<M> declare(
@@ -206,14 +206,15 @@ public final class NamesService implements Names, Resources, AutoCloseable {
     var spawning =
         mailbox == null ? SpawnOptions.DEFAULT : SpawnOptions.DEFAULT.withMailbox(mailbox);
     var local =
-        new Kind(
+        new EntityKind(
             kind,
             options,
-            KeptRun.factory(desk, factory, spawning),
+            KeptRun.factory(client, factory, spawning),
             resources,
-            escalation -> desk.engine.execute(() -> escalate(escalation, options)));
-    desk.post(() -> protocol.keeper.declare(local));
-    var handle = new Declared<M>(kind, local, desk, protocol.keeper, finder, router.routes(kind));
+            escalation -> client.engine.execute(() -> escalate(escalation, options)));
+    client.post(() -> protocol.entityHost.declare(local));
+    var handle =
+        new Declared<M>(kind, local, client, protocol.entityHost, finder, router.routes(kind));
     kinds.put(kind, handle);
     return handle;
   }
@@ -225,18 +226,18 @@ public final class NamesService implements Names, Resources, AutoCloseable {
     Kept<M> singleton =
         this.<M>declare(name, (_, _) -> factory.get(), null, options.withRevival())
             .get(SINGLETON_ID);
-    desk.post(() -> insistOn(Keys.kept(name, SINGLETON_ID), options.placement()));
+    client.post(() -> insistOn(Keys.kept(name, SINGLETON_ID), options.placement()));
     return singleton;
   }
 
   @Override
   public CompletableFuture<Void> retireKind(String kind) {
     checkKind(kind);
-    Consumer<Desk.Request<Boolean>> task =
+    Consumer<NamesClient.Request<Boolean>> task =
         request ->
             KindRetirement.begin(
-                protocol.keeper, protocol.seeker, kind, problem -> end(request, problem));
-    return Engine.act(() -> desk.request(task)).thenRun(() -> {});
+                protocol.entityHost, protocol.locator, kind, problem -> end(request, problem));
+    return Engine.act(() -> client.request(task)).thenRun(() -> {});
   }
 
   /** The kinds that this node has declared, by name. */
@@ -269,7 +270,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
         found.local().givenUp().keySet().stream()
             .filter(it -> id == null || id.equals(it))
             .toList();
-    ids.forEach(each -> desk.post(() -> protocol.keeper.revive(Keys.kept(kind, each))));
+    ids.forEach(each -> client.post(() -> protocol.entityHost.revive(Keys.kept(kind, each))));
     return ids.size();
   }
 
@@ -284,7 +285,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
    * replacement from granting names, but delay this by only 9 s.
    */
   public CompletableFuture<Boolean> whenServing() {
-    return desk.request(request -> when(protocol.replica::isReady, () -> request.succeed(true)));
+    return client.request(request -> when(protocol.replica::isReady, () -> request.succeed(true)));
   }
 
   /**
@@ -296,24 +297,24 @@ public final class NamesService implements Names, Resources, AutoCloseable {
     if (drains++ == 0) {
       drainListeners.forEach(listener -> listener.accept(true));
     }
-    return desk.request(
+    return client.request(
         request ->
-            protocol.keeper.drain(problem -> afterWaitingSends(() -> end(request, problem))));
+            protocol.entityHost.drain(problem -> afterWaitingSends(() -> end(request, problem))));
   }
 
   /** Whether processes of some kind can start nowhere while this node is drained. Any thread. */
   public boolean isOnlyHost() {
-    return protocol.keeper.isOnlyHost();
+    return protocol.entityHost.isOnlyHost();
   }
 
   /** Takes back one drain that has ended. With the last, the node hosts again unless it closes. */
   public synchronized void callOffDrain() {
     if (--drains == 0) {
       drainListeners.forEach(listener -> listener.accept(false));
-      desk.post(
+      client.post(
           () -> {
-            if (!desk.isClosing()) {
-              protocol.keeper.callOffDrain();
+            if (!client.isClosing()) {
+              protocol.entityHost.callOffDrain();
             }
           });
     }
@@ -321,22 +322,22 @@ public final class NamesService implements Names, Resources, AutoCloseable {
 
   /** The node's other processes run on, and may always have some message waiting. */
   private void afterWaitingSends(Runnable then) {
-    long allDue = protocol.site.now() + Timeouts.ENTITY_LOOK_UP.toNanos();
-    when(() -> areOutboxesEmpty() || protocol.site.now() >= allDue, then);
+    long allDue = protocol.rpc.now() + Timeouts.ENTITY_LOOK_UP.toNanos();
+    when(() -> areOutboxesEmpty() || protocol.rpc.now() >= allDue, then);
   }
 
   private boolean areOutboxesEmpty() {
-    return desk.engine.outboxes().waitingBytes() == 0;
+    return client.engine.outboxes().waitingBytes() == 0;
   }
 
   @Override
   public boolean isReviving() {
-    return desk.protocol.warden.isReviving();
+    return client.protocol.failover.isReviving();
   }
 
   @Override
   public void onReviving(Runnable task) {
-    desk.protocol.keeper.latecomers.onFirst(task);
+    client.protocol.entityHost.slowStarts.onFirst(task);
   }
 
   @Override
@@ -346,21 +347,21 @@ public final class NamesService implements Names, Resources, AutoCloseable {
 
   /** Figures for metrics. */
   public CompletableFuture<Counts> counts() {
-    return desk.request(
+    return client.request(
         request ->
             request.succeed(
                 new Counts(
                     protocol.directory.residents().size(),
                     protocol.replica.size(),
                     router.undelivered(),
-                    desk.namesLost.sum())));
+                    client.namesLost.sum())));
   }
 
   /** Completes when no message is waiting in any outbox of this node. */
   public CompletableFuture<Boolean> whenOutboxesAreEmpty() {
     return areOutboxesEmpty()
         ? CompletableFuture.completedFuture(true)
-        : desk.request(request -> when(this::areOutboxesEmpty, () -> request.succeed(true)));
+        : client.request(request -> when(this::areOutboxesEmpty, () -> request.succeed(true)));
   }
 
   /**
@@ -368,14 +369,14 @@ public final class NamesService implements Names, Resources, AutoCloseable {
    * disk, or have failed to write them.
    */
   public CompletableFuture<Boolean> whenStartsAreWritten() {
-    return desk.request(
-        request -> protocol.keeper.afterStartsAreWritten(() -> request.succeed(true)));
+    return client.request(
+        request -> protocol.entityHost.afterStartsAreWritten(() -> request.succeed(true)));
   }
 
   /** Call this before the node's processes are stopped, or the kept ones would be forgotten. */
   public void beginClosing() {
-    desk.beginClosing();
-    desk.post(protocol.keeper::stopHosting);
+    client.beginClosing();
+    client.post(protocol.entityHost::stopHosting);
   }
 
   /**
@@ -383,33 +384,33 @@ public final class NamesService implements Names, Resources, AutoCloseable {
    * It completes when none runs here any more, and their writes have had an outcome.
    */
   public CompletableFuture<Boolean> stopKept(Duration timeout) {
-    return desk.request(
+    return client.request(
         request -> {
-          protocol.keeper.stopAll(timeout);
-          when(() -> protocol.keeper.hasStoppedAll(), () -> request.succeed(true));
+          protocol.entityHost.stopAll(timeout);
+          when(() -> protocol.entityHost.hasStoppedAll(), () -> request.succeed(true));
         });
   }
 
   /** Fails the requests that are still open, and all that waits for a holder. */
   @Override
   public void close() {
-    desk.close();
+    client.close();
     router.close();
   }
 
   private static void checkKind(String kind) {
-    if (Handle.checked("A kind", kind).contains("/")) {
+    if (AbstractHandle.checked("A kind", kind).contains("/")) {
       throw new IllegalArgumentException("The kind '" + kind + "' must not have a slash");
     }
   }
 
-  private static void end(Desk.Request<Boolean> request, Optional<String> problem) {
+  private static void end(NamesClient.Request<Boolean> request, Optional<String> problem) {
     problem.ifPresentOrElse(
         it -> request.fail(it, Reason.NO_CONNECTION), () -> request.succeed(true));
   }
 
   private int shards() {
-    return protocol.site.view().groups().size();
+    return protocol.rpc.view().groups().size();
   }
 
   private Placement placementOf(String kind) {
@@ -417,11 +418,11 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   }
 
   private void insistOn(String name, Placement placement) {
-    protocol.seeker.use(
+    protocol.locator.use(
         name,
         placement,
-        sighting -> {
-          if (sighting instanceof Sighting.Unsure) {
+        lookupResult -> {
+          if (lookupResult instanceof LookupResult.Unsure) {
             insistOn(name, placement);
           }
         });
@@ -431,7 +432,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
     if (condition.getAsBoolean()) {
       then.run();
     } else {
-      protocol.site.after(BETWEEN_LOOKS, () -> when(condition, then));
+      protocol.rpc.after(BETWEEN_LOOKS, () -> when(condition, then));
     }
   }
 
@@ -451,7 +452,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   private final class Lobbies implements NamesProtocol.Cache {
     @Override
     public void recall(NodeId holder, String name, Runnable then) {
-      router.recall(holder, name, () -> protocol.site.soon(then));
+      router.recall(holder, name, () -> protocol.rpc.soon(then));
     }
 
     @Override
@@ -461,7 +462,12 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   }
 
   private record Declared<M>(
-      String kind, Kind local, Desk desk, Keeper keeper, Finder finder, Routes routes)
+      String kind,
+      EntityKind local,
+      NamesClient client,
+      EntityHost entityHost,
+      Finder finder,
+      Routes routes)
       implements KeepAlive<M> {
     @Override
     public Kept<M> get(String id) {
@@ -483,7 +489,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
     @Override
     public CompletableFuture<List<String>> localIds(int limit) {
       int most = Math.max(0, limit);
-      return desk.request(request -> request.succeed(keeper.runningIds(local, most)));
+      return client.request(request -> request.succeed(entityHost.runningIds(local, most)));
     }
   }
 }

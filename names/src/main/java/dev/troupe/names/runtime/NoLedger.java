@@ -2,13 +2,13 @@ package dev.troupe.names.runtime;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.troupe.names.keeping.Ledger;
+import dev.troupe.names.keeping.EntityLedger;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
 
 /** For a node with no cluster and no data folder, after which there is nothing to start again. */
-final class NoLedger implements Ledger {
+final class NoLedger implements EntityLedger {
   @Override
   public CompletionStage<?> addStarts(int shard, List<String> names, long stamp) {
     return completedFuture(true);

@@ -1,7 +1,7 @@
 package dev.troupe.names.runtime;
 
-import dev.troupe.names.directory.Registrar;
-import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.directory.LookupResult;
+import dev.troupe.names.directory.NameRegistrar;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -10,20 +10,20 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A process that registers a name, from its request until it lets go. */
-final class Registrant extends Tenure implements Registrar.Applicant {
+final class Registrant extends Tenure implements NameRegistrar.Applicant {
   private final Pid<?> pid;
-  private @Nullable Consumer<Optional<Sighting>> outcome;
+  private @Nullable Consumer<Optional<LookupResult>> outcome;
   private volatile @Nullable Hold hold;
 
-  Registrant(Desk desk, String name, Pid<?> pid) {
-    super(desk, name);
+  Registrant(NamesClient client, String name, Pid<?> pid) {
+    super(client, name);
     this.pid = pid;
   }
 
   /** Runs in the protocol. {@code outcome} gets the rival, or nothing if the name was won. */
-  void apply(Consumer<Optional<Sighting>> outcome) {
+  void apply(Consumer<Optional<LookupResult>> outcome) {
     this.outcome = outcome;
-    desk.protocol.registrar.register(name, this);
+    client.protocol.registrar.register(name, this);
   }
 
   @Override
@@ -33,7 +33,7 @@ final class Registrant extends Tenure implements Registrar.Applicant {
 
   @Override
   public @Nullable String keptName() {
-    for (var attachment : desk.engine.attachmentsOf(pid)) {
+    for (var attachment : client.engine.attachmentsOf(pid)) {
       if (attachment instanceof KeptRun run) {
         return run.name;
       }
@@ -50,17 +50,17 @@ final class Registrant extends Tenure implements Registrar.Applicant {
   public @Nullable Reason veto() {
     Hold held = hold;
     // The second look tells a name that was lost from one that has just been unregistered.
-    return held == null || desk.protocol.holder.isValid(held) || hold == null
+    return held == null || client.protocol.holder.isValid(held) || hold == null
         ? null
         : Reason.NAME_LOST;
   }
 
   @Override
   void onDeath(Pid<?> dead, Reason reason) {
-    desk.post(
+    client.post(
         () -> {
-          desk.protocol.registrar.onDeath(name, this);
-          report(Optional.of(new Sighting.Unsure()));
+          client.protocol.registrar.onDeath(name, this);
+          report(Optional.of(new LookupResult.Unsure()));
         });
   }
 
@@ -71,18 +71,18 @@ final class Registrant extends Tenure implements Registrar.Applicant {
   }
 
   @Override
-  public void onDenied(Sighting rival) {
-    desk.engine.detach(pid, this);
+  public void onDenied(LookupResult rival) {
+    client.engine.detach(pid, this);
     report(Optional.of(rival));
   }
 
   @Override
   public void onUnregistered() {
     hold = null;
-    desk.engine.detach(pid, this);
+    client.engine.detach(pid, this);
   }
 
-  private void report(Optional<Sighting> rival) {
+  private void report(Optional<LookupResult> rival) {
     if (outcome != null) {
       outcome.accept(rival);
       outcome = null;

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.troupe.cluster.view.Shards;
-import dev.troupe.names.keeping.Ledger;
+import dev.troupe.names.keeping.EntityLedger;
 import dev.troupe.state.Page;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
@@ -29,7 +29,7 @@ import java.util.function.Predicate;
  * <p>A shard's keys are chosen so that they fall into that very shard. Whoever stops a name has
  * most of its group in reach, so the homes of that stop cannot be replaced from across a cut.
  */
-public final class StateLedger implements Ledger {
+public final class StateLedger implements EntityLedger {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final int PAGE = 2048;
   private static final int STAMPS_PER_PAGE = 2;

@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What ties a process to a name: it is checked before all that the process does. */
 abstract class Tenure implements Attachment, Labelled, Occupant {
-  final Desk desk;
+  final NamesClient client;
   final String name;
 
-  Tenure(Desk desk, String name) {
-    this.desk = desk;
+  Tenure(NamesClient client, String name) {
+    this.client = client;
     this.name = name;
   }
 
@@ -30,7 +30,7 @@ abstract class Tenure implements Attachment, Labelled, Occupant {
   @Override
   public final void release(Pid<?> pid, Reason reason) {
     if (reason == Reason.NAME_LOST) {
-      desk.namesLost.increment();
+      client.namesLost.increment();
       if (FlightRecorder.isInitialized()) {
         var event = new NameLost();
         event.name = name;
@@ -58,11 +58,11 @@ abstract class Tenure implements Attachment, Labelled, Occupant {
 
   @Override
   public final boolean isAlive() {
-    return desk.engine.isAlive(pid());
+    return client.engine.isAlive(pid());
   }
 
   @Override
   public final void evict(Reason reason) {
-    desk.engine.evict(pid(), reason);
+    client.engine.evict(pid(), reason);
   }
 }

@@ -1,7 +1,7 @@
 package dev.troupe.names.runtime;
 
-import dev.troupe.names.route.Trail;
-import dev.troupe.names.site.Site;
+import dev.troupe.names.route.SendTrail;
+import dev.troupe.names.rpc.NamesRpc;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.AnyPid;
@@ -15,15 +15,15 @@ import java.util.function.BiFunction;
  * answer within this protocol shows that, since it can overtake a message that is being decoded.
  * Use this in a step of the protocol; {@code then} runs in this one or a later one.
  */
-record Transit(Site site, BiFunction<NodeId, Long, Pid<?>> pids) {
+record Transit(NamesRpc rpc, BiFunction<NodeId, Long, Pid<?>> pids) {
   /** Waits for all that has reached this node for one of its processes. */
   void afterMessagesFor(long receiver, Runnable then) {
-    afterAll(site.peers(), (node, done) -> node.afterArrivalsFor(receiver, done), then);
+    afterAll(rpc.peers(), (node, done) -> node.afterArrivalsFor(receiver, done), then);
   }
 
   /** Waits for all that a process of this node has sent along its trail. */
-  void afterMessagesFrom(long sender, Trail trail, Runnable then) {
-    List<NodeId> nodes = site.peers().stream().filter(trail::mayLeadTo).toList();
+  void afterMessagesFrom(long sender, SendTrail trail, Runnable then) {
+    List<NodeId> nodes = rpc.peers().stream().filter(trail::mayLeadTo).toList();
     afterAll(nodes, (node, done) -> node.afterArrivalsFrom(sender, done), then);
   }
 
@@ -32,7 +32,7 @@ record Transit(Site site, BiFunction<NodeId, Long, Pid<?>> pids) {
     Runnable done =
         () -> {
           if (outstanding.decrementAndGet() == 0) {
-            site.soon(then);
+            rpc.soon(then);
           }
         };
     nodes.forEach(node -> wait.accept(AnyPid.of(pids.apply(node, 0L)), done));

@@ -26,8 +26,8 @@ public sealed interface NamesMessage {
   sealed interface Note {}
 
   /** A question. One numbered 0 wants no answer. */
-  record Asked(long number, Question question) implements Note {}
+  record Asked(long number, NamesQuestion question) implements Note {}
 
   /** The answer to the question of that number. */
-  record Answered(long number, Answer answer) implements Note {}
+  record Answered(long number, NamesAnswer answer) implements Note {}
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param group the {@code since} of the group in which the replica had its seat
  * @param majority of that group
  * @param view the number of the holder's view when it signed
- * @param heir the node to which it is handing the name over, if any
+ * @param nextOwner the node to which it is handing the name over, if any
  */
 public record Signature(
-    NodeId holder, long group, int majority, long view, @Nullable NodeId heir) {}
+    NodeId holder, long group, int majority, long view, @Nullable NodeId nextOwner) {}

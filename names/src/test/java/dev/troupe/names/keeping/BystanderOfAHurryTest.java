@@ -19,32 +19,33 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * N116. A bank and its auditor move at once. The bank waits for a slow callback, and the auditor is
- * let in again and again. A customer on a third node sends to the bank. Nothing fails.
+ * N116. A bank and its ledger recovery move at once. The bank waits for a slow callback, and the
+ * ledger recovery is let in again and again. A customer on a third node sends to the bank. Nothing
+ * fails.
  */
 class BystanderOfAHurryTest {
   @ParameterizedTest
   @CsvSource({"1, 1", "2, 20", "1, 50", "2, 100", "5, 100"})
-  void theCustomerWaitsNoLongerThanOneTry(int auditorsDelay, int customersDelay) {
+  void theCustomerWaitsNoLongerThanOneTry(int recoveryDelay, int customersDelay) {
     var waits =
-        LongStream.rangeClosed(1, 6).mapToObj(it -> wait(it, auditorsDelay, customersDelay));
+        LongStream.rangeClosed(1, 6).mapToObj(it -> wait(it, recoveryDelay, customersDelay));
 
     assertThat(waits.toList()).allMatch(wait -> wait.compareTo(ofMillis(1_500)) < 0);
   }
 
-  private static Duration wait(long seed, int auditorsDelay, int customersDelay) {
+  private static Duration wait(long seed, int recoveryDelay, int customersDelay) {
     SimulatedCluster cluster = SimulatedCluster.start(seed, 5, BystanderOfAHurryTest::declare);
     var simulation = cluster.simulation();
     Kept<Object> bank = cluster.node(0).kept("bank", "main");
-    Kept<Object> auditor = cluster.node(0).kept("auditor", "main");
+    Kept<Object> ledgerRecovery = cluster.node(0).kept("auditor", "main");
     cluster.await(bank.start(Placement.on("n1")));
-    cluster.await(auditor.start(Placement.on("n2")));
-    var _ = simulation.network().delay(cluster.machine(2), ofMillis(auditorsDelay));
+    cluster.await(ledgerRecovery.start(Placement.on("n2")));
+    var _ = simulation.network().delay(cluster.machine(2), ofMillis(recoveryDelay));
     var _ = simulation.network().delay(cluster.machine(3), ofMillis(customersDelay));
     bank.send("save");
-    auditor.send("audit");
+    ledgerRecovery.send("audit");
     simulation.runFor(ofMillis(200));
-    var _ = auditor.moveTo("n4");
+    var _ = ledgerRecovery.moveTo("n4");
     var _ = bank.moveTo("n4");
     simulation.runFor(ofMillis(200));
 
@@ -54,7 +55,7 @@ class BystanderOfAHurryTest {
     return Duration.ofNanos(simulation.now() - sentAt);
   }
 
-  @SuppressWarnings("unchecked") // The auditor's requests are pids for a reply.
+  @SuppressWarnings("unchecked") // The ledger recovery's requests are pids for a reply.
   private static void declare(WholeNode node) {
     var options = KeepAliveOptions.DEFAULT.withoutRebalancing();
     Behavior<Object> bank =
@@ -66,8 +67,8 @@ class BystanderOfAHurryTest {
           }
         };
     node.names().keepAlive("bank", _ -> bank, options);
-    Behavior<Object> auditor = (self, _) -> askOn(self, node.kept("bank", "main"));
-    node.names().keepAlive("auditor", _ -> auditor, options);
+    Behavior<Object> ledgerRecovery = (self, _) -> askOn(self, node.kept("bank", "main"));
+    node.names().keepAlive("auditor", _ -> ledgerRecovery, options);
   }
 
   private static void askOn(Context<Object> self, Kept<Object> bank) {

@@ -80,7 +80,7 @@ class DrainThroughAHiccupTest {
     assertThat(drained.exceptionNow()).hasMessageContainingAll("'rare'", "n1");
   }
 
-  /** N7. It says that it has left something behind, and works once the heir is back. */
+  /** N7. It says that it has left something behind, and works once the next owner is back. */
   @Test
   void aDrainFailsIfTheOnlyHeirHasLongBeenCutOff() {
     KeepAlive<String> here = declareRareKindOn(0);

@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 
-/** The heirs are one queue that starts so many processes a second, some way off. */
+/** The next owners are one queue that starts so many processes a second, some way off. */
 class DrainWindowTest {
   private record Move(long leftAt, long arrivesAt) {}
 

@@ -98,7 +98,7 @@ class GoodbyeToAMovingRoomTest {
     assertThat(heard).containsSubsequence("join", "leave", "join");
   }
 
-  /** N292. The heir has been silent too briefly to be passed over when the goodbye comes. */
+  /** N292. The next owner has been silent too briefly to be passed over when the goodbye comes. */
   @Test
   void theGoodbyeDoesNotWaitForAnHeirThatHasStalled() {
     beginMoves(400, 20_000);

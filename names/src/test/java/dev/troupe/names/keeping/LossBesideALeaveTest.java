@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * N53. A leave changes the seats of names that have no holder, so their heirs must read the ledger.
- * One of its homes has just gone, and a read of that takes 5 s to fail.
+ * N53. A leave changes the seats of names that have no holder, so their next owners must read the
+ * ledger. One of its homes has just gone, and a read of that takes 5 s to fail.
  */
 class LossBesideALeaveTest {
   private static final int ROOMS = 60;

@@ -128,7 +128,7 @@ class RestartBehindLastSendsTest {
     assertThat(answer).isCompletedWithValue(true);
   }
 
-  /** The cut changes: the heir loses the old node, and reaches the room before that does. */
+  /** The cut changes: the next owner loses the old node, and reaches the room before that does. */
   @Test
   void aMovedSuccessorDoesNotOvertakeTheGoodbye() {
     String id = idWithFarSeats("room", far -> far == 3);

@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SuccessorTest {
   private static final int SENDER = 0;
   private static final int OLD = 1;
-  private static final int HEIR = 2;
+  private static final int NEXT_OWNER = 2;
 
   private final List<String> handled = new ArrayList<>();
   private final List<Reason> ownCalls = new ArrayList<>();
@@ -195,7 +195,7 @@ class SuccessorTest {
 
   /** Unchecked, it would send 600 MB, and the mailbox would overflow. */
   @ParameterizedTest
-  @ValueSource(ints = {SENDER, HEIR})
+  @ValueSource(ints = {SENDER, NEXT_OWNER})
   void aHeavySenderIsHeldBackUntilTheStartAndALightOneIsNot(int node) {
     options = options.withMailbox(new MailboxLimit(10_000, 8 << 20));
     start();
@@ -260,8 +260,8 @@ class SuccessorTest {
     start();
     var _ = room().moveTo("n2");
     sendThree();
-    cluster().await(cluster().node(HEIR).drain());
-    cluster().machine(HEIR).crash();
+    cluster().await(cluster().node(NEXT_OWNER).drain());
+    cluster().machine(NEXT_OWNER).crash();
 
     assertThat(handled).containsExactly("1", "2", "3");
     assertThat(starts).hasSize(3).startsWith("n1", "n2");
@@ -273,8 +273,8 @@ class SuccessorTest {
     start();
     var _ = room().moveTo("n2");
     sendThree();
-    cluster().await(cluster().node(HEIR).stopKeptProcesses());
-    cluster().machine(HEIR).crash();
+    cluster().await(cluster().node(NEXT_OWNER).stopKeptProcesses());
+    cluster().machine(NEXT_OWNER).crash();
     runFor(ofSeconds(10));
 
     assertThat(handled).containsExactly("1", "2", "3");
@@ -289,7 +289,7 @@ class SuccessorTest {
     var _ = room().moveTo("n2");
     var down = whenDown(sendThree());
     cluster().run(SENDER, _ -> room().send("save"));
-    cluster().await(cluster().node(HEIR).stopKeptProcesses());
+    cluster().await(cluster().node(NEXT_OWNER).stopKeptProcesses());
 
     assertThat(cluster().await(down)).isEqualTo(Reason.SHUTDOWN);
     assertThat(handled).containsExactly("1", "2", "3", "saved");
@@ -349,7 +349,7 @@ class SuccessorTest {
     var _ = room().moveTo("n2");
     Pid<String> successor = sendThree();
     cluster().await(down);
-    cluster().node(HEIR).simulated().pause(ofSeconds(2));
+    cluster().node(NEXT_OWNER).simulated().pause(ofSeconds(2));
     runFor(ofMillis(100));
     var _ = cluster().node(3).kept("room", "lobby").start(Placement.NEAR_CALLER);
 
@@ -377,8 +377,8 @@ class SuccessorTest {
     firstHook = ofSeconds(1);
     start();
     var _ = room().moveTo("n2");
-    var down = cluster().node(HEIR).processes().whenDown(sendThreeFrom(HEIR));
-    var minority = List.of(cluster().machine(OLD), cluster().machine(HEIR));
+    var down = cluster().node(NEXT_OWNER).processes().whenDown(sendThreeFrom(NEXT_OWNER));
+    var minority = List.of(cluster().machine(OLD), cluster().machine(NEXT_OWNER));
     var majority = IntStream.of(0, 3, 4).mapToObj(cluster()::machine).toList();
     cluster().simulation().network().cut(List.of(minority, majority));
     runFor(ofSeconds(4));
@@ -395,7 +395,7 @@ class SuccessorTest {
     var down = whenDown(cluster().await(room().whereIs()).orElseThrow());
     var _ = room().moveTo("n2");
     sendThree();
-    cluster().node(HEIR).simulated().holdUp(NamesProtocol.NAME, ofSeconds(8));
+    cluster().node(NEXT_OWNER).simulated().holdUp(NamesProtocol.NAME, ofSeconds(8));
     cluster().await(down);
     runFor(ofSeconds(4));
     Kept<String> other = cluster().node(3).kept("room", "lobby");

@@ -12,11 +12,11 @@ class LeaseTest {
 
   @Test
   void anExpiredLeaseNeverRevives() {
-    var tenant = new Tenant(NODE, 1, Terms.AT_REPLICA);
+    var grantedLease = new GrantedLease(NODE, 1, LeaseTerms.AT_REPLICA);
 
-    assertThat(tenant.renew(Terms.AT_REPLICA - 1)).isTrue();
-    assertThat(tenant.renew(2 * Terms.AT_REPLICA)).isFalse();
-    assertThat(tenant.isLive(2 * Terms.AT_REPLICA)).isFalse();
+    assertThat(grantedLease.renew(LeaseTerms.AT_REPLICA - 1)).isTrue();
+    assertThat(grantedLease.renew(2 * LeaseTerms.AT_REPLICA)).isFalse();
+    assertThat(grantedLease.isLive(2 * LeaseTerms.AT_REPLICA)).isFalse();
   }
 
   @Test
@@ -25,14 +25,14 @@ class LeaseTest {
 
     lease.onRenewed(new Renewed(1, 10, 7), 7);
     lease.onRenewed(new Renewed(1, 20, 8), 7);
-    assertThat(lease.until()).isEqualTo(10 + Terms.AT_HOLDER);
+    assertThat(lease.until()).isEqualTo(10 + LeaseTerms.AT_HOLDER);
 
     lease.onView(8);
-    assertThat(lease.until()).isEqualTo(20 + Terms.AT_HOLDER);
+    assertThat(lease.until()).isEqualTo(20 + LeaseTerms.AT_HOLDER);
   }
 
   @Test
   void theHolderGivesUpFirstEvenIfItsClockIsSlowAndTheReplicasFast() {
-    assertThat(Terms.AT_HOLDER / 0.99).isLessThan(Terms.AT_REPLICA / 1.01);
+    assertThat(LeaseTerms.AT_HOLDER / 0.99).isLessThan(LeaseTerms.AT_REPLICA / 1.01);
   }
 }

@@ -2,7 +2,7 @@ package dev.troupe.names.lock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.names.wire.Spelling;
+import dev.troupe.names.wire.Utf8Name;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +27,10 @@ class NameTableTest {
       int value = random.nextInt(3);
       boolean growing = step / 10_000 % 2 == 0;
       if (random.nextInt(10) < (growing ? 8 : 1)) {
-        table.put(Spelling.of(name), value);
+        table.put(Utf8Name.of(name), value);
         model.put(name, value);
       } else {
-        table.remove(Spelling.of(name));
+        table.remove(Utf8Name.of(name));
         model.remove(name);
       }
       if (step % 4_999 == 0) {
@@ -42,7 +42,7 @@ class NameTableTest {
         samples.forEach((key, sample) -> assertThat(model).containsEntry(sample, key));
       }
       String other = "/" + "é😀".repeat((number + 1) % 90) + (number + 1);
-      assertThat(table.get(Spelling.of(other))).isEqualTo(model.get(other));
+      assertThat(table.get(Utf8Name.of(other))).isEqualTo(model.get(other));
       assertThat(table.size()).isEqualTo(model.size());
     }
   }
@@ -60,7 +60,7 @@ class NameTableTest {
 
   private static List<String> inOrderOfSlots(long secret) {
     var table = new NameTable<Boolean>(secret);
-    IntStream.range(0, 20_000).forEach(number -> table.put(Spelling.of("user/" + number), true));
+    IntStream.range(0, 20_000).forEach(number -> table.put(Utf8Name.of("user/" + number), true));
     return table.namesWhere(_ -> true);
   }
 }

@@ -15,8 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * C11. The thread of the names takes a lobby's monitor at the end of each search. It would renew no
- * lease while it stood behind a crowd of virtual threads there.
+ * C11. The thread of the names takes a send buffer's monitor at the end of each search. It would
+ * renew no lease while it stood behind a crowd of virtual threads there.
  */
 @Cores(2)
 class CrowdAtALobbyTest {
@@ -64,14 +64,14 @@ class CrowdAtALobbyTest {
 
   private static boolean isAtTheMonitor(Thread thread) {
     StackTraceElement[] stack = thread.getStackTrace();
-    return stack.length > 0 && stack[0].getClassName().equals(Lobby.class.getName());
+    return stack.length > 0 && stack[0].getClassName().equals(SendBuffer.class.getName());
   }
 
-  private static Resolver thatNeverFindsAHolder() {
-    return (Resolver)
+  private static NameResolver thatNeverFindsAHolder() {
+    return (NameResolver)
         Proxy.newProxyInstance(
-            Resolver.class.getClassLoader(),
-            new Class<?>[] {Resolver.class},
+            NameResolver.class.getClassLoader(),
+            new Class<?>[] {NameResolver.class},
             (_, method, _) -> method.getName().equals("patience") ? Duration.ofSeconds(5) : null);
   }
 }

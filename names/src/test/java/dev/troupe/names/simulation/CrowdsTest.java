@@ -16,16 +16,16 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
 import dev.troupe.names.directory.Directory;
+import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.directory.Resident;
-import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.lock.Memory;
 import dev.troupe.names.protocol.NamesProtocol;
-import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Keys;
+import dev.troupe.names.wire.LockOperations;
+import dev.troupe.names.wire.NamesAnswer;
 import dev.troupe.names.wire.NamesMessage;
-import dev.troupe.names.wire.Pleas;
-import dev.troupe.names.wire.Question;
-import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.wire.NamesQuestion;
+import dev.troupe.names.wire.NamesQuestion.Parting;
 import dev.troupe.process.NodeId;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -49,7 +49,7 @@ import org.junit.jupiter.api.Test;
 /** The pace at which very many names are claimed or revived. Nodes 0 to 2 are the replicas. */
 class CrowdsTest implements Scenario {
   private static final int HOST = 3;
-  private static final int HEIR = 4;
+  private static final int NEXT_OWNER = 4;
   private static final int SHARDS = 64;
   private static final int CROWD = 40_000;
   private static final int LAMPS = 2000;
@@ -133,8 +133,10 @@ class CrowdsTest implements Scenario {
     simulation.runUntil(ofSeconds(10), () -> won == orphans);
     simulation.runFor(ofSeconds(2));
     // It offers to host lamps, and never gets round to one.
-    var offer = new Question.Offer(List.of(new Question.Load("lamp", 0)), true);
-    on(HEIR, heir -> heir.site.peers().forEach(peer -> heir.site.tell(peer, offer)));
+    var offer = new NamesQuestion.Offer(List.of(new NamesQuestion.Load("lamp", 0)), true);
+    on(
+        NEXT_OWNER,
+        nextOwner -> nextOwner.rpc.peers().forEach(peer -> nextOwner.rpc.tell(peer, offer)));
     summoned.clear();
 
     simulation.machine(HOST).crash();
@@ -151,7 +153,7 @@ class CrowdsTest implements Scenario {
 
   @Test
   void heirsAreToldDuringTheSilenceAndClaimWhenTheLeaseHasRunOut() {
-    startLampsWithHeirs();
+    startLampsWithNextOwners();
 
     simulation.machine(HOST).crash();
 
@@ -165,7 +167,7 @@ class CrowdsTest implements Scenario {
 
   @Test
   void nothingIsClaimedFromAHolderThatSpeaksAgain() {
-    startLampsWithHeirs();
+    startLampsWithNextOwners();
 
     simulation.machine(HOST).node().pause(ofMillis(2100));
 
@@ -177,7 +179,7 @@ class CrowdsTest implements Scenario {
 
   @Test
   void aReplicaThatWasPausedTakesNobodyForSilent() {
-    startLampsWithHeirs();
+    startLampsWithNextOwners();
 
     simulation.machine(0).node().pause(ofMillis(2300));
 
@@ -187,36 +189,36 @@ class CrowdsTest implements Scenario {
 
   @Test
   void theShareOfAnHeirThatDiesBeforeItClaimsGoesToTheOthers() {
-    startLampsWithHeirs();
+    startLampsWithNextOwners();
     simulation.machine(HOST).crash();
     simulation.runFor(ofMillis(2600));
 
-    simulation.machine(HEIR).crash();
+    simulation.machine(NEXT_OWNER).crash();
 
     simulation.runUntil(ofSeconds(4), () -> won == 2 * LAMPS);
   }
 
   @Test
   void lookUpsOfOneMomentShareTheirQuestions() {
-    startLampsWithHeirs();
-    var found = new ArrayList<Sighting>();
+    startLampsWithNextOwners();
+    var found = new ArrayList<LookupResult>();
 
     on(
-        HEIR,
+        NEXT_OWNER,
         asker ->
             IntStream.range(0, 2 * LAMPS)
                 .forEach(id -> asker.directory.guess("lamp/" + id, false, found::add)));
 
     simulation.runUntil(ofSeconds(1), () -> found.size() == 2 * LAMPS);
-    var host = new Sighting.Reported(simulation.machine(HOST).node().id());
+    var host = new LookupResult.Reported(simulation.machine(HOST).node().id());
     assertThat(found).filteredOn(host::equals).hasSize(LAMPS);
-    assertThat(found).filteredOn(new Sighting.Vacant(false, true)::equals).hasSize(LAMPS);
+    assertThat(found).filteredOn(new LookupResult.Vacant(false, true)::equals).hasSize(LAMPS);
     assertThat(finds).isLessThan(LAMPS / 20);
   }
 
   /** All run on the host. The others offer to, and have leases, since each holds one name. */
-  private void startLampsWithHeirs() {
-    for (int node = 0; node <= HEIR; node++) {
+  private void startLampsWithNextOwners() {
+    for (int node = 0; node <= NEXT_OWNER; node++) {
       stage.declare(simulation.machine(node).node(), "lamp", KeepAliveOptions.DEFAULT, _ -> won++);
       String name = Keys.registered("n" + node);
       on(node, each -> each.directory.admit(new Claimant(each, name), true));
@@ -246,13 +248,13 @@ class CrowdsTest implements Scenario {
 
   private void startLamps(NamesProtocol host, int count) {
     for (int id = 0; id < count; id++) {
-      host.seeker.use("lamp/" + id, Placement.NEAR_CALLER, _ -> {});
+      host.locator.use("lamp/" + id, Placement.NEAR_CALLER, _ -> {});
     }
   }
 
   private void on(int node, Consumer<NamesProtocol> step) {
     NamesProtocol protocol = NamesLoad.protocolOf(simulation.machine(node).node());
-    protocol.site.soon(() -> step.accept(protocol));
+    protocol.rpc.soon(() -> step.accept(protocol));
   }
 
   /** The same host, but it notes each summons and claim that is sent. */
@@ -270,16 +272,16 @@ class CrowdsTest implements Scenario {
   }
 
   private void onSent(NamesMessage.Note note) {
-    if (note instanceof NamesMessage.Asked(_, Question.Summon summons)) {
+    if (note instanceof NamesMessage.Asked(_, NamesQuestion.Summon summons)) {
       onSummoned(List.of(summons.name()));
-    } else if (note instanceof NamesMessage.Asked(_, Question.Revive revive)) {
+    } else if (note instanceof NamesMessage.Asked(_, NamesQuestion.Revive revive)) {
       onSummoned(revive.names());
-    } else if (note instanceof NamesMessage.Asked(_, Question.Bequest bequest)) {
+    } else if (note instanceof NamesMessage.Asked(_, NamesQuestion.Bequest bequest)) {
       bequeathed.addAll(bequest.revive().names());
-    } else if (note instanceof NamesMessage.Asked(_, Question.Find _)) {
+    } else if (note instanceof NamesMessage.Asked(_, NamesQuestion.Find _)) {
       finds++;
-    } else if (note instanceof NamesMessage.Asked(_, Question.Petition petition)) {
-      Pleas.read(petition.pleas(), (_, _, _, name) -> claimed.add(name.toString()));
+    } else if (note instanceof NamesMessage.Asked(_, NamesQuestion.Petition petition)) {
+      LockOperations.read(petition.operations(), (_, _, _, name) -> claimed.add(name.toString()));
     }
   }
 
@@ -302,7 +304,7 @@ class CrowdsTest implements Scenario {
     }
 
     @Override
-    protected void onRival(Sighting rival) {}
+    protected void onRival(LookupResult rival) {}
 
     @Override
     protected void onNoMajority() {
@@ -312,8 +314,8 @@ class CrowdsTest implements Scenario {
     }
 
     @Override
-    protected Answer whereabouts() {
-      return Answer.Plain.NO;
+    protected NamesAnswer whereabouts() {
+      return NamesAnswer.Plain.NO;
     }
 
     @Override

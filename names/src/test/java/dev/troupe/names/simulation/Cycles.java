@@ -7,7 +7,7 @@ import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
-import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.wire.Keys;
 import java.time.Duration;
@@ -107,18 +107,18 @@ public final class Cycles implements Scenario {
     if (lamp.should != (start ? Should.RUN : Should.NOT_RUN)) {
       lamp.should = Should.EITHER;
     }
-    protocol.site.soon(start ? () -> start(protocol, lamp) : () -> stop(protocol, lamp));
+    protocol.rpc.soon(start ? () -> start(protocol, lamp) : () -> stop(protocol, lamp));
   }
 
   private void start(NamesProtocol protocol, Lamp lamp) {
-    protocol.seeker.start(
+    protocol.locator.start(
         lamp.name,
         Placement.BY_LOAD,
-        sighting -> onOutcome(lamp, Should.RUN, sighting instanceof Sighting.Found));
+        lookupResult -> onOutcome(lamp, Should.RUN, lookupResult instanceof LookupResult.Found));
   }
 
   private void stop(NamesProtocol protocol, Lamp lamp) {
-    protocol.seeker.stop(lamp.name, ran -> onOutcome(lamp, Should.NOT_RUN, ran.isPresent()));
+    protocol.locator.stop(lamp.name, ran -> onOutcome(lamp, Should.NOT_RUN, ran.isPresent()));
   }
 
   private void onOutcome(Lamp lamp, Should asked, boolean confirmed) {

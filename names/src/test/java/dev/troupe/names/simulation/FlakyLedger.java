@@ -1,7 +1,7 @@
 package dev.troupe.names.simulation;
 
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.names.keeping.Ledger;
+import dev.troupe.names.keeping.EntityLedger;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 
 /** One ledger for the whole cluster. It is slow, and sometimes fails, with or without an effect. */
-public final class FlakyLedger implements Ledger {
+public final class FlakyLedger implements EntityLedger {
   private static final int FAILS_ONE_IN = 30;
 
   private final Simulation simulation;

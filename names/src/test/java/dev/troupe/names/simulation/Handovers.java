@@ -148,6 +148,6 @@ public final class Handovers implements Scenario {
 
   private void move(SimulatedNode node, String id) {
     NamesProtocol protocol = NamesLoad.protocolOf(node);
-    protocol.site.soon(() -> protocol.seeker.move(Keys.kept(KIND, id), node.id().name(), _ -> {}));
+    protocol.rpc.soon(() -> protocol.locator.move(Keys.kept(KIND, id), node.id().name(), _ -> {}));
   }
 }

@@ -6,7 +6,7 @@ import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
-import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Reason;
@@ -82,7 +82,7 @@ final class Herd {
         () -> {
           if (!quiet && !simulation.nodes().isEmpty()) {
             NamesProtocol protocol = NamesLoad.protocolOf(simulation.pick(simulation.nodes()));
-            protocol.site.soon(() -> action.accept(protocol));
+            protocol.rpc.soon(() -> action.accept(protocol));
           }
         });
   }
@@ -91,11 +91,11 @@ final class Herd {
     String name = Keys.kept(KIND, Integer.toString(ids++));
     Placement placement =
         simulation.pick(List.of(Placement.NEAR_CALLER, Placement.BY_LOAD, Placement.on("n1")));
-    protocol.seeker.start(
+    protocol.locator.start(
         name,
         placement,
-        sighting -> {
-          if (sighting instanceof Sighting.Found) {
+        lookupResult -> {
+          if (lookupResult instanceof LookupResult.Found) {
             simulation.count("starts confirmed");
             (simulation.random().nextInt(3) == 0 ? used : running).add(name);
           }
@@ -105,7 +105,7 @@ final class Herd {
   private void stopOne(NamesProtocol protocol) {
     if (!running.isEmpty()) {
       String name = running.remove(simulation.random().nextInt(running.size()));
-      protocol.seeker.stop(
+      protocol.locator.stop(
           name,
           outcome -> {
             if (outcome.isPresent()) {
@@ -118,16 +118,16 @@ final class Herd {
 
   private void useOne(NamesProtocol protocol) {
     if (!used.isEmpty()) {
-      protocol.seeker.use(simulation.pick(used), Placement.BY_LOAD, _ -> {});
+      protocol.locator.use(simulation.pick(used), Placement.BY_LOAD, _ -> {});
     }
   }
 
   /** One of any fate, so that moves meet stops, and must bring nothing back. */
   private void moveOne(NamesProtocol protocol) {
     if (ids > 0) {
-      protocol.seeker.move(
+      protocol.locator.move(
           Keys.kept(KIND, Integer.toString(simulation.random().nextInt(ids))),
-          protocol.site.self().name(),
+          protocol.rpc.self().name(),
           moved -> moved.filter(yes -> yes).ifPresent(_ -> simulation.count("moves confirmed")));
     }
   }

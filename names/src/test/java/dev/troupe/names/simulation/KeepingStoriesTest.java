@@ -13,7 +13,7 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
-import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.protocol.NamesProtocol;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -219,7 +219,7 @@ class KeepingStoriesTest implements Scenario {
     NamesProtocol host = NamesLoad.protocolOf(simulation.machine(HOST).node());
     for (int i = 0; i < 80; i++) {
       String name = "lamp/" + i;
-      host.site.soon(() -> host.seeker.start(name, Placement.NEAR_CALLER, _ -> {}));
+      host.rpc.soon(() -> host.locator.start(name, Placement.NEAR_CALLER, _ -> {}));
     }
     simulation.runFor(ofSeconds(2));
 
@@ -236,7 +236,7 @@ class KeepingStoriesTest implements Scenario {
     NamesProtocol host = NamesLoad.protocolOf(simulation.machine(HOST).node());
     for (int i = 0; i < 80; i++) {
       String name = "lamp/" + i;
-      host.site.soon(() -> host.seeker.start(name, Placement.NEAR_CALLER, _ -> {}));
+      host.rpc.soon(() -> host.locator.start(name, Placement.NEAR_CALLER, _ -> {}));
     }
     simulation.runFor(ofSeconds(2));
     simulation.machine((HOST + 1) % 5).crash();
@@ -252,8 +252,9 @@ class KeepingStoriesTest implements Scenario {
   }
 
   private void use(int node) {
-    Sighting sighting = ask(node, (it, then) -> it.seeker.use(NAME, Placement.NEAR_CALLER, then));
-    assertThat(sighting).isInstanceOf(Sighting.Found.class);
+    LookupResult lookupResult =
+        ask(node, (it, then) -> it.locator.use(NAME, Placement.NEAR_CALLER, then));
+    assertThat(lookupResult).isInstanceOf(LookupResult.Found.class);
     simulation.runFor(ofMillis(100));
   }
 
@@ -263,19 +264,19 @@ class KeepingStoriesTest implements Scenario {
 
   private boolean start(int client, int host) {
     Placement there = Placement.on("n" + host);
-    Sighting sighting = ask(client, (it, then) -> it.seeker.start(NAME, there, then));
-    return sighting instanceof Sighting.Found;
+    LookupResult lookupResult = ask(client, (it, then) -> it.locator.start(NAME, there, then));
+    return lookupResult instanceof LookupResult.Found;
   }
 
   private boolean stop(int node) {
-    Optional<Boolean> ran = ask(node, (it, then) -> it.seeker.stop(NAME, then));
+    Optional<Boolean> ran = ask(node, (it, then) -> it.locator.stop(NAME, then));
     return ran.isPresent();
   }
 
   private <T> T ask(int node, BiConsumer<NamesProtocol, Consumer<T>> request) {
     NamesProtocol protocol = NamesLoad.protocolOf(simulation.machine(node).node());
     List<T> outcome = new ArrayList<>();
-    protocol.site.soon(() -> request.accept(protocol, outcome::add));
+    protocol.rpc.soon(() -> request.accept(protocol, outcome::add));
     simulation.runUntil(ofSeconds(11), () -> !outcome.isEmpty());
     return outcome.getFirst();
   }

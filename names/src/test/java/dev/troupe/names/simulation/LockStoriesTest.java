@@ -10,7 +10,7 @@ import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.Registration;
-import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.protocol.NamesProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -128,16 +128,16 @@ class LockStoriesTest implements Scenario {
 
     // Replica 0 answers before it grants, and replica 2 after its grant has run out.
     simulation.machine(2).node().pause(Duration.ofMillis(2300));
-    List<Sighting> found = new ArrayList<>();
+    List<LookupResult> found = new ArrayList<>();
     NamesProtocol rival = simulation.machine(RIVAL).node().part(NamesProtocol.class);
-    rival.site.soon(() -> rival.seeker.find(holder.name(), false, found::add));
+    rival.rpc.soon(() -> rival.locator.find(holder.name(), false, found::add));
     simulation.runFor(Duration.ofMillis(10));
     fromFirst.heal();
     simulation.runUntil(Duration.ofSeconds(5), () -> !found.isEmpty());
 
     assertThat(holder.isAlive()).isTrue();
     assertThat(found)
-        .containsExactly(new Sighting.Found(holder.node().id(), holder.pid().number()));
+        .containsExactly(new LookupResult.Found(holder.node().id(), holder.pid().number()));
   }
 
   @Test

@@ -7,7 +7,7 @@ import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.SimulatedProcesses;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.names.keeping.Ledger;
+import dev.troupe.names.keeping.EntityLedger;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.runtime.NamesService;
 import java.time.Duration;
@@ -17,7 +17,7 @@ import java.util.function.Function;
 /** The protocol of names, its clients and their checks. The views must come from elsewhere. */
 public class NamesLoad implements Scenario {
   private final Simulation simulation;
-  private final Function<SimulatedNode, Ledger> ledgers;
+  private final Function<SimulatedNode, EntityLedger> ledgers;
   private final Stage stage;
   private final Race race;
   private final Herd herd;
@@ -25,12 +25,13 @@ public class NamesLoad implements Scenario {
   private long healedAt;
 
   /** {@code ledgers} gives a booting node its way to the ids of kept processes. */
-  public NamesLoad(Simulation simulation, Function<SimulatedNode, Ledger> ledgers) {
+  public NamesLoad(Simulation simulation, Function<SimulatedNode, EntityLedger> ledgers) {
     this(simulation, ledgers, List.of());
   }
 
   /** The same, with more load on top. */
-  NamesLoad(Simulation simulation, Function<SimulatedNode, Ledger> ledgers, List<Scenario> more) {
+  NamesLoad(
+      Simulation simulation, Function<SimulatedNode, EntityLedger> ledgers, List<Scenario> more) {
     this.more = more;
     this.simulation = simulation;
     this.ledgers = ledgers;
@@ -45,7 +46,7 @@ public class NamesLoad implements Scenario {
   }
 
   /** Gives a booting node real processes, and names for them whose protocol {@code hosts} run. */
-  static void install(Simulation simulation, SimulatedNode node, Hosts hosts, Ledger ledger) {
+  static void install(Simulation simulation, SimulatedNode node, Hosts hosts, EntityLedger ledger) {
     var processes = SimulatedProcesses.install(simulation, node);
     node.attach(
         new NamesService(_ -> ledger, hosts, processes.engine(), processes.remote()::pidOf));

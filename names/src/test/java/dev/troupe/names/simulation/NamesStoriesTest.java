@@ -102,14 +102,14 @@ class NamesStoriesTest {
     simulation.runFor(Duration.ofSeconds(6));
     SimulatedNode starved = simulation.machine(0).node();
     NamesProtocol protocol = NamesLoad.protocolOf(starved);
-    protocol.site.soon(() -> protocol.seeker.start("sheep/1", Placement.NEAR_CALLER, _ -> {}));
+    protocol.rpc.soon(() -> protocol.locator.start("sheep/1", Placement.NEAR_CALLER, _ -> {}));
     simulation.runUntil(
         Duration.ofSeconds(5), () -> count(simulation, "kept processes spawned") > 0);
 
     long start = simulation.now();
     int[] left = {30_000};
     for (int i = 0; i < left[0]; i++) {
-      protocol.site.soon(
+      protocol.rpc.soon(
           () -> {
             left[0]--;
             starved.pause(Duration.ofMillis(100));

@@ -5,9 +5,9 @@ import static dev.troupe.cluster.simulation.Violation.check;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.names.Registration;
-import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.protocol.NamesProtocol;
-import dev.troupe.names.site.Site;
+import dev.troupe.names.rpc.NamesRpc;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Reason;
 import java.time.Duration;
@@ -58,7 +58,7 @@ final class Race {
     String name = simulation.pick(NAMES);
     for (SimulatedNode node : simulation.nodes()) {
       if (simulation.random().nextInt(4) > 0) {
-        NamesLoad.protocolOf(node).site.soon(() -> new Racer(node, name).apply());
+        NamesLoad.protocolOf(node).rpc.soon(() -> new Racer(node, name).apply());
       }
     }
   }
@@ -70,19 +70,27 @@ final class Race {
     }
     String name = simulation.pick(NAMES);
     var protocol = NamesLoad.protocolOf(simulation.pick(simulation.nodes()));
-    protocol.site.soon(
+    protocol.rpc.soon(
         () -> {
           List<NameHolder> before = holders(name).stream().filter(NameHolder::mayAct).toList();
-          protocol.seeker.find(
-              Keys.registered(name), false, sighting -> checkSighting(before, sighting));
+          protocol.locator.find(
+              Keys.registered(name),
+              false,
+              lookupResult -> checkLookupResult(before, lookupResult));
         });
   }
 
-  private void checkSighting(List<NameHolder> before, Sighting sighting) {
+  private void checkLookupResult(List<NameHolder> before, LookupResult lookupResult) {
     for (NameHolder holder : before) {
-      if (holder.mayAct() && !leaving.contains(holder) && !(sighting instanceof Sighting.Unsure)) {
-        var truth = new Sighting.Found(holder.node().id(), holder.pid().number());
-        check(sighting.equals(truth), "a look-up gave %s, though %s held it", sighting, holder);
+      if (holder.mayAct()
+          && !leaving.contains(holder)
+          && !(lookupResult instanceof LookupResult.Unsure)) {
+        var truth = new LookupResult.Found(holder.node().id(), holder.pid().number());
+        check(
+            lookupResult.equals(truth),
+            "a look-up gave %s, though %s held it",
+            lookupResult,
+            holder);
         simulation.count("holders found");
       }
     }
@@ -93,7 +101,7 @@ final class Race {
   }
 
   private void kill(NameHolder holder) {
-    holder.protocol().site.soon(() -> holder.end(Reason.KILLED));
+    holder.protocol().rpc.soon(() -> holder.end(Reason.KILLED));
   }
 
   private final class Racer {
@@ -112,9 +120,9 @@ final class Race {
       stage.register(process, name, this::onAnswer);
       // The time runs from when the protocol gets the request. The grace is in two halves, so that
       // one of them is left after a pause.
-      Site site = protocol.site;
-      Runnable secondHalf = () -> site.after(HALF_OF_GRACE, this::checkAnswered);
-      site.soon(() -> site.after(TO_ANSWER, () -> site.after(HALF_OF_GRACE, secondHalf)));
+      NamesRpc rpc = protocol.rpc;
+      Runnable secondHalf = () -> rpc.after(HALF_OF_GRACE, this::checkAnswered);
+      rpc.soon(() -> rpc.after(TO_ANSWER, () -> rpc.after(HALF_OF_GRACE, secondHalf)));
     }
 
     private void onAnswer(Registration<Object> outcome) {
@@ -122,7 +130,7 @@ final class Race {
       if (outcome instanceof Registration.Held) {
         simulation.count("names held");
         lastWon.put(name, simulation.now());
-        protocol.site.soon(this::reign);
+        protocol.rpc.soon(this::reign);
       } else {
         simulation.count(outcome instanceof Registration.Taken ? "names taken" : "no majority");
         process.end(Reason.NORMAL);
@@ -137,7 +145,7 @@ final class Race {
           token -> token.ifPresent(it -> stage.onToken(process, it)));
       boolean lasts = !brief && simulation.random().nextInt(4) == 0;
       long millis = simulation.random().nextLong(lasts ? 30_000 : 1_000);
-      protocol.site.after(Duration.ofMillis(millis), this::end);
+      protocol.rpc.after(Duration.ofMillis(millis), this::end);
     }
 
     private void end() {

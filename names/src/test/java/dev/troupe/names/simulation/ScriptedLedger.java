@@ -3,7 +3,7 @@ package dev.troupe.names.simulation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.troupe.names.keeping.Ledger;
+import dev.troupe.names.keeping.EntityLedger;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionStage;
 
 /** A ledger for one shard, which misbehaves as a story tells it to. */
-final class ScriptedLedger implements Ledger {
+final class ScriptedLedger implements EntityLedger {
   private record Row(String name, long stamp) {}
 
   boolean delaysStarts;

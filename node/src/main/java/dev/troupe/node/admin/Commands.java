@@ -4,16 +4,16 @@ import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
-import dev.troupe.node.inspect.Census;
+import dev.troupe.node.inspect.ClusterSurvey;
+import dev.troupe.node.inspect.InspectedNode;
 import dev.troupe.node.inspect.Inspection;
 import dev.troupe.node.inspect.Painter;
+import dev.troupe.node.inspect.ProcessCensus;
+import dev.troupe.node.inspect.ProcessTree;
 import dev.troupe.node.inspect.Refusal;
 import dev.troupe.node.inspect.Revival;
 import dev.troupe.node.inspect.Risk;
-import dev.troupe.node.inspect.Subject;
-import dev.troupe.node.inspect.Survey;
 import dev.troupe.node.inspect.Top;
-import dev.troupe.node.inspect.Tree;
 import dev.troupe.node.inspect.Value;
 import dev.troupe.node.inspect.Vitals;
 import dev.troupe.node.inspect.Whereabouts;
@@ -45,11 +45,11 @@ public final class Commands implements AutoCloseable {
   private static final Duration FOR_AN_ORDER = Duration.ofMinutes(10);
   private static final int MOST_AT_ONCE = 16;
 
-  private final Subject subject;
+  private final InspectedNode subject;
   private final Supplier<CompletableFuture<Void>> retirement;
   private final IntFunction<CompletableFuture<Void>> founding;
-  private final Census census;
-  private final Relay relay;
+  private final ProcessCensus census;
+  private final AdminRelay relay;
   private final Threads threads = new Threads(MOST_AT_ONCE, "troupe-admin-relay");
 
   /**
@@ -59,15 +59,17 @@ public final class Commands implements AutoCloseable {
    * @param founding has it found a cluster of so many nodes, and completes once it is a member
    */
   public Commands(
-      Subject subject,
+      InspectedNode subject,
       Hosts hosts,
       Supplier<CompletableFuture<Void>> retirement,
       IntFunction<CompletableFuture<Void>> founding) {
     this.subject = subject;
     this.retirement = retirement;
     this.founding = founding;
-    census = new Census(subject.engine());
-    relay = hosts.install(Relay.NAME, Relay.Message.class, host -> new Relay(host, this::serve));
+    census = new ProcessCensus(subject.engine());
+    relay =
+        hosts.install(
+            AdminRelay.NAME, AdminRelay.Message.class, host -> new AdminRelay(host, this::serve));
   }
 
   @Override
@@ -76,7 +78,7 @@ public final class Commands implements AutoCloseable {
   }
 
   /** Blocks. A request is for the node of its {@code pid} or its {@code node}, or else for this. */
-  Reply run(Request request) {
+  AdminReply run(AdminRequest request) {
     String node =
         request
             .optional("pid")
@@ -84,10 +86,10 @@ public final class Commands implements AutoCloseable {
             .or(() -> request.optional("node"))
             .orElse(subject.name());
     if (node.equals(subject.name())) {
-      return Reply.json(answer(request));
+      return AdminReply.json(answer(request));
     }
     Member member =
-        Survey.nodesKnownTo(subject).stream()
+        ClusterSurvey.nodesKnownTo(subject).stream()
             .filter(each -> each.name().equals(node))
             .findAny()
             .orElseThrow(() -> Refusal.unknown("There is no node '" + node + "'. See 'status'"));
@@ -95,17 +97,18 @@ public final class Commands implements AutoCloseable {
     return relay.ask(member.id(), request, wait).join();
   }
 
-  private void serve(Request request, Consumer<Reply> then) {
+  private void serve(AdminRequest request, Consumer<AdminReply> then) {
     try {
       threads
           .of(request.command())
-          .execute(() -> then.accept(Reply.attempt(() -> Reply.json(answer(request)))));
+          .execute(() -> then.accept(AdminReply.attempt(() -> AdminReply.json(answer(request)))));
     } catch (RejectedExecutionException _) {
-      then.accept(Reply.error(503, subject.name() + " is busy with other requests. Try again"));
+      then.accept(
+          AdminReply.error(503, subject.name() + " is busy with other requests. Try again"));
     }
   }
 
-  private Object answer(Request request) {
+  private Object answer(AdminRequest request) {
     return switch (request.command()) {
       case "vitals" -> Vitals.of(subject);
       case "status" -> survey().status();
@@ -113,7 +116,7 @@ public final class Commands implements AutoCloseable {
       case "picture" -> Map.of("nodes", portraits());
       case "top" -> top(request.optional("by").orElse("mailbox"), request.limit());
       case "tree" ->
-          Tree.of(
+          ProcessTree.of(
               census,
               request.optional("pid").isEmpty()
                   ? OptionalLong.empty()
@@ -143,8 +146,9 @@ public final class Commands implements AutoCloseable {
   }
 
   private Revival revive(String name) {
-    Collection<Member> nodes = Survey.nodesKnownTo(subject);
-    var counts = askAll(nodes, new Request("revive-here", Map.of("name", name)), Integer.class);
+    Collection<Member> nodes = ClusterSurvey.nodesKnownTo(subject);
+    var counts =
+        askAll(nodes, new AdminRequest("revive-here", Map.of("name", name)), Integer.class);
     return new Revival(
         counts.values().stream().mapToInt(count -> count).sum(),
         nodes.stream().map(Member::name).filter(node -> !counts.containsKey(node)).toList());
@@ -204,11 +208,11 @@ public final class Commands implements AutoCloseable {
     return Map.of("shards", loss.shards().keySet(), "homes", loss.homes(), "logs", logs);
   }
 
-  private Risk risk(Request request) {
+  private Risk risk(AdminRequest request) {
     return survey().riskOfDeclaring(List.of(request.required("nodes").split(",", -1)));
   }
 
-  private Object down(Request request) {
+  private Object down(AdminRequest request) {
     Risk risk = risk(request);
     if (request.optional("confirm").filter(request.required("nodes")::equals).isEmpty()) {
       throw Refusal.invalid(String.join(" ", risk.warnings()) + " Repeat the nodes in 'confirm'");
@@ -221,22 +225,23 @@ public final class Commands implements AutoCloseable {
     return Map.of("removed", risk.nodes());
   }
 
-  private Survey survey() {
-    Collection<Member> nodes = Survey.nodesKnownTo(subject);
-    return new Survey(subject, nodes, askAll(nodes, Request.of("vitals"), Vitals.class));
+  private ClusterSurvey survey() {
+    Collection<Member> nodes = ClusterSurvey.nodesKnownTo(subject);
+    return new ClusterSurvey(
+        subject, nodes, askAll(nodes, AdminRequest.of("vitals"), Vitals.class));
   }
 
   private List<Portrait> portraits() {
-    Collection<Member> nodes = Survey.nodesKnownTo(subject);
-    Map<String, Portrait> answers = askAll(nodes, Request.of("portrait"), Portrait.class);
+    Collection<Member> nodes = ClusterSurvey.nodesKnownTo(subject);
+    Map<String, Portrait> answers = askAll(nodes, AdminRequest.of("portrait"), Portrait.class);
     return nodes.stream()
         .map(node -> answers.getOrDefault(node.name(), Painter.unreachable(node)))
         .toList();
   }
 
   /** The answers of those that give one in time, by name. */
-  private <T> Map<String, T> askAll(Collection<Member> nodes, Request request, Class<T> type) {
-    var asked = new HashMap<String, CompletableFuture<Reply>>();
+  private <T> Map<String, T> askAll(Collection<Member> nodes, AdminRequest request, Class<T> type) {
+    var asked = new HashMap<String, CompletableFuture<AdminReply>>();
     for (Member node : nodes) {
       if (!node.name().equals(subject.name())) {
         asked.put(node.name(), relay.ask(node.id(), request, FOR_EVERYONE));
@@ -245,7 +250,7 @@ public final class Commands implements AutoCloseable {
     var answers = new HashMap<String, T>();
     asked.forEach(
         (name, reply) -> {
-          if (reply.join().status() == Reply.OK) {
+          if (reply.join().status() == AdminReply.OK) {
             answers.put(name, reply.join().read(type));
           }
         });
@@ -253,7 +258,7 @@ public final class Commands implements AutoCloseable {
     return answers;
   }
 
-  private static long number(Request request) {
+  private static long number(AdminRequest request) {
     return PidText.parse(request.required("pid")).number();
   }
 }

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.troupe.cluster.OpenFiles;
 import dev.troupe.cluster.view.Address;
-import dev.troupe.node.inspect.Subject;
+import dev.troupe.node.inspect.InspectedNode;
 import dev.troupe.node.settings.Settings;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -37,7 +37,7 @@ public final class Endpoint implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Endpoint.class);
   private static final int PATIENCE_SECONDS = 30;
 
-  private final Routes routes;
+  private final HttpRoutes routes;
   private final Strangers strangers = new Strangers(OpenFiles.ofThisJvm().forStrangers());
   private final EventLoopGroup loop;
   private final InetSocketAddress address;
@@ -45,10 +45,10 @@ public final class Endpoint implements AutoCloseable {
   private @Nullable UrlFile announced;
 
   /** Starts serving. */
-  public Endpoint(Settings.Admin settings, Subject subject, Commands commands, Path urlFile)
+  public Endpoint(Settings.Admin settings, InspectedNode subject, Commands commands, Path urlFile)
       throws IOException {
     this.urlFile = urlFile;
-    routes = new Routes(settings, subject, commands);
+    routes = new HttpRoutes(settings, subject, commands);
     loop =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("troupe-admin-io", true), NioIoHandler.newFactory());

@@ -36,12 +36,12 @@ final class Exchange extends SimpleChannelInboundHandler<HttpRequest> {
   /** How long a client may take to send its request, and again to read the reply. */
   private static final int SECONDS_FOR_THE_CLIENT = 10;
 
-  private final Routes routes;
+  private final HttpRoutes routes;
   private final Strangers strangers;
   private @Nullable Future<?> deadline;
   private boolean hasRequest;
 
-  Exchange(Routes routes, Strangers strangers) {
+  Exchange(HttpRoutes routes, Strangers strangers) {
     this.routes = routes;
     this.strangers = strangers;
   }
@@ -72,20 +72,20 @@ final class Exchange extends SimpleChannelInboundHandler<HttpRequest> {
     } else {
       strangers.onRequest(channel);
     }
-    CompletableFuture<Reply> reply =
+    CompletableFuture<AdminReply> reply =
         request.decoderResult().isSuccess()
             ? routes.reply(request.method().name(), request.uri(), authorization)
             : CompletableFuture.completedFuture(refusalOf(request.decoderResult().cause()));
     reply.thenAcceptAsync(ready -> send(channel, ready), channel.eventLoop());
   }
 
-  private static Reply refusalOf(Throwable flaw) {
+  private static AdminReply refusalOf(Throwable flaw) {
     return switch (flaw) {
       case TooLongHttpLineException _ ->
-          Reply.error(414, "The request's first line may take " + MAX_LINE_BYTES + " bytes");
+          AdminReply.error(414, "The request's first line may take " + MAX_LINE_BYTES + " bytes");
       case TooLongHttpHeaderException _ ->
-          Reply.error(431, "The headers may take " + MAX_HEADER_BYTES + " bytes");
-      default -> Reply.error(400, "That is not HTTP");
+          AdminReply.error(431, "The headers may take " + MAX_HEADER_BYTES + " bytes");
+      default -> AdminReply.error(400, "That is not HTTP");
     };
   }
 
@@ -109,7 +109,7 @@ final class Exchange extends SimpleChannelInboundHandler<HttpRequest> {
     context.close();
   }
 
-  private void send(Channel channel, Reply reply) {
+  private void send(Channel channel, AdminReply reply) {
     var response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,

@@ -24,8 +24,8 @@ final class Prometheus implements AutoCloseable {
     new ProcessorMetrics().bindTo(registry);
   }
 
-  Reply scrape() {
-    return Reply.text(Reply.OK, "text/plain; version=0.0.4", registry.scrape());
+  AdminReply scrape() {
+    return AdminReply.text(AdminReply.OK, "text/plain; version=0.0.4", registry.scrape());
   }
 
   @Override

@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
     name = "accept-loss",
     description =
         "Takes the loss of writes that 'status' warns of off the record. Disks that were given up are never merged after that.")
-final class AcceptLoss extends Operation {
+final class AcceptLoss extends AdminCommand {
   @Override
   public Integer call() {
     show(

@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Says that the machines which these nodes have replaced are off, so that they count towards"
             + " majorities. If one is running behind a cut, a name may get two holders.")
-final class Confirm extends Operation {
+final class Confirm extends AdminCommand {
   @Parameters(arity = "1..*", paramLabel = "NODE", description = "Running nodes that ask for it.")
   private List<String> nodes = new ArrayList<>();
 

@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Has a node hand over its processes and data, leave for good, and stop. To restart one,"
             + " send it SIGTERM instead.")
-final class Drain extends Operation {
+final class Drain extends AdminCommand {
   @Parameters(paramLabel = "NODE", description = "A running node.")
   private String node = "";
 

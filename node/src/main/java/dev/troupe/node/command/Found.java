@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Has running nodes with empty data folders found a cluster, where 'init' could not prepare"
             + " the folders. Run it once, on any of them. If they know of a cluster, it does nothing.")
-final class Found extends Operation {
+final class Found extends AdminCommand {
   @Parameters(paramLabel = "NODES", description = "How many to wait for, every seed among them.")
   private int nodes;
 

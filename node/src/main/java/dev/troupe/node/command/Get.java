@@ -8,7 +8,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code bin/troupe get}. */
 @Command(name = "get", description = "Shows what a key of shared state holds, whatever its type.")
-final class Get extends Operation {
+final class Get extends AdminCommand {
   @Parameters(paramLabel = "KEY", description = "Such as rooms/ada.")
   private String key = "";
 

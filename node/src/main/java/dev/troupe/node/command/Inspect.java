@@ -1,7 +1,7 @@
 package dev.troupe.node.command;
 
-import dev.troupe.node.inspect.Glance;
 import dev.troupe.node.inspect.Inspection;
+import dev.troupe.node.inspect.ProcessSummary;
 import java.util.Map;
 import java.util.Objects;
 import picocli.CommandLine.Command;
@@ -9,7 +9,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code bin/troupe inspect}. */
 @Command(name = "inspect", description = "Shows one process, on any node.")
-final class Inspect extends Operation {
+final class Inspect extends AdminCommand {
   @Parameters(paramLabel = "PID", description = "Such as n1.4128.")
   private String pid = "";
 
@@ -20,10 +20,10 @@ final class Inspect extends Operation {
   }
 
   private void print(Inspection found) {
-    Glance process = found.process();
+    ProcessSummary process = found.process();
     String more = found.linkCount() > found.links().size() ? " ..." : "";
     say(
-        new Table("pid", process.pid())
+        new TextTable("pid", process.pid())
             .add("behavior", process.behavior())
             .add("names", process.names().isEmpty() ? "none" : String.join(" ", process.names()))
             .add("parent", Objects.requireNonNullElse(found.parent(), "none"))

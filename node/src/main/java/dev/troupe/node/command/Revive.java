@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "revive",
     description = "Starts kept-alive processes that were given up, without waiting for their rest.")
-final class Revive extends Operation {
+final class Revive extends AdminCommand {
   @Parameters(
       paramLabel = "NAME",
       description = "KIND/ID for one process, or KIND for all of them.")

@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
     description =
         "Shows the members, who cannot reach whom, and shards short of copies. Exits with 3 if"
             + " there is a problem.")
-final class ShowStatus extends Operation {
+final class ShowStatus extends AdminCommand {
   private static final int HAS_PROBLEMS = 3;
 
   @Override
@@ -31,7 +31,7 @@ final class ShowStatus extends Operation {
         status.view(),
         Objects.requireNonNullElse(status.leader(), "unknown"),
         status.shards().total());
-    var table = new Table("NODE", "STATE", "ZONE", "ADDRESS", "VOTER", "SHARDS", "PROCESSES");
+    var table = new TextTable("NODE", "STATE", "ZONE", "ADDRESS", "VOTER", "SHARDS", "PROCESSES");
     for (Status.Row row : status.members()) {
       Vitals vitals = row.vitals();
       table.add(

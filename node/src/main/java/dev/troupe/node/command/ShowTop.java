@@ -1,6 +1,6 @@
 package dev.troupe.node.command;
 
-import dev.troupe.node.inspect.Glance;
+import dev.troupe.node.inspect.ProcessSummary;
 import dev.troupe.node.inspect.Top;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 
 /** {@code bin/troupe top}. */
 @Command(name = "top", description = "Shows the processes of a node that stand out.")
-final class ShowTop extends Operation {
+final class ShowTop extends AdminCommand {
   @Option(
       names = "--by",
       paramLabel = "WHAT",
@@ -40,9 +40,9 @@ final class ShowTop extends Operation {
   private void print(Top top) {
     say("%s has %d processes.", top.node(), top.processes());
     var table =
-        new Table(by.equals("mailbox") ? "WAITING" : "PER SECOND", "PID", "BEHAVIOR", "NAME");
+        new TextTable(by.equals("mailbox") ? "WAITING" : "PER SECOND", "PID", "BEHAVIOR", "NAME");
     for (Top.Row row : top.rows()) {
-      Glance process = row.process();
+      ProcessSummary process = row.process();
       table.add(row.score(), process.pid(), process.behavior(), String.join(" ", process.names()));
     }
     say(table);
@@ -50,7 +50,7 @@ final class ShowTop extends Operation {
 
   private void print(Top.Restarts top) {
     say("%s has had %d restarts.", top.node(), top.restarts());
-    var table = new Table("RESTARTS", "SUPERVISOR", "CHILD", "LAST REASON");
+    var table = new TextTable("RESTARTS", "SUPERVISOR", "CHILD", "LAST REASON");
     top.rows()
         .forEach(it -> table.add(it.restarts(), it.supervisor(), it.child(), it.lastReason()));
     say(table);

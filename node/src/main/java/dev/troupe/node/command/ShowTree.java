@@ -1,7 +1,7 @@
 package dev.troupe.node.command;
 
-import dev.troupe.node.inspect.Glance;
-import dev.troupe.node.inspect.Tree;
+import dev.troupe.node.inspect.ProcessSummary;
+import dev.troupe.node.inspect.ProcessTree;
 import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "tree",
     description = "Shows a node's supervision trees, with many like siblings on one line.")
-final class ShowTree extends Operation {
+final class ShowTree extends AdminCommand {
   @Parameters(arity = "0..1", paramLabel = "PID", description = "Only this one and those below it.")
   private @Nullable String pid;
 
@@ -27,11 +27,11 @@ final class ShowTree extends Operation {
     } else if (node != null) {
       arguments.put("node", node);
     }
-    show("tree", arguments, Tree.class, this::print);
+    show("tree", arguments, ProcessTree.class, this::print);
     return 0;
   }
 
-  private void print(Tree tree) {
+  private void print(ProcessTree tree) {
     say("%s", tree.node());
     tree.roots().forEach(root -> print(root, "  "));
     if (tree.more()) {
@@ -39,8 +39,8 @@ final class ShowTree extends Operation {
     }
   }
 
-  private void print(Tree.Branch branch, String indent) {
-    Glance process = branch.process();
+  private void print(ProcessTree.Branch branch, String indent) {
+    ProcessSummary process = branch.process();
     String one = (process.pid() + " " + String.join(" ", process.names())).strip();
     String waiting = branch.mailbox() == 0 ? "" : ", " + branch.mailbox() + " waiting";
     if (branch.count() == 1) {

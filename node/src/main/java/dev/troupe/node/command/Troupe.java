@@ -22,10 +22,10 @@ import picocli.CommandLine.ScopeType;
       Inspect.class,
       WhereIs.class,
       Get.class,
-      Page.class,
+      PageCommand.class,
       Revive.class,
       Drain.class,
-      Down.class,
+      DownCommand.class,
       Confirm.class,
       AcceptLoss.class,
       Restore.class

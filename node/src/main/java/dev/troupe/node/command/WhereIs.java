@@ -8,7 +8,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code bin/troupe whereis}. */
 @Command(name = "whereis", description = "Shows who holds a name, and the nodes that grant it.")
-final class WhereIs extends Operation {
+final class WhereIs extends AdminCommand {
   @Parameters(
       paramLabel = "NAME",
       description = "KIND/ID for a kept-alive process, or else a registered name.")
@@ -22,7 +22,7 @@ final class WhereIs extends Operation {
 
   private void print(Whereabouts found) {
     say(
-        new Table("name", found.name())
+        new TextTable("name", found.name())
             .add("holder", Objects.requireNonNullElse(found.holder(), "nobody"))
             .add("replica group", String.join(" ", found.replicaGroup())));
   }

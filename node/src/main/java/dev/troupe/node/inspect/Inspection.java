@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param links the first few of {@code linkCount}
  */
 public record Inspection(
-    Glance process,
+    ProcessSummary process,
     @Nullable String parent,
     long handled,
     boolean running,
@@ -23,7 +23,7 @@ public record Inspection(
   private static final int MOST_LINKS = 20;
 
   /** Of the local process with this number. */
-  public static Inspection of(Census census, long number) {
+  public static Inspection of(ProcessCensus census, long number) {
     ProcessInfo process = census.find(number);
     List<Pid<?>> links = census.engine.linksOf(process.pid());
     return new Inspection(

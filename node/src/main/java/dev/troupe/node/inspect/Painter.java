@@ -16,7 +16,7 @@ public final class Painter {
   private Painter() {}
 
   /** Of this node. It completes within a second, and never fails. */
-  public static CompletableFuture<Portrait> paint(Subject subject) {
+  public static CompletableFuture<Portrait> paint(InspectedNode subject) {
     List<KeepAlive<?>> kinds = subject.names().kinds();
     boolean few = kinds.stream().mapToInt(KeepAlive::localCount).sum() <= MOST_NAMED;
     var painted = kinds.stream().map(kind -> paint(kind, few)).toList();

@@ -14,7 +14,7 @@ public record Top(String node, int processes, List<Row> rows) {
   private static final Duration SAMPLE = Duration.ofSeconds(1);
 
   /** The score is the messages that wait, or those handled in a second. */
-  public record Row(long score, Glance process) {}
+  public record Row(long score, ProcessSummary process) {}
 
   /** The children of one node that have been restarted most. A kind counts as a supervisor. */
   public record Restarts(String node, long restarts, List<Child> rows) {}
@@ -25,12 +25,12 @@ public record Top(String node, int processes, List<Row> rows) {
   private record Scored(long score, ProcessInfo process) {}
 
   /** By the messages that wait. */
-  public static Top byMailbox(Census census, int limit) {
+  public static Top byMailbox(ProcessCensus census, int limit) {
     return census.alone(() -> best(census, limit, ProcessInfo::backlog));
   }
 
   /** By the messages and signals handled between two walks. */
-  public static Top byMessages(Census census, int limit) {
+  public static Top byMessages(ProcessCensus census, int limit) {
     return census.alone(
         () -> {
           var before = new Readings(census.engine.counts().processes());
@@ -47,7 +47,7 @@ public record Top(String node, int processes, List<Row> rows) {
   }
 
   /** By restarts on this node. */
-  public static Restarts byRestarts(Census census, int limit) {
+  public static Restarts byRestarts(ProcessCensus census, int limit) {
     RestartTally tally = census.engine.restarts();
     List<Child> rows =
         tally.entries().stream()
@@ -61,7 +61,7 @@ public record Top(String node, int processes, List<Row> rows) {
     return new Restarts(census.engine.id().name(), tally.total(), rows);
   }
 
-  private static Top best(Census census, int limit, ToLongFunction<ProcessInfo> scoring) {
+  private static Top best(ProcessCensus census, int limit, ToLongFunction<ProcessInfo> scoring) {
     Comparator<Scored> rising = Comparator.comparingLong(Scored::score);
     var best = new PriorityQueue<>(rising);
     int[] seen = {0};

@@ -1,6 +1,6 @@
 package dev.troupe.node.inspect;
 
-import dev.troupe.state.service.Glimpse;
+import dev.troupe.state.service.ValuePreview;
 import java.time.Duration;
 import java.util.List;
 
@@ -12,18 +12,18 @@ import java.util.List;
 public record Value(String key, List<String> homes, List<Entry> entries, boolean more) {
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
-  /** See {@link Glimpse.Entry}. */
+  /** See {@link ValuePreview.Entry}. */
   public record Entry(String type, List<String> path, List<String> values) {}
 
   /** Reads its first entries. */
-  public static Value of(Subject subject, String key, int limit) {
-    Glimpse glimpse =
+  public static Value of(InspectedNode subject, String key, int limit) {
+    ValuePreview preview =
         Refusal.await(
-            subject.state().glimpse(key, limit), PATIENCE, "No home of '" + key + "' answered");
+            subject.state().preview(key, limit), PATIENCE, "No home of '" + key + "' answered");
     return new Value(
         key,
         subject.state().state().homes(key),
-        glimpse.entries().stream().map(it -> new Entry(it.type(), it.path(), it.values())).toList(),
-        glimpse.more());
+        preview.entries().stream().map(it -> new Entry(it.type(), it.path(), it.values())).toList(),
+        preview.more());
   }
 }

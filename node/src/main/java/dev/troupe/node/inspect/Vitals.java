@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param givenUp its kept processes that are down after too many restarts, by kind
  */
 public record Vitals(
-    Subject.Phase phase,
+    InspectedNode.Phase phase,
     int processes,
     long mailboxBytes,
     long view,
@@ -64,7 +64,7 @@ public record Vitals(
   }
 
   /** Of this node. It waits for nothing. */
-  public static Vitals of(Subject subject) {
+  public static Vitals of(InspectedNode subject) {
     var counts = subject.engine().counts();
     MembershipStatus membership = subject.membership().status();
     StateMetrics state = subject.state().state().metrics();
@@ -95,7 +95,7 @@ public record Vitals(
 
   /** Of a home of this shard. One that is starting or catching up may have an empty disk. */
   boolean answersFor(int shard) {
-    return diskHealthy && phase != Subject.Phase.STARTING && !behind.contains(shard);
+    return diskHealthy && phase != InspectedNode.Phase.STARTING && !behind.contains(shard);
   }
 
   /** One that was only out of reach answers at once, however much it has missed. */

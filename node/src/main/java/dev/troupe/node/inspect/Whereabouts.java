@@ -20,7 +20,7 @@ public record Whereabouts(String name, @Nullable String holder, List<String> rep
    * Starts no process. A text that begins with neither a kind nor a slash is a registered name too,
    * if somebody holds that. Otherwise it may be a singleton's, or of a kind that is unknown here.
    */
-  public static Whereabouts of(Subject subject, String text) {
+  public static Whereabouts of(InspectedNode subject, String text) {
     for (var kind : subject.names().kinds()) {
       if (text.startsWith(kind.kind() + "/")) {
         return find(text, kind.get(text.substring(kind.kind().length() + 1)));

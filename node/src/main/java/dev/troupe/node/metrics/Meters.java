@@ -2,12 +2,12 @@ package dev.troupe.node.metrics;
 
 import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.protocol.Lane;
-import dev.troupe.cluster.stream.Ending;
+import dev.troupe.cluster.stream.StreamEnding;
 import dev.troupe.cluster.stream.StreamStatistics;
 import dev.troupe.log.runtime.LogStatus;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.health.Ailment;
-import dev.troupe.node.inspect.Subject;
+import dev.troupe.node.inspect.InspectedNode;
 import dev.troupe.node.stall.Cause;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.StateMetrics;
@@ -28,13 +28,13 @@ import java.util.function.ToDoubleFunction;
  * docs/operations.md} tells which to watch.
  */
 public final class Meters implements MeterBinder {
-  private final Subject subject;
+  private final InspectedNode subject;
 
   /** A registry refers to the source of a counter only weakly. */
   private final List<DoubleSupplier> counted = new ArrayList<>();
 
   /** Of one node. */
-  public Meters(Subject subject) {
+  public Meters(InspectedNode subject) {
     this.subject = subject;
   }
 
@@ -61,17 +61,17 @@ public final class Meters implements MeterBinder {
     engine.counter("restarts", (Engine it) -> it.restarts().total());
     var stalls = new Source<>(registry, subject::stalls);
     for (Cause cause : Cause.values()) {
-      stalls.counter("stalls", it -> it.applyAsLong(cause), "cause", Words.of(cause));
+      stalls.counter("stalls", it -> it.applyAsLong(cause), "cause", TagValues.of(cause));
     }
   }
 
   private void cluster(MeterRegistry registry) {
     var node = new Source<>(registry, () -> subject);
-    node.gauge("ready", it -> it.phase().get() == Subject.Phase.UP ? 1 : 0);
+    node.gauge("ready", it -> it.phase().get() == InspectedNode.Phase.UP ? 1 : 0);
     node.gauge("resting", it -> it.health().isResting() ? 1 : 0);
     for (Ailment ailment : Ailment.values()) {
       node.gauge(
-          "sick", it -> it.health().ailment() == ailment ? 1 : 0, "cause", Words.of(ailment));
+          "sick", it -> it.health().ailment() == ailment ? 1 : 0, "cause", TagValues.of(ailment));
     }
     node.gauge("members", it -> it.cluster().view().map(view -> view.members().size()).orElse(0));
     node.gauge("peers.reachable", it -> it.cluster().reachable().size());
@@ -89,12 +89,15 @@ public final class Meters implements MeterBinder {
     streams.gauge("stream.detours", it -> it.detoured().size());
     streams.counter("stream.resumptions", StreamStatistics::resumptions);
     streams.counter("stream.turned.away", StreamStatistics::turnedAway);
-    for (Ending.Cause cause : Ending.Cause.values()) {
+    for (StreamEnding.Cause cause : StreamEnding.Cause.values()) {
       streams.counter(
-          "stream.endings", it -> it.endings().getOrDefault(cause, 0L), "cause", Words.of(cause));
+          "stream.endings",
+          it -> it.endings().getOrDefault(cause, 0L),
+          "cause",
+          TagValues.of(cause));
     }
     for (Lane lane : Lane.values()) {
-      String[] tag = {"lane", Words.of(lane)};
+      String[] tag = {"lane", TagValues.of(lane)};
       streams.counter("stream.sent.bytes", it -> it.total().lane(lane).bytesSent(), tag);
       streams.counter("stream.sent.frames", it -> it.total().lane(lane).framesSent(), tag);
       streams.counter("stream.received.bytes", it -> it.total().lane(lane).bytesReceived(), tag);

@@ -45,7 +45,9 @@ final class Timers implements Observer {
   @Override
   public Span onRequest(Request request, Destination<?> target) {
     return time(
-        Words.of(request), target, traces == null ? Span.NONE : traces.onRequest(request, target));
+        TagValues.of(request),
+        target,
+        traces == null ? Span.NONE : traces.onRequest(request, target));
   }
 
   @Override
@@ -61,7 +63,8 @@ final class Timers implements Observer {
       @Override
       public void end(Object outcome, @Nullable Throwable thrown) {
         long nanos = System.nanoTime() - start;
-        timer(new Series(operation, kind, Words.of(outcome))).record(nanos, TimeUnit.NANOSECONDS);
+        timer(new Series(operation, kind, TagValues.of(outcome)))
+            .record(nanos, TimeUnit.NANOSECONDS);
         traced.end(outcome, thrown);
       }
 

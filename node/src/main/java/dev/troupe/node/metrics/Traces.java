@@ -64,7 +64,9 @@ final class Traces implements Observer {
   @Override
   public Span onRequest(Request request, Destination<?> target) {
     try {
-      return goesOn() ? send(Kind.CLIENT, Words.of(request), "kind", target.kindName()) : Span.NONE;
+      return goesOn()
+          ? send(Kind.CLIENT, TagValues.of(request), "kind", target.kindName())
+          : Span.NONE;
     } catch (RuntimeException failure) {
       warn(failure);
       return Span.NONE;
@@ -145,7 +147,7 @@ final class Traces implements Observer {
           } else if (outcome instanceof Reason reason) {
             observation.error(new CallFailedException("The call", reason));
           }
-          observation.lowCardinalityKeyValue("outcome", Words.of(outcome)).stop();
+          observation.lowCardinalityKeyValue("outcome", TagValues.of(outcome)).stop();
         });
   }
 

@@ -39,7 +39,7 @@ public final class StallWatch implements AutoCloseable {
           .filter(collector -> !collector.getName().endsWith("Cycles"))
           .toList();
 
-  private final List<Pulse> pulses = new ArrayList<>();
+  private final List<LoopProbe> probes = new ArrayList<>();
   private final TurnWatch turns;
   private final Breakdown breakdown;
   private final Thread thread;
@@ -62,7 +62,7 @@ public final class StallWatch implements AutoCloseable {
 
   /** Before the start. A loop is judged from when it has first run a task. */
   public void watch(Loop loop) {
-    pulses.add(new Pulse(loop));
+    probes.add(new LoopProbe(loop));
   }
 
   /** Before the start. For a part whose thread outlives an {@link OutOfMemoryError}. */
@@ -110,7 +110,7 @@ public final class StallWatch implements AutoCloseable {
     Duration late = Duration.ofNanos(now - before).minus(BETWEEN_LOOKS);
     if (late.compareTo(PAUSE) >= 0) {
       report(pause(late, collectingMillis() - collecting), now);
-      pulses.forEach(pulse -> pulse.restart(now));
+      probes.forEach(probe -> probe.restart(now));
     } else if (!closed) {
       look(now);
     }
@@ -118,12 +118,12 @@ public final class StallWatch implements AutoCloseable {
 
   /** All are examined before any is reported, since a stack may be slow to come. */
   private void look(long now) {
-    List<Stall> stalls = pulses.stream().flatMap(pulse -> pulse.look(now).stream()).toList();
+    List<Stall> stalls = probes.stream().flatMap(probe -> probe.look(now).stream()).toList();
     stalls.forEach(stall -> report(stall, now));
     Optional<String> broken =
         Stream.concat(
                 turns.look(LOOKS_UNTIL_STUCK).stream(),
-                pulses.stream().flatMap(pulse -> pulse.breakdown(LOOKS_UNTIL_STUCK).stream()))
+                probes.stream().flatMap(probe -> probe.breakdown(LOOKS_UNTIL_STUCK).stream()))
             .findFirst();
     if (broken.isPresent() && !closed) {
       closed = true;

@@ -30,9 +30,9 @@ class SurveyAilmentsTest {
   }
 
   private static List<String> ailmentsWith(Instant expiry, Set<Integer> lagging) {
-    return Survey.ailments(
+    return ClusterSurvey.ailments(
         new Vitals(
-            Subject.Phase.UP,
+            InspectedNode.Phase.UP,
             0,
             0,
             1,

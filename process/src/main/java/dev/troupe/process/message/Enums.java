@@ -64,7 +64,7 @@ final class Enums {
       return true;
     }
     try {
-      Scale.add(0, value, 0, null);
+      MessageSizer.add(0, value, 0, null);
       return true;
     } catch (Flaw _) {
       return false;

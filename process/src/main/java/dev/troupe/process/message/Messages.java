@@ -29,9 +29,9 @@ public final class Messages {
       throw new InvalidMessageException("The message is null; send a record or an enum constant");
     }
     try {
-      long weight = Scale.add(0, message, 0, null);
-      if (weight > Scale.QUICK_LIMIT) {
-        weight = Scale.add(0, message, 0, SeenParts.ofOneMessage());
+      long weight = MessageSizer.add(0, message, 0, null);
+      if (weight > MessageSizer.QUICK_LIMIT) {
+        weight = MessageSizer.add(0, message, 0, SeenParts.ofOneMessage());
       }
       return (int) Math.min(weight, Integer.MAX_VALUE);
     } catch (Flaw flaw) {

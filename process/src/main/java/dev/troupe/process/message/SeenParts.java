@@ -51,7 +51,9 @@ public final class SeenParts {
   public int weighNewParts(Object message, int alone) {
     ceiling = alone;
     try {
-      return considers(alone) ? (int) Math.min(Scale.add(0, message, 0, this), alone) : alone;
+      return considers(alone)
+          ? (int) Math.min(MessageSizer.add(0, message, 0, this), alone)
+          : alone;
     } catch (Flaw _) {
       return alone; // One of the runtime's own, which was given a weight and not checked.
     }

@@ -14,7 +14,7 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
 
   /** Whether a message of this weight would count against its node's budget even if alone. */
   public static boolean isBudgeted(int bytes) {
-    return !MailboxBudget.ignores((long) bytes + Letter.OVERHEAD_BYTES);
+    return !MailboxBudget.ignores((long) bytes + MailboxEntry.OVERHEAD_BYTES);
   }
 
   /** The runtime's view of a pid. */

@@ -20,7 +20,10 @@ public interface Attachment {
     return null;
   }
 
-  /** Whether this keeps an {@link Unborn} process waiting, whose mailbox may then be overdrawn. */
+  /**
+   * Whether this keeps an {@link UnstartedProcess} process waiting, whose mailbox may then be
+   * overdrawn.
+   */
   default boolean awaitsStart() {
     return false;
   }
@@ -31,7 +34,7 @@ public interface Attachment {
   }
 
   /** What the process's sends must pass through just now, if anything. */
-  default @Nullable Outbox outbox() {
+  default @Nullable SenderOutbox outbox() {
     return null;
   }
 

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A message for a group whose members are being fetched, in its sender's {@link Outbox}. */
+/** A message for a group whose members are being fetched, in its sender's {@link SenderOutbox}. */
 public final class Broadcast<M> extends OutboxEntry {
   private final M message;
   private final Supplier<? extends RuntimeException> unsent;
@@ -17,7 +17,7 @@ public final class Broadcast<M> extends OutboxEntry {
   private List<AnyPid<M>> receivers = List.of();
 
   private Broadcast(
-      Outbox outbox, M message, int bytes, Supplier<? extends RuntimeException> unsent) {
+      SenderOutbox outbox, M message, int bytes, Supplier<? extends RuntimeException> unsent) {
     super(outbox, null, bytes);
     this.message = message;
     this.unsent = unsent;
@@ -39,7 +39,8 @@ public final class Broadcast<M> extends OutboxEntry {
       Supplier<? extends RuntimeException> unsent) {
     Turn turn = Turn.ofCaller();
     M message = Observed.outgoing(engine, content);
-    var entry = new Broadcast<>(Outbox.ofCaller(engine), message, turn.weigh(message), unsent);
+    var entry =
+        new Broadcast<>(SenderOutbox.ofCaller(engine), message, turn.weigh(message), unsent);
     turn.act(entry::add);
     if (isOutOfReach) {
       entry.excuse();

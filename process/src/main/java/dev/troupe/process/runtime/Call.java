@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Its request may wait in a mailbox for much longer, and keeps it alive. So a call that is over
  * lets go of its listener and its outcome, which may hold anything.
  */
-final class Call<R> extends Phantom<R> {
+final class Call<R> extends PseudoPid<R> {
   /**
    * A call that times out this soon is not tied to its caller unless somebody watches it. Nobody
    * else could tell, and the tie is a third of what a call costs the collector.
@@ -100,7 +100,7 @@ final class Call<R> extends Phantom<R> {
     if (call.caller == call.target || target.isCaller()) {
       throw call.failure(Reason.CALLING_SELF);
     }
-    Patience patience = Patience.of(call.engine, Clock.nanos(timeout));
+    WaitDeadline patience = WaitDeadline.of(call.engine, Clock.nanos(timeout));
     call.send(target, bound, request, true);
     if (patience.inProcess()) {
       Turn.ofCaller().await(wait, patience);

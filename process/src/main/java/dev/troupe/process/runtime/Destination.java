@@ -42,7 +42,7 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
   public abstract void deliver(M message, int bytes);
 
   /** Like {@link #deliver}, for a sender that has older entries in its outbox. */
-  public void deliverBehind(Outbox outbox, M message, int bytes) {
+  public void deliverBehind(SenderOutbox outbox, M message, int bytes) {
     if (!(receiver() instanceof AnyPid<M> pid && outbox.takes(pid, message, bytes))) {
       deliver(message, bytes);
     }
@@ -55,7 +55,7 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
   }
 
   /** Whether a message would now have to wait in this outbox. */
-  public boolean waitsIn(Outbox outbox) {
+  public boolean waitsIn(SenderOutbox outbox) {
     return receiver() instanceof AnyPid<M> pid && outbox.holds(pid);
   }
 
@@ -143,7 +143,8 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
     // Polling needs no list of waiters in each mailbox, and works across nodes as well.
     for (long waited = 0, pause = FIRST_RETRY_NANOS; ; waited += pause, pause *= 2) {
       // It never waits in the outbox, where it would take up room that its receiver gives away.
-      Outbox ahead = turn.outbox(this) instanceof Outbox own && waitsIn(own) ? own : null;
+      SenderOutbox ahead =
+          turn.outbox(this) instanceof SenderOutbox own && waitsIn(own) ? own : null;
       long unresolved = ahead == null ? unresolvedFor() : ahead.age();
       if (ahead != null) {
         resolve();

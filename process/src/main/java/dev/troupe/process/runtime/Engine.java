@@ -44,10 +44,10 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   final Clock clock;
   final TaskScheduler scheduler;
   final ProcessTable table;
-  final Reports reports;
+  final CrashReports reports;
   final MailboxBudget budget;
   final Overdrafts overdrafts;
-  final Outboxes outboxes = new Outboxes(this);
+  final SenderOutboxes outboxes = new SenderOutboxes(this);
   private final LocalNames names = new LocalNames(this);
   private final LocalGroups groups = new LocalGroups(this);
   private final RestartTally restarts = new RestartTally();
@@ -60,7 +60,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     this.clock = clock;
     this.scheduler = scheduler;
     this.table = new ProcessTable(scheduler);
-    this.reports = new Reports(clock);
+    this.reports = new CrashReports(clock);
     this.budget = new MailboxBudget(settings.mailboxBudgetBytes(), this);
     this.overdrafts = new Overdrafts(this, settings.mailboxBudgetBytes());
   }
@@ -171,12 +171,13 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   }
 
   /** The same without running it. */
-  public <T> Unborn<T> prepare(Behavior<T> behavior, SpawnOptions options, Attachment attachment) {
+  public <T> UnstartedProcess<T> prepare(
+      Behavior<T> behavior, SpawnOptions options, Attachment attachment) {
     return new Spawning<>(this, null, behavior, options, attachment).prepare(null);
   }
 
   /** Makes a process without running it. {@code parent} is to link to it, from any node. */
-  public <T> Unborn<T> prepare(
+  public <T> UnstartedProcess<T> prepare(
       Behavior<T> behavior, @Nullable MailboxLimit mailbox, @Nullable Pid<?> parent) {
     var options = new SpawnOptions(false, false, null, mailbox);
     return new Spawning<>(this, null, behavior, options, null)
@@ -185,7 +186,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
 
   /** A pid that never dies. {@code handler} runs in each sender, so it must be brief. */
   public <T> AnyPid<T> endpoint(Consumer<T> handler) {
-    return new Phantom<>(this) {
+    return new PseudoPid<>(this) {
       @Override
       @SuppressWarnings("unchecked") // What was wrapped is a T.
       public void deliver(T message, int bytes) {
@@ -199,7 +200,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
    * code runs in the receiver's turn, so a thread with deadlines may call this. An {@link
    * #endpoint} has no turns, and its message is made at once.
    */
-  @SuppressWarnings("unchecked") // A letter unwraps it.
+  @SuppressWarnings("unchecked") // A mailbox entry unwraps it.
   public <M> void deliverLazily(AnyPid<M> local, Supplier<? extends M> message, int bytes) {
     local.deliver(
         local instanceof Process<?> ? (M) new LazyMessage(message, message) : message.get(), bytes);
@@ -294,18 +295,18 @@ public final class Engine implements Processes, Executor, AutoCloseable {
    * {@link dev.troupe.process.KilledError}.
    */
   public void await(Wait wait, long nanos) {
-    Turn.ofCaller().await(wait, Patience.of(this, nanos));
+    Turn.ofCaller().await(wait, WaitDeadline.of(this, nanos));
   }
 
   /** Runs {@code task} soon, outside any process. What it sends has the caller's class. */
   @Override
   public void execute(Runnable task) {
-    Chore.inheriting(task).submitTo(scheduler);
+    EngineTask.inheriting(task).submitTo(scheduler);
   }
 
   /** The same in a given class. A mass of work does a brief slice, and then queues its next. */
   public void execute(WorkClass workClass, Runnable task) {
-    Chore.of(workClass, task).submitTo(scheduler);
+    EngineTask.of(workClass, task).submitTo(scheduler);
   }
 
   /** The clock that this node's timers follow. */
@@ -317,13 +318,13 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   @SuppressWarnings("unchecked") // Numbers are untyped; a wrong message crashes its receiver.
   public <M> AnyPid<M> pid(long number) {
     LocalPid<?> found = table.find(number);
-    return found != null ? (AnyPid<M>) found : Phantom.dead(this, number);
+    return found != null ? (AnyPid<M>) found : PseudoPid.dead(this, number);
   }
 
   /** Like {@link #pid}, for a pid whose {@link AnyPid#process} has the number {@code caller}. */
   public AnyPid<?> replyPid(long number, long caller) {
     LocalPid<?> found = table.find(number);
-    return found != null ? found : Phantom.deadReply(this, number, pid(caller));
+    return found != null ? found : PseudoPid.deadReply(this, number, pid(caller));
   }
 
   /** The process that made the call with this number. Any other number stands for itself. */
@@ -333,7 +334,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
 
   /** A dead pid, for a signal that has no process to name. */
   public <M> AnyPid<M> nobody() {
-    return Phantom.dead(this, 0);
+    return PseudoPid.dead(this, 0);
   }
 
   /** Gives a local process an attachment. Returns false if the process is dead. */
@@ -357,7 +358,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   }
 
   /** What this node's senders have waiting. */
-  public Outboxes outboxes() {
+  public SenderOutboxes outboxes() {
     return outboxes;
   }
 
@@ -373,7 +374,8 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   public void stopAfterBacklog(Pid<?> local, Reason reason) {
     Process<?> process = process(local);
     if (process != null) {
-      process.post(Letter.notice((Errand) () -> process.agenda().stop(reason, null)));
+      process.post(
+          MailboxEntry.notice((MailboxTask) () -> process.pendingActions().stop(reason, null)));
     }
   }
 

@@ -24,8 +24,8 @@ public final class FanOut<M> {
   private final Engine engine;
   private final M message;
   private final int bytes;
-  private final Letter shared;
-  private Rows.@Nullable Shortcut shortcut;
+  private final MailboxEntry shared;
+  private ReceiverRows.@Nullable Shortcut shortcut;
   private int count;
   private @Nullable Pass pass;
   private @Nullable List<Mailbox<?>> dozing;
@@ -35,7 +35,7 @@ public final class FanOut<M> {
     this.engine = engine;
     this.message = message;
     this.bytes = bytes;
-    this.shared = Letter.message(message, bytes);
+    this.shared = MailboxEntry.message(message, bytes);
   }
 
   /**
@@ -43,11 +43,12 @@ public final class FanOut<M> {
    * The receivers must be {@linkplain Engine#hasMailbox processes with mailboxes}.
    *
    * @param source weighs about {@code bytes}, and counts once against the node's budget
-   * @param make may be a {@link Rows.Shortcut} too, which is then tried for those who are lent
+   * @param make may be a {@link ReceiverRows.Shortcut} too, which is then tried for those who are
+   *     lent
    */
   public static FanOut<Object> lazy(Engine engine, Object source, Supplier<?> make, int bytes) {
     var fanOut = new FanOut<Object>(engine, new LazyMessage(source, make), bytes);
-    if (make instanceof Rows.Shortcut shortcut && engine.observer() == null) {
+    if (make instanceof ReceiverRows.Shortcut shortcut && engine.observer() == null) {
       fanOut.shortcut = shortcut; // An observer must see each message handled.
     }
     return fanOut;
@@ -86,12 +87,12 @@ public final class FanOut<M> {
    */
   @SuppressWarnings("unchecked") // Whoever has lent them vouches for the type.
   public boolean past(@Nullable Object[] rows) {
-    for (int row = 0; row < rows.length; row += Rows.WIDTH) {
+    for (int row = 0; row < rows.length; row += ReceiverRows.WIDTH) {
       if (!(rows[row] instanceof Process<?> receiver && receiver.hasAmpleRoomFor(shared))) {
         return false;
       }
     }
-    for (int row = 0; row < rows.length; row += Rows.WIDTH) {
+    for (int row = 0; row < rows.length; row += ReceiverRows.WIDTH) {
       deliver((Process<M>) Objects.requireNonNull(rows[row]), rows, row);
     }
     return true;

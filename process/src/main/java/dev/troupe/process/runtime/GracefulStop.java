@@ -44,19 +44,19 @@ final class GracefulStop extends PendingStop implements StopRequest {
   @Override
   void onReached() {
     if (calledOff) {
-      process.agenda().stopFinishing();
+      process.pendingActions().stopFinishing();
     } else {
-      process.agenda().workTowards(this);
+      process.pendingActions().workTowards(this);
     }
-    process.agenda().retryIdle();
+    process.pendingActions().retryIdle();
   }
 
   @Override
   void review() {
-    RemainingWork work = process.agenda().remainingWork();
+    RemainingWork work = process.pendingActions().remainingWork();
     workLeft = work.count();
     if (workLeft == 0 && accept()) {
-      process.agenda().stop(reason, null);
+      process.pendingActions().stop(reason, null);
       whenFinished.accept(this);
       return;
     }

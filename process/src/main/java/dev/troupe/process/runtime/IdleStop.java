@@ -24,25 +24,25 @@ final class IdleStop extends PendingStop implements IdleRequest {
 
   @Override
   void onReached() throws Exception {
-    Agenda agenda = process.agenda();
+    PendingActions pendingActions = process.pendingActions();
     if (!see()) {
-      agenda.retryIdle();
+      pendingActions.retryIdle();
       return;
     }
-    agenda.workTowards(this);
-    if (agenda.isIdleDue()) {
-      agenda.runIdle();
+    pendingActions.workTowards(this);
+    if (pendingActions.isIdleDue()) {
+      pendingActions.runIdle();
     }
-    boolean isUnused = process.handled() == handledBefore && !agenda.hasWork();
+    boolean isUnused = process.handled() == handledBefore && !pendingActions.hasWork();
     if (ifUnused != null && isUnused && accept()) {
-      agenda.stop(ifUnused, null);
+      pendingActions.stop(ifUnused, null);
     }
   }
 
   /** The process wants to stop for idleness. Returns false if the request has been withdrawn. */
   boolean stop(Reason reason) {
-    if (!process.agenda().hasWork() && accept()) {
-      process.agenda().stop(reason, null);
+    if (!process.pendingActions().hasWork() && accept()) {
+      process.pendingActions().stop(reason, null);
       return true;
     }
     boolean isInTime = !isWithdrawn();
@@ -52,14 +52,15 @@ final class IdleStop extends PendingStop implements IdleRequest {
 
   @Override
   void review() {
-    Agenda agenda = process.agenda();
-    if (agenda.stopReason() == null && (agenda.idleCallbacks == 0 || isWithdrawn())) {
+    PendingActions pendingActions = process.pendingActions();
+    if (pendingActions.stopReason() == null
+        && (pendingActions.idleCallbacks == 0 || isWithdrawn())) {
       conclude(Optional.empty());
     }
   }
 
   private void conclude(Optional<Reason> stopsLater) {
-    process.agenda().forget(this);
+    process.pendingActions().forget(this);
     ifAlive.accept(stopsLater);
   }
 }

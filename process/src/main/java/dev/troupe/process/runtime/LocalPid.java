@@ -82,7 +82,8 @@ abstract class LocalPid<M> extends AnyPid<M> {
   public final boolean admit(int bytes) {
     boolean fits =
         !(this instanceof Mailbox<?> mailbox)
-            || mailbox.backlogBytes() + bytes + Letter.OVERHEAD_BYTES <= mailbox.limit.bytes();
+            || mailbox.backlogBytes() + bytes + MailboxEntry.OVERHEAD_BYTES
+                <= mailbox.limit.bytes();
     if (!fits || !nodeAdmits(bytes) || isCongested()) {
       return false;
     }

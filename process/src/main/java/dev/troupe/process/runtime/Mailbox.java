@@ -22,15 +22,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: {@code inbox} is null exactly when the process is idle, so the one sender that
  * replaces null schedules it, and only the process itself puts null back. Senders push onto the
- * inbox; the process takes all of it at once and reverses it into {@code oldest}. A letter for an
- * idle process goes by {@link Handover} instead.
+ * inbox; the process takes all of it at once and reverses it into {@code oldest}. A mailbox entry
+ * for an idle process goes by {@link DirectTurn} instead.
  *
  * <p>A process without live mail <em>dozes</em>: it is not idle, but in no run queue. It is listed
  * for a {@link DeferredTurn}, and more urgent mail lists it again or wakes it at once. Whoever
  * clears {@code dozing} has the right to the next turn.
  */
 abstract class Mailbox<M> extends LocalPid<M> implements Task {
-  private static final Letter CLOSED = Letter.notice("closed");
+  private static final MailboxEntry CLOSED = MailboxEntry.notice("closed");
 
   private static final VarHandle INBOX =
       Fields.handle(MethodHandles.lookup(), "inbox", Object.class);
@@ -46,18 +46,18 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   private static final long NO_LONGER_COUNTED = Long.MIN_VALUE / 2;
 
   /** A short run queue full of these is a few megabytes that the node's budget does not see. */
-  static final int HEAVIEST_HANDOVER = 16 << 10;
+  static final int HEAVIEST_DIRECT_TURN = 16 << 10;
 
   /** A mailbox with more than this waits for nobody, since it would only come to overflow. */
-  private static final int MOST_DEFERRED_LETTERS = 256;
+  private static final int MOST_DEFERRED_ENTRIES = 256;
 
   private static final int MOST_DEFERRED_BYTES = 1 << 20;
 
   final MailboxLimit limit;
 
   /**
-   * Null, the newest letter, {@link #CLOSED}, the {@link Wait} of a blocked receive, or else this
-   * mailbox itself: busy, with nothing new. The collector ignores a reference to oneself.
+   * Null, the newest mailbox entry, {@link #CLOSED}, the {@link Wait} of a blocked receive, or else
+   * this mailbox itself: busy, with nothing new. The collector ignores a reference to oneself.
    */
   private volatile @Nullable Object inbox = this;
 
@@ -70,7 +70,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   /** A bit for each {@link Priority} that has it on its list. Once is enough, which bounds them. */
   private volatile byte listed;
 
-  private @Nullable Letter oldest;
+  private @Nullable MailboxEntry oldest;
 
   /** A new mailbox counts as scheduled. */
   Mailbox(Engine engine, MailboxLimit limit) {
@@ -84,12 +84,14 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
 
   @Override
   public final Class<?> subject() {
-    Object known = oldest instanceof Letter first ? first : inbox;
-    return known instanceof Letter letter ? Traced.unwrap(letter.content).getClass() : Void.class;
+    Object known = oldest instanceof MailboxEntry first ? first : inbox;
+    return known instanceof MailboxEntry entry
+        ? Traced.unwrap(entry.content).getClass()
+        : Void.class;
   }
 
   /** Takes a turn, which begins with {@code first} if there is one. */
-  abstract void run(TaskThread worker, @Nullable Letter first);
+  abstract void run(TaskThread worker, @Nullable MailboxEntry first);
 
   @Override
   public final void run(TaskThread worker) {
@@ -98,9 +100,9 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
 
   @Override
   public final void deliver(M message, int bytes) {
-    Letter letter = Letter.message(message, bytes);
-    if (!handOver(letter) && charge(letter)) {
-      pushAndWake(letter);
+    MailboxEntry entry = MailboxEntry.message(message, bytes);
+    if (!handOver(entry) && charge(entry)) {
+      pushAndWake(entry);
     }
   }
 
@@ -117,8 +119,8 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   }
 
   /** Delivers without waking. Returns true if the caller must see to {@link #wakeFromFanOut}. */
-  final boolean deliverQuietly(Letter letter) {
-    if (charge(letter) && push(letter)) {
+  final boolean deliverQuietly(MailboxEntry entry) {
+    if (charge(entry) && push(entry)) {
       dozing = true; // First, since a list that is being woken does the two the other way.
     }
     if (dozing && isTooFullToWait()) {
@@ -171,51 +173,51 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   }
 
   /**
-   * The priority of the most urgent letter. If the process is woken meanwhile the answer may be
-   * wrong, but then nothing depends on it.
+   * The priority of the most urgent mailbox entry. If the process is woken meanwhile the answer may
+   * be wrong, but then nothing depends on it.
    */
   private Priority urgency() {
     Priority older = urgencyFrom(oldest);
-    Priority newer = urgencyFrom(inbox instanceof Letter newest ? newest : null);
+    Priority newer = urgencyFrom(inbox instanceof MailboxEntry newest ? newest : null);
     return isTooFullToWait() ? Priority.LIVE : older.compareTo(newer) < 0 ? older : newer;
   }
 
-  private static Priority urgencyFrom(@Nullable Letter first) {
+  private static Priority urgencyFrom(@Nullable MailboxEntry first) {
     int lowest = Rank.RECOVERY;
     int count = 0;
-    for (Letter letter = first; letter != null && lowest != Rank.LIVE; letter = letter.next) {
-      lowest = ++count > MOST_DEFERRED_LETTERS ? Rank.LIVE : Math.min(lowest, letter.rank);
+    for (MailboxEntry entry = first; entry != null && lowest != Rank.LIVE; entry = entry.next) {
+      lowest = ++count > MOST_DEFERRED_ENTRIES ? Rank.LIVE : Math.min(lowest, entry.rank);
     }
     return Rank.priority(lowest);
   }
 
   private boolean isTooFullToWait() {
-    return backlog() > Math.min(MOST_DEFERRED_LETTERS, limit.messages() / 4)
+    return backlog() > Math.min(MOST_DEFERRED_ENTRIES, limit.messages() / 4)
         || backlogBytes() > Math.min(MOST_DEFERRED_BYTES, limit.bytes() / 4);
   }
 
   /**
-   * Wakes the process with this letter, if it is idle and the letter live and too light, or too
-   * soon taken, to matter to the node's budget.
+   * Wakes the process with this mailbox entry, if it is idle and the mailbox entry live and too
+   * light, or too soon taken, to matter to the node's budget.
    */
-  final boolean handOver(Letter letter) {
+  final boolean handOver(MailboxEntry entry) {
     boolean taken =
         inbox == null
-            && (MailboxBudget.ignores(letter.bytes)
-                || (letter.bytes <= HEAVIEST_HANDOVER && engine.scheduler.runsNextTaskSoon()))
-            && claimFor(letter);
+            && (MailboxBudget.ignores(entry.bytes)
+                || (entry.bytes <= HEAVIEST_DIRECT_TURN && engine.scheduler.runsNextTaskSoon()))
+            && claimFor(entry);
     if (taken) {
-      engine.scheduler.submit(new Handover(this, letter));
+      engine.scheduler.submit(new DirectTurn(this, entry));
     }
     return taken;
   }
 
   /**
-   * Claims the process for a turn that begins with this letter. The letter is neither charged nor
-   * changed, so many receivers can share it.
+   * Claims the process for a turn that begins with this mailbox entry. The mailbox entry is neither
+   * charged nor changed, so many receivers can share it.
    */
-  final boolean claimFor(Letter letter) {
-    return letter.isLive() && letter.bytes <= limit.bytes() / 2 && claim();
+  final boolean claimFor(MailboxEntry entry) {
+    return entry.isLive() && entry.bytes <= limit.bytes() / 2 && claim();
   }
 
   /** Takes the right to the next turn, if the process is idle. It ends with {@link #rest}. */
@@ -223,10 +225,13 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     return inbox == null && INBOX.compareAndSet(this, null, this);
   }
 
-  /** Whether this letter would leave it so far from any bound that no sender need pace itself. */
-  final boolean hasAmpleRoomFor(Letter letter) {
-    long bytes = backlogBytes() + letter.bytes;
-    return backlog() <= Math.min(MOST_DEFERRED_LETTERS, limit.messages() / 16)
+  /**
+   * Whether this mailbox entry would leave it so far from any bound that no sender need pace
+   * itself.
+   */
+  final boolean hasAmpleRoomFor(MailboxEntry entry) {
+    long bytes = backlogBytes() + entry.bytes;
+    return backlog() <= Math.min(MOST_DEFERRED_ENTRIES, limit.messages() / 16)
         && bytes <= limit.bytes() / 16
         && !engine.budget.isTightFor(bytes);
   }
@@ -249,14 +254,17 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     return engine.budget.isFull() && !MailboxBudget.ignores(backlogBytes());
   }
 
-  /** The bytes leave out what the letters themselves will weigh, so a sender need not know it. */
+  /**
+   * The bytes leave out what the mailbox entries themselves will weigh, so a sender need not know
+   * it.
+   */
   final MailboxRoom room() {
     if (isCongested()) {
       return MailboxRoom.NONE;
     }
     long bytes = Math.min(limit.bytes() / 2, engine.settings.mailboxBudgetBytes() / 4);
     long half = Math.max(1, (bytes - backlogBytes()) / 2);
-    long messages = Math.min(limit.messages() / 2 - backlog(), half / Letter.OVERHEAD_BYTES);
+    long messages = Math.min(limit.messages() / 2 - backlog(), half / MailboxEntry.OVERHEAD_BYTES);
     return new MailboxRoom(Math.max(1, messages), half, awaitsMail());
   }
 
@@ -265,7 +273,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
    * calm.
    */
   final boolean hasRoomFor(int bytes) {
-    long overhead = ONE_MESSAGE + Letter.OVERHEAD_BYTES + CountedNotice.OVERHEAD_BYTES;
+    long overhead = ONE_MESSAGE + MailboxEntry.OVERHEAD_BYTES + CountedNotice.OVERHEAD_BYTES;
     return !isCongested() && !isPastHighMark(load + overhead + bytes);
   }
 
@@ -286,25 +294,25 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
    * From any thread. Some of the waiting messages, the oldest and the newest. While the process
    * runs, any may be missed.
    */
-  List<Letter> peek(int most) {
-    List<Letter> found = new ArrayList<>();
+  List<MailboxEntry> peek(int most) {
+    List<MailboxEntry> found = new ArrayList<>();
     peekFrom(oldest, most, found);
-    peekFrom(inbox instanceof Letter newest ? newest : null, most, found);
+    peekFrom(inbox instanceof MailboxEntry newest ? newest : null, most, found);
     return found;
   }
 
-  private static void peekFrom(@Nullable Letter first, int most, List<Letter> found) {
-    Letter letter = first;
-    for (int steps = 0; letter != null && steps < most; steps++) {
-      if (letter.isMessage()) {
-        found.add(letter);
+  private static void peekFrom(@Nullable MailboxEntry first, int most, List<MailboxEntry> found) {
+    MailboxEntry entry = first;
+    for (int steps = 0; entry != null && steps < most; steps++) {
+      if (entry.isMessage()) {
+        found.add(entry);
       }
-      letter = letter.next;
+      entry = entry.next;
     }
   }
 
   /** Queues a notice. */
-  final void post(Letter notice) {
+  final void post(MailboxEntry notice) {
     if (!handOver(notice)) {
       pushAndWake(notice);
     }
@@ -319,16 +327,16 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     deliver((M) new CountedNotice(notice), weight);
   }
 
-  final void pushAndWake(Letter letter) {
-    if (push(letter)) {
-      schedule(letter);
+  final void pushAndWake(MailboxEntry entry) {
+    if (push(entry)) {
+      schedule(entry);
     } else if (dozing) {
-      wake(isTooFullToWait() ? Priority.LIVE : Rank.priority(letter.rank), Rank.LIVE);
+      wake(isTooFullToWait() ? Priority.LIVE : Rank.priority(entry.rank), Rank.LIVE);
     }
   }
 
-  /** For whoever has the right to schedule it, and knows of this letter among its mail. */
-  private void schedule(@Nullable Letter known) {
+  /** For whoever has the right to schedule it, and knows of this mailbox entry among its mail. */
+  private void schedule(@Nullable MailboxEntry known) {
     if (known == null || known.isLive()) {
       engine.scheduler.submit(this);
     } else {
@@ -337,15 +345,15 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   }
 
   /** Returns whether the process was idle. */
-  private boolean push(Letter letter) {
+  private boolean push(MailboxEntry entry) {
     Object newest;
     do {
       newest = inbox;
       if (newest == CLOSED) {
         return false;
       }
-      letter.next = newest instanceof Letter older ? older : null;
-    } while (!INBOX.compareAndSet(this, newest, letter));
+      entry.next = newest instanceof MailboxEntry older ? older : null;
+    } while (!INBOX.compareAndSet(this, newest, entry));
     if (newest instanceof Wait receiver) {
       receiver.open();
     }
@@ -353,16 +361,16 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   }
 
   /** Counts a message against the bounds. Returns false if the process is dead, or now dies. */
-  final boolean charge(Letter letter) {
+  final boolean charge(MailboxEntry entry) {
     if (load < 0) {
       return false;
     }
-    long before = (long) LOAD.getAndAdd(this, ONE_MESSAGE + letter.bytes);
+    long before = (long) LOAD.getAndAdd(this, ONE_MESSAGE + entry.bytes);
     if (before < 0) {
       return false;
     }
-    long after = before + ONE_MESSAGE + letter.bytes;
-    engine.budget.add(letter, bytesOf(before));
+    long after = before + ONE_MESSAGE + entry.bytes;
+    engine.budget.add(entry, bytesOf(before));
     if (isPastHighMark(after)) {
       if (overflows(after)) {
         engine.reports.overflow(this, limit);
@@ -376,38 +384,42 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     return true;
   }
 
-  /** Whether letters are left of those that the process last collected. Others may see it late. */
+  /**
+   * Whether mailbox entries are left of those that the process last collected. Others may see it
+   * late.
+   */
   final boolean isBehind() {
     return oldest != null;
   }
 
-  /** The process only. Takes the oldest letter. */
-  final @Nullable Letter take() {
-    Letter letter = oldest != null ? oldest : collect();
-    if (letter != null) {
-      oldest = letter.next;
-      discharge(letter);
+  /** The process only. Takes the oldest mailbox entry. */
+  final @Nullable MailboxEntry take() {
+    MailboxEntry entry = oldest != null ? oldest : collect();
+    if (entry != null) {
+      oldest = entry.next;
+      discharge(entry);
     }
-    return letter;
+    return entry;
   }
 
   /**
-   * The process only. Takes the oldest letter that matches, waiting for more as long as {@code
-   * patience} lasts. It drops cancelled letters, which nothing else would do for a script.
+   * The process only. Takes the oldest mailbox entry that matches, waiting for more as long as
+   * {@code patience} lasts. It drops cancelled mailbox entries, which nothing else would do for a
+   * script.
    */
-  final @Nullable Letter select(Predicate<Letter> matches, Patience patience) {
-    Letter skipped = null;
-    Letter letter = oldest;
+  final @Nullable MailboxEntry select(Predicate<MailboxEntry> matches, WaitDeadline patience) {
+    MailboxEntry skipped = null;
+    MailboxEntry entry = oldest;
     for (boolean lastLook = false; ; ) {
-      for (; letter != null; letter = letter.next) {
-        if (letter.isCancelled()) {
-          follow(skipped, letter.next);
-        } else if (matches.test(letter)) {
-          follow(skipped, letter.next);
-          discharge(letter);
-          return letter;
+      for (; entry != null; entry = entry.next) {
+        if (entry.isCancelled()) {
+          follow(skipped, entry.next);
+        } else if (matches.test(entry)) {
+          follow(skipped, entry.next);
+          discharge(entry);
+          return entry;
         } else {
-          skipped = letter;
+          skipped = entry;
         }
       }
       if (lastLook || inbox == CLOSED) {
@@ -415,29 +427,31 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
       }
       lastLook = patience.isOver();
       if (!lastLook && inbox == this) {
-        awaitLetter(patience);
+        awaitEntry(patience);
       }
-      letter = collect();
-      follow(skipped, letter);
+      entry = collect();
+      follow(skipped, entry);
     }
   }
 
-  /** The process only. Puts a charged letter ahead of all others. */
-  final void putFirst(Letter letter) {
-    letter.next = oldest;
-    oldest = letter;
+  /** The process only. Puts a charged mailbox entry ahead of all others. */
+  final void putFirst(MailboxEntry entry) {
+    entry.next = oldest;
+    oldest = entry;
   }
 
-  /** The process only. Ends its turn: it goes idle, or queues up again if letters are left. */
+  /**
+   * The process only. Ends its turn: it goes idle, or queues up again if mailbox entries are left.
+   */
   final void rest() {
     if (inbox == CLOSED) {
       oldest = null;
     } else if (oldest != null || !INBOX.compareAndSet(this, this, null)) {
-      schedule(oldest != null ? oldest : inbox instanceof Letter newest ? newest : null);
+      schedule(oldest != null ? oldest : inbox instanceof MailboxEntry newest ? newest : null);
     }
   }
 
-  /** Drops all letters and refuses new ones. From any thread, any number of times. */
+  /** Drops all mailbox entries and refuses new ones. From any thread, any number of times. */
   final void close() {
     if (INBOX.getAndSet(this, CLOSED) instanceof Wait receiver) {
       receiver.open();
@@ -447,7 +461,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     engine.budget.remove(bytesOf(Math.max(0, (long) LOAD.getAndSet(this, NO_LONGER_COUNTED))), 0);
   }
 
-  private void awaitLetter(Patience patience) {
+  private void awaitEntry(WaitDeadline patience) {
     var wait = new Wait();
     if (INBOX.compareAndSet(this, this, wait)) {
       patience.await(wait);
@@ -455,16 +469,16 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     }
   }
 
-  private void follow(@Nullable Letter previous, @Nullable Letter letter) {
+  private void follow(@Nullable MailboxEntry previous, @Nullable MailboxEntry entry) {
     if (previous == null) {
-      oldest = letter;
+      oldest = entry;
     } else {
-      previous.next = letter;
+      previous.next = entry;
     }
   }
 
-  /** Empties the inbox, and returns its letters oldest first. */
-  private @Nullable Letter collect() {
+  /** Empties the inbox, and returns its mailbox entries oldest first. */
+  private @Nullable MailboxEntry collect() {
     Object newest;
     do {
       newest = inbox;
@@ -472,25 +486,25 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
         return null;
       }
     } while (!INBOX.compareAndSet(this, newest, this));
-    Letter reversed = null;
-    for (Letter letter = (Letter) newest; letter != null; ) {
-      Letter older = letter.next;
-      letter.next = reversed;
-      reversed = letter;
-      letter = older;
+    MailboxEntry reversed = null;
+    for (MailboxEntry entry = (MailboxEntry) newest; entry != null; ) {
+      MailboxEntry older = entry.next;
+      entry.next = reversed;
+      reversed = entry;
+      entry = older;
     }
     return reversed;
   }
 
-  private void discharge(Letter letter) {
-    letter.next = null;
-    if (letter.isMessage()) {
-      long before = (long) LOAD.getAndAdd(this, -(ONE_MESSAGE + letter.bytes));
+  private void discharge(MailboxEntry entry) {
+    entry.next = null;
+    if (entry.isMessage()) {
+      long before = (long) LOAD.getAndAdd(this, -(ONE_MESSAGE + entry.bytes));
       if (before > 0) {
-        engine.budget.remove(bytesOf(before), bytesOf(before) - letter.bytes);
+        engine.budget.remove(bytesOf(before), bytesOf(before) - entry.bytes);
       }
-    } else if (letter.isBudgetedExit) {
-      engine.budget.exits.remove(this, letter);
+    } else if (entry.isBudgetedExit) {
+      engine.budget.exits.remove(this, entry);
     }
   }
 

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * touch the shared counter. Sharing can only make the estimate too high, so while it is within the
  * limit nothing more is done.
  *
- * <p>Past the limit, a {@link Census} finds out what the mailboxes really hold. If that is too much
- * as well, the processes that are furthest behind die. If the mail only waits for its receivers to
- * get a turn, its senders are held back instead.
+ * <p>Past the limit, a {@link MailboxCensus} finds out what the mailboxes really hold. If that is
+ * too much as well, the processes that are furthest behind die. If the mail only waits for its
+ * receivers to get a turn, its senders are held back instead.
  *
  * <p>A census is taken in slices, so that no thread stands still for it. Whoever adds mail
  * meanwhile counts twelve times as much, so it is complete before the mail has grown by an eighth
@@ -44,7 +44,7 @@ final class MailboxBudget {
   /** A few milliseconds of work, if the messages are made of small parts. */
   private static final long SLICE_BYTES = 1 << 20;
 
-  /** Also the most that one of Troupe's own threads counts for one letter. */
+  /** Also the most that one of Troupe's own threads counts for one mailbox entry. */
   private static final int FIRST_SLICES = 16;
 
   private static final long OWN_THREADS_PATIENCE_MILLIS = 10;
@@ -61,9 +61,9 @@ final class MailboxBudget {
   private final Engine engine;
 
   /** The newest complete one; null in calm. It and the next six change under this object's lock. */
-  private volatile @Nullable Census census;
+  private volatile @Nullable MailboxCensus census;
 
-  private volatile @Nullable Census unfinished;
+  private volatile @Nullable MailboxCensus unfinished;
 
   /** Senders are held back while the estimate is above this. Zero if they never are. */
   private volatile long fullAboveGrains;
@@ -89,7 +89,7 @@ final class MailboxBudget {
   /** The estimate, or less if a census has shown that it is too high. */
   long usedBytes() {
     long estimate = usedGrains.get() << GRAIN_BITS;
-    return census instanceof Census known ? Math.min(estimate, known.bytes()) : estimate;
+    return census instanceof MailboxCensus known ? Math.min(estimate, known.bytes()) : estimate;
   }
 
   /** Whether the node is past half its budget, and a mailbox of this size is part of the cause. */
@@ -104,22 +104,22 @@ final class MailboxBudget {
   long roomBelowBrim(long wanted) {
     long room = ((limitGrains - limitGrains / 8) << GRAIN_BITS) - usedBytes();
     if (room < wanted && unfinished == null && engine.nanoTime() >= nextRecountAt) {
-      if (beginRecount() instanceof Census begun) {
+      if (beginRecount() instanceof MailboxCensus begun) {
         advanceLater(begun);
       }
     }
     return Math.max(0, room);
   }
 
-  /** A mailbox that held {@code bytesBefore} has got one more letter. */
-  void add(Letter letter, long bytesBefore) {
-    long bytesAfter = bytesBefore + letter.bytes;
+  /** A mailbox that held {@code bytesBefore} has got one more mailbox entry. */
+  void add(MailboxEntry entry, long bytesBefore) {
+    long bytesAfter = bytesBefore + entry.bytes;
     if (!ignores(bytesAfter)
         && (record(bytesBefore, bytesAfter) > limitGrains
             || census != null
             || unfinished != null
             || isCensusDue())) {
-      measure(letter);
+      measure(entry);
     }
   }
 
@@ -129,21 +129,24 @@ final class MailboxBudget {
   }
 
   /** An exit signal has been added to the {@link #exits}. */
-  void onExit(Letter exit) {
+  void onExit(MailboxEntry exit) {
     if (usedGrains.get() > limitGrains || census != null || unfinished != null) {
       measure(exit);
     }
   }
 
-  /** Whether a {@link Pass} may hold a letter of this weight. No census finds it there. */
+  /** Whether a {@link Pass} may hold a mailbox entry of this weight. No census finds it there. */
   boolean allowsPassOf(int bytes) {
     return ignores(bytes)
-        || (bytes <= Mailbox.HEAVIEST_HANDOVER && usedGrains.get() <= limitGrains / 4);
+        || (bytes <= Mailbox.HEAVIEST_DIRECT_TURN && usedGrains.get() <= limitGrains / 4);
   }
 
-  /** A pass has been made. Unless it is light, its letter counts until it is {@link #remove}d. */
-  void addPass(Letter letter) {
-    record(0, letter.bytes);
+  /**
+   * A pass has been made. Unless it is light, its mailbox entry counts until it is {@link
+   * #remove}d.
+   */
+  void addPass(MailboxEntry entry) {
+    record(0, entry.bytes);
   }
 
   /** A mailbox has shrunk, or a pass has ended. */
@@ -177,23 +180,23 @@ final class MailboxBudget {
   }
 
   /** Runs in the sender, so that no flood can outrun it. */
-  private void measure(Letter letter) {
-    Census begun = unfinished == null ? addOrBeginCensus(letter) : null;
+  private void measure(MailboxEntry entry) {
+    MailboxCensus begun = unfinished == null ? addOrBeginCensus(entry) : null;
     if (begun != null) {
       advance(begun, FIRST_SLICES);
       advanceLater(begun);
-    } else if (unfinished instanceof Census running) {
-      advance(running, running.addMeanwhile(letter, mailForASlice));
+    } else if (unfinished instanceof MailboxCensus running) {
+      advance(running, running.addMeanwhile(entry, mailForASlice));
     }
   }
 
   /** Returns the census if this call has begun one. */
-  private synchronized @Nullable Census addOrBeginCensus(Letter letter) {
+  private synchronized @Nullable MailboxCensus addOrBeginCensus(MailboxEntry entry) {
     if (unfinished != null) {
       return null;
     }
-    if (census instanceof Census known) {
-      known.add(letter);
+    if (census instanceof MailboxCensus known) {
+      known.add(entry);
       if (known.bytes() <= nextCensusAtBytes) {
         return null;
       }
@@ -205,18 +208,18 @@ final class MailboxBudget {
     return null;
   }
 
-  private synchronized @Nullable Census beginRecount() {
+  private synchronized @Nullable MailboxCensus beginRecount() {
     return unfinished == null && engine.nanoTime() >= nextRecountAt ? beginCensus() : null;
   }
 
-  private Census beginCensus() {
-    var begun = new Census(engine, limitGrains << GRAIN_BITS);
+  private MailboxCensus beginCensus() {
+    var begun = new MailboxCensus(engine, limitGrains << GRAIN_BITS);
     censusBeganAt = engine.nanoTime();
     unfinished = begun;
     return begun;
   }
 
-  private void advance(Census running, long slices) {
+  private void advance(MailboxCensus running, long slices) {
     long most = OwnThreads.mayHoldCaller() ? slices : Math.min(slices, FIRST_SLICES);
     for (long done = 0; done < most && unfinished == running && takeTurnAtCounting(); done++) {
       try {
@@ -244,7 +247,7 @@ final class MailboxBudget {
   }
 
   /** So that a census is completed even if no more mail comes. */
-  private void advanceLater(Census running) {
+  private void advanceLater(MailboxCensus running) {
     if (unfinished == running) {
       engine.execute(
           WorkClass.LIVE,
@@ -255,9 +258,9 @@ final class MailboxBudget {
     }
   }
 
-  private void conclude(Census fresh, List<Census.Entry> victims) {
+  private void conclude(MailboxCensus fresh, List<MailboxCensus.Entry> victims) {
     long limit = limitGrains << GRAIN_BITS;
-    for (Census.Entry victim : victims) {
+    for (MailboxCensus.Entry victim : victims) {
       boolean isCatchingUp = victim.process().budgetedBytes() < victim.bytes() / 2;
       if (!isCatchingUp) {
         engine.reports.overBudget(victim.process(), limit);
@@ -296,7 +299,8 @@ final class MailboxBudget {
   private synchronized void review() {
     reviewIsDue = false;
     if (isFull() && usedGrains.get() > limitGrains) {
-      census = null; // The next letter begins another, and its senders are held back meanwhile.
+      census =
+          null; // The next mailbox entry begins another, and its senders are held back meanwhile.
       reviewLater();
     } else if (fullAboveGrains != 0 || usedGrains.get() <= limitGrains / 2) {
       dropCensus();

@@ -82,7 +82,11 @@ public final class Observed {
 
   /** Runs a handler of {@code process} within the trace that its message has come with. */
   static void handle(
-      Observer observer, AnyPid<?> process, Class<?> message, @Nullable Trace trace, Errand handler)
+      Observer observer,
+      AnyPid<?> process,
+      Class<?> message,
+      @Nullable Trace trace,
+      MailboxTask handler)
       throws Exception {
     Observer.Span span = observer.onHandle(process, message, trace);
     try {

@@ -6,8 +6,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Something that waits in an {@link Outbox}. It is first unresolved, then knows its receiver, and
- * in the end either leaves or is dropped. The outbox's lock guards it, and is held in its hooks.
+ * Something that waits in a {@link SenderOutbox}. It is first unresolved, then knows its receiver,
+ * and in the end either leaves or is dropped. The outbox's lock guards it, and is held in its
+ * hooks.
  */
 public abstract class OutboxEntry {
   /** What an entry weighs beside its message. */
@@ -25,7 +26,7 @@ public abstract class OutboxEntry {
     GONE
   }
 
-  final Outbox outbox;
+  final SenderOutbox outbox;
   final int bytes;
   volatile State state = State.UNRESOLVED;
 
@@ -50,7 +51,7 @@ public abstract class OutboxEntry {
    *
    * @param label what its receiver was born with, or null if it may be for anybody
    */
-  protected OutboxEntry(Outbox outbox, @Nullable String label, int bytes) {
+  protected OutboxEntry(SenderOutbox outbox, @Nullable String label, int bytes) {
     this.outbox = outbox;
     this.bytes = bytes;
     lane = label == null ? null : ProcessTable.markOf(label);
@@ -67,7 +68,7 @@ public abstract class OutboxEntry {
   protected void hurry() {}
 
   /** The outbox that it was made for. */
-  public final Outbox outbox() {
+  public final SenderOutbox outbox() {
     return outbox;
   }
 
@@ -108,7 +109,7 @@ public abstract class OutboxEntry {
   }
 
   /**
-   * Lets an unresolved entry leave in its turn. Call this within {@link Outbox#update}.
+   * Lets an unresolved entry leave in its turn. Call this within {@link SenderOutbox#update}.
    *
    * @param to null if it sends nothing to any one process
    * @param inCrowd whether others have waited for the same receiver, and now leave with it
@@ -116,8 +117,8 @@ public abstract class OutboxEntry {
   protected final void resolve(@Nullable AnyPid<?> to, boolean inCrowd) {
     assert isUnresolved() : "an entry is given to one pid, once";
     if (to != null) {
-      assert lane == null || lane.equals(Lane.keyOf(to)) : to + " was not born with its name";
-      lane = Objects.requireNonNullElseGet(lane, () -> Lane.keyOf(to));
+      assert lane == null || lane.equals(OutboxLane.keyOf(to)) : to + " was not born with its name";
+      lane = Objects.requireNonNullElseGet(lane, () -> OutboxLane.keyOf(to));
       receiver = to;
     }
     lateAt = outbox.engine.nanoTime() + (inCrowd ? 0 : NOTICEABLE_WAIT);
@@ -142,10 +143,10 @@ public abstract class OutboxEntry {
   static final class ToPid extends OutboxEntry {
     private final Runnable delivery;
 
-    ToPid(Outbox outbox, AnyPid<?> to, int bytes, Runnable delivery) {
+    ToPid(SenderOutbox outbox, AnyPid<?> to, int bytes, Runnable delivery) {
       super(outbox, null, bytes);
       this.delivery = delivery;
-      lane = Lane.keyOf(to);
+      lane = OutboxLane.keyOf(to);
       receiver = to.process();
       state = State.RESOLVED;
     }

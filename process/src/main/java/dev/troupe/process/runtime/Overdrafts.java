@@ -50,7 +50,7 @@ final class Overdrafts {
 
   /** Makes room for all of these messages, or for none. */
   synchronized void grant(Mailbox<?> mailbox, int messages, long bytes) {
-    var asked = new Amount(messages, bytes + (long) messages * Letter.OVERHEAD_BYTES);
+    var asked = new Amount(messages, bytes + (long) messages * MailboxEntry.OVERHEAD_BYTES);
     Account account = accounts.getOrDefault(mailbox, Account.NONE);
     if (account.total().plus(asked).bytes > mostBytes) {
       return;
@@ -72,7 +72,7 @@ final class Overdrafts {
 
   /** Whether a mailbox may be past its limit by so much. */
   boolean covers(Mailbox<?> mailbox, long messages, long bytes) {
-    if (mailbox instanceof Mortal<?> process
+    if (mailbox instanceof ProcessLifecycle<?> process
         && process.attachments().stream().anyMatch(Attachment::awaitsStart)) {
       return bytes <= mostBytes;
     }

@@ -7,8 +7,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link Handover} of one letter to several processes: one task, which reads their objects ahead
- * and then gives each an ordinary turn.
+ * A {@link DirectTurn} of one mailbox entry to several processes: one task, which reads their
+ * objects ahead and then gives each an ordinary turn.
  *
  * <p>Invariant: each process here has been claimed, so nobody else schedules it, and gets its turn
  * exactly once. The pass belongs to one thread at a time. During a turn it is {@linkplain
@@ -21,21 +21,21 @@ final class Pass implements Task {
   private static final int USUAL = 8;
 
   private final Engine engine;
-  private final Letter letter;
-  private final Rows.@Nullable Shortcut shortcut;
+  private final MailboxEntry entry;
+  private final ReceiverRows.@Nullable Shortcut shortcut;
 
-  /** For each receiver the {@link Rows} that it is in, or else the process itself. */
+  /** For each receiver the {@link ReceiverRows} that it is in, or else the process itself. */
   private @Nullable Object[] receivers = new Object[USUAL];
 
   private byte[] rowOf = new byte[USUAL];
   private int size;
   private int next;
 
-  Pass(Engine engine, Letter letter, Rows.@Nullable Shortcut shortcut) {
+  Pass(Engine engine, MailboxEntry entry, ReceiverRows.@Nullable Shortcut shortcut) {
     this.engine = engine;
-    this.letter = letter;
+    this.entry = entry;
     this.shortcut = shortcut;
-    engine.budget.addPass(letter);
+    engine.budget.addPass(entry);
   }
 
   void add(Object rowsOrProcess, int row) {
@@ -44,7 +44,7 @@ final class Pass implements Task {
       rowOf = Arrays.copyOf(rowOf, MOST);
     }
     receivers[size] = rowsOrProcess;
-    rowOf[size++] = (byte) (row / Rows.WIDTH);
+    rowOf[size++] = (byte) (row / ReceiverRows.WIDTH);
   }
 
   @Override
@@ -63,18 +63,18 @@ final class Pass implements Task {
     for (boolean isMine = true; isMine; ) {
       Object receiver = Objects.requireNonNull(receivers[next]);
       receivers[next] = null; // A busy run queue does not clear its slots.
-      int row = Rows.WIDTH * rowOf[next++];
+      int row = ReceiverRows.WIDTH * rowOf[next++];
       @Nullable Object[] rows = receiver instanceof Object[] lent ? lent : null;
       var process = (Process<?>) Objects.requireNonNull(rows != null ? rows[row] : receiver);
       isMine = next < size;
       if (!isMine) {
-        engine.budget.remove(letter.bytes, 0);
+        engine.budget.remove(entry.bytes, 0);
       }
       if (worker.switchTo(process, isMine ? this : null)) {
-        process.run(worker, letter, shortcut, rows, row);
+        process.run(worker, entry, shortcut, rows, row);
         isMine = isMine && worker.takeWhatIsAside() != null;
       } else {
-        engine.scheduler.submit(new Handover(process, letter));
+        engine.scheduler.submit(new DirectTurn(process, entry));
       }
     }
   }
@@ -83,10 +83,12 @@ final class Pass implements Task {
     int sum = 0;
     for (int index = next; index < size; index++) {
       if (receivers[index] instanceof Object[] rows) {
-        int row = Rows.WIDTH * rowOf[index];
-        sum += Rows.readAhead(rows[row]) + (shortcut != null ? shortcut.readAhead(rows, row) : 0);
+        int row = ReceiverRows.WIDTH * rowOf[index];
+        sum +=
+            ReceiverRows.readAhead(rows[row])
+                + (shortcut != null ? shortcut.readAhead(rows, row) : 0);
       } else if (receivers[index] instanceof Process<?> process) {
-        sum += process.readAhead() + Rows.touch(process.behavior());
+        sum += process.readAhead() + ReceiverRows.touch(process.behavior());
       }
     }
     return sum;

@@ -28,7 +28,7 @@ public abstract class Pause {
 
   /** Has the calling process take this pause after its running handler. It can take only one. */
   protected final void request() {
-    Objects.requireNonNull(Turn.ofCaller().process).agenda().pause = this;
+    Objects.requireNonNull(Turn.ofCaller().process).pendingActions().pause = this;
   }
 
   /** Takes it at once, by blocking, if the calling process has requested it. */
@@ -53,6 +53,6 @@ public abstract class Pause {
     while (!done.isDone()) {
       process.engine.await(over, Long.MAX_VALUE / 4);
     }
-    process.agenda().endPause();
+    process.pendingActions().endPause();
   }
 }

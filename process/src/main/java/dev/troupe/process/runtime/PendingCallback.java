@@ -4,12 +4,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The callback of an {@code ask} or {@code onComplete}, which counts as work until it has run. */
-final class PendingCallback implements Errand {
+final class PendingCallback implements MailboxTask {
   /** Whether it is that of an {@code ask}, and so has a place among the replier's messages. */
   final boolean isReply;
 
   private final Process<?> process;
-  private @Nullable Errand body;
+  private @Nullable MailboxTask body;
   private boolean counted;
   private boolean isIdleWork;
 
@@ -24,16 +24,16 @@ final class PendingCallback implements Errand {
     process.pendingCallbacks++;
     isIdleWork = process.isInIdleWork();
     if (isIdleWork) {
-      process.agenda().idleCallbacks++;
+      process.pendingActions().idleCallbacks++;
     }
   }
 
   /** From any thread. */
-  void post(Errand body) {
+  void post(MailboxTask body) {
     this.body = body;
-    Letter letter = Letter.notice(this);
-    if (isReply || Turn.ofCaller().process != process || !process.takesAhead(letter)) {
-      process.post(letter);
+    MailboxEntry entry = MailboxEntry.notice(this);
+    if (isReply || Turn.ofCaller().process != process || !process.takesAhead(entry)) {
+      process.post(entry);
     }
   }
 
@@ -43,8 +43,8 @@ final class PendingCallback implements Errand {
       process.pendingCallbacks--;
     }
     if (isIdleWork) {
-      process.agenda().idleCallbacks--;
-      process.agenda().inIdleWork = true;
+      process.pendingActions().idleCallbacks--;
+      process.pendingActions().inIdleWork = true;
     }
     Objects.requireNonNull(body).run();
   }

@@ -26,7 +26,7 @@ abstract sealed class PendingStop permits GracefulStop, IdleStop {
   abstract void review();
 
   public final void submit() {
-    process.post(Letter.notice(this));
+    process.post(MailboxEntry.notice(this));
   }
 
   public final boolean withdraw() {

@@ -17,8 +17,10 @@ import java.util.concurrent.CompletionStage;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a behaviour: takes letters from the mailbox, a bounded turn at a time, and calls it. */
-final class Process<M> extends Mortal<M> {
+/**
+ * Runs a behaviour: takes mailbox entries from the mailbox, a bounded turn at a time, and calls it.
+ */
+final class Process<M> extends ProcessLifecycle<M> {
 
   /** What a dead process holds in place of its state, since its pid may be kept for long. */
   private static final Behavior<Object> DEAD = (_, _) -> {};
@@ -28,8 +30,10 @@ final class Process<M> extends Mortal<M> {
 
   private Behavior<M> behavior;
 
-  /** A burial clears it, perhaps while a handler still runs. So read it once for each use. */
-  private @Nullable Agenda agenda;
+  /**
+   * An exit cleanup clears it, perhaps while a handler still runs. So read it once for each use.
+   */
+  private @Nullable PendingActions pendingActions;
 
   private volatile @Nullable Startup startup;
   private boolean started;
@@ -72,15 +76,18 @@ final class Process<M> extends Mortal<M> {
   }
 
   @Override
-  void run(TaskThread worker, @Nullable Letter first) {
+  void run(TaskThread worker, @Nullable MailboxEntry first) {
     run(worker, first, null, null, 0);
   }
 
-  /** The same in a {@link Pass}, where a shortcut may spare the first letter its usual handler. */
+  /**
+   * The same in a {@link Pass}, where a shortcut may spare the first mailbox entry its usual
+   * handler.
+   */
   void run(
       TaskThread worker,
-      @Nullable Letter first,
-      Rows.@Nullable Shortcut shortcut,
+      @Nullable MailboxEntry first,
+      ReceiverRows.@Nullable Shortcut shortcut,
       @Nullable Object @Nullable [] rows,
       int row) {
     Turn mine = Turn.of(worker);
@@ -95,7 +102,7 @@ final class Process<M> extends Mortal<M> {
       finish(end);
     }
     if (!isAlive()) {
-      agenda = null;
+      pendingActions = null;
     }
     if (mine.pausedUntil instanceof CompletionStage<?> over) {
       mine.pausedUntil = null;
@@ -124,7 +131,7 @@ final class Process<M> extends Mortal<M> {
     return waiting != null && waiting.abandon();
   }
 
-  /** Reads a field of each of its cache lines; see {@link Rows#readAhead}. */
+  /** Reads a field of each of its cache lines; see {@link ReceiverRows#readAhead}. */
   int readAhead() {
     return handled + (isBehind() ? 1 : 0);
   }
@@ -134,21 +141,21 @@ final class Process<M> extends Mortal<M> {
     return behavior;
   }
 
-  Agenda agenda() {
-    Agenda held = agenda;
+  PendingActions pendingActions() {
+    PendingActions held = pendingActions;
     if (held == null) {
-      held = new Agenda(this);
-      agenda = held;
+      held = new PendingActions(this);
+      pendingActions = held;
     }
     return held;
   }
 
   @Nullable Pause pause() {
-    return agenda instanceof Agenda held ? held.pause : null;
+    return pendingActions instanceof PendingActions held ? held.pause : null;
   }
 
-  boolean takesAhead(Letter callback) {
-    return agenda instanceof Agenda held && held.takesAhead(callback);
+  boolean takesAhead(MailboxEntry callback) {
+    return pendingActions instanceof PendingActions held && held.takesAhead(callback);
   }
 
   void become(Behavior<M> next) {
@@ -158,7 +165,7 @@ final class Process<M> extends Mortal<M> {
 
   /** Puts what the last handler asked for at the front of the mailbox. */
   void reorder() {
-    if (agenda instanceof Agenda held) {
+    if (pendingActions instanceof PendingActions held) {
       held.reorder(changedBehavior);
     }
     changedBehavior = false;
@@ -167,7 +174,7 @@ final class Process<M> extends Mortal<M> {
   /** Something has been taken from the mailbox and handed to the behaviour. */
   void onActivity() {
     handled++;
-    if (agenda instanceof Agenda held) {
+    if (pendingActions instanceof PendingActions held) {
       held.cancelIdleTimeout();
     }
   }
@@ -179,7 +186,7 @@ final class Process<M> extends Mortal<M> {
 
   /** From any thread, which may get an old value. */
   boolean isFinishing() {
-    return agenda instanceof Agenda held && held.isFinishing();
+    return pendingActions instanceof PendingActions held && held.isFinishing();
   }
 
   /** Its messages, postponed ones included, and its callbacks. Other threads may see old values. */
@@ -194,15 +201,15 @@ final class Process<M> extends Mortal<M> {
   }
 
   boolean isInIdleWork() {
-    return agenda instanceof Agenda held && held.inIdleWork;
+    return pendingActions instanceof PendingActions held && held.inIdleWork;
   }
 
-  /** A blocking receive has taken this letter. */
-  void onReceived(Letter letter) {
-    Rank.exchange(letter.rank);
+  /** A blocking receive has taken this mailbox entry. */
+  void onReceived(MailboxEntry entry) {
+    Rank.exchange(entry.rank);
     onActivity();
-    if (agenda instanceof Agenda held) {
-      held.onHandled(letter);
+    if (pendingActions instanceof PendingActions held) {
+      held.onHandled(entry);
     }
   }
 
@@ -232,7 +239,7 @@ final class Process<M> extends Mortal<M> {
   boolean lags() {
     return isBehind()
         || (turn() instanceof Turn running && !running.receiving)
-        || (agenda instanceof Agenda held && !held.peekPostponed(1).isEmpty());
+        || (pendingActions instanceof PendingActions held && !held.peekPostponed(1).isEmpty());
   }
 
   /** What it holds by the node's estimate. */
@@ -241,9 +248,9 @@ final class Process<M> extends Mortal<M> {
   }
 
   @Override
-  List<Letter> peek(int most) {
-    List<Letter> found = super.peek(most);
-    if (agenda instanceof Agenda held) {
+  List<MailboxEntry> peek(int most) {
+    List<MailboxEntry> found = super.peek(most);
+    if (pendingActions instanceof PendingActions held) {
       found.addAll(held.peekPostponed(most));
     }
     return found;
@@ -273,7 +280,7 @@ final class Process<M> extends Mortal<M> {
   @SuppressWarnings("unchecked") // It accepts anything.
   void onBuried(Reason reason) {
     behavior = (Behavior<M>) DEAD;
-    agenda = null;
+    pendingActions = null;
     Startup unfinished = startup;
     if (unfinished != null) {
       unfinished.fail(reason);
@@ -285,8 +292,8 @@ final class Process<M> extends Mortal<M> {
   private @Nullable Reason takeTurn(
       TaskThread worker,
       Turn mine,
-      @Nullable Letter first,
-      Rows.@Nullable Shortcut shortcut,
+      @Nullable MailboxEntry first,
+      ReceiverRows.@Nullable Shortcut shortcut,
       @Nullable Object @Nullable [] rows,
       int row) {
     Reason end;
@@ -295,8 +302,8 @@ final class Process<M> extends Mortal<M> {
         if (!mayAct()) {
           return null;
         }
-        agenda().endPause();
-        if (agenda().endsAfterPause instanceof Reason reason) {
+        pendingActions().endPause();
+        if (pendingActions().endsAfterPause instanceof Reason reason) {
           return partFrom(mine, reason);
         }
       } else if (!started && mayAct()) {
@@ -305,28 +312,28 @@ final class Process<M> extends Mortal<M> {
       if (pauses(mine)) {
         return null;
       }
-      Letter handedOver = first;
+      MailboxEntry handedOver = first;
       for (mine.begin(); stopReason() == null && mine.goesOn(isBehind()); handedOver = null) {
         reorder();
-        Letter letter = handedOver != null ? handedOver : take();
-        if (letter == null || !mayAct()) {
+        MailboxEntry entry = handedOver != null ? handedOver : take();
+        if (entry == null || !mayAct()) {
           return null;
         }
-        if (agenda != null && agenda.holdsBack(letter)) {
+        if (pendingActions != null && pendingActions.holdsBack(entry)) {
           continue;
         }
-        mine.handling = letter;
-        worker.setRank(letter.rank);
+        mine.handling = entry;
+        worker.setRank(entry.rank);
         if (handedOver != null && shortcut != null && rows != null) {
           onActivity();
           if (!shortcut.take(rows, row, behavior)) {
-            onMessage(letter, new ProcessContext<>(this));
+            onMessage(entry, new ProcessContext<>(this));
           }
         } else {
-          handle(letter, new ProcessContext<>(this));
+          handle(entry, new ProcessContext<>(this));
         }
-        if (agenda instanceof Agenda held) {
-          held.afterHandler(letter);
+        if (pendingActions instanceof PendingActions held) {
+          held.afterHandler(entry);
           if (pauses(mine)) {
             return null;
           }
@@ -345,7 +352,7 @@ final class Process<M> extends Mortal<M> {
     }
     end = stop(mine, end);
     if (end != null && FullHeap.isCauseOf(end)) {
-      makeRoomForBurial(end);
+      makeRoomForExitCleanup(end);
     }
     return end;
   }
@@ -373,30 +380,30 @@ final class Process<M> extends Mortal<M> {
     }
     if (behavior instanceof Script<M> script) {
       script.run(self);
-      agenda().stop(Reason.NORMAL, null);
+      pendingActions().stop(Reason.NORMAL, null);
     }
   }
 
   @SuppressWarnings("unchecked") // Only a Pid<M> or a Context<M> puts messages here.
-  private void onMessage(Letter letter, ProcessContext<M> self) throws Exception {
-    M message = (M) letter.open();
+  private void onMessage(MailboxEntry entry, ProcessContext<M> self) throws Exception {
+    M message = (M) entry.open();
     if (engine.observer() instanceof Observer observer) {
       Observed.handle(
           observer,
           this,
           message.getClass(),
-          letter.trace(),
+          entry.trace(),
           () -> behavior.onMessage(self, message));
     } else {
       behavior.onMessage(self, message);
     }
   }
 
-  private void handle(Letter letter, ProcessContext<M> self) throws Exception {
-    if (letter.isMessage()) {
+  private void handle(MailboxEntry entry, ProcessContext<M> self) throws Exception {
+    if (entry.isMessage()) {
       onActivity();
-      if (!(letter.content instanceof CountedNotice(Object notice))) {
-        onMessage(letter, self);
+      if (!(entry.content instanceof CountedNotice(Object notice))) {
+        onMessage(entry, self);
       } else if (notice instanceof Exit exit) {
         behavior.onExit(self, exit);
       } else {
@@ -404,7 +411,7 @@ final class Process<M> extends Mortal<M> {
       }
       return;
     }
-    switch (letter.content) {
+    switch (entry.content) {
       case Down down -> {
         if (ProcessMonitor.stillWanted(down)) {
           onActivity();
@@ -420,21 +427,21 @@ final class Process<M> extends Mortal<M> {
           ring(timer, self);
         }
       }
-      case Summons postponed -> answer(postponed, self);
+      case TrackedMessage postponed -> answer(postponed, self);
       case PendingStop request -> request.onReached();
       default -> {
         onActivity();
-        ((Errand) letter.content).run();
+        ((MailboxTask) entry.content).run();
       }
     }
   }
 
   @SuppressWarnings("unchecked") // A Context<M> set the timer.
   private void ring(ProcessTimer timer, ProcessContext<M> self) throws Exception {
-    if (timer.content instanceof Errand errand) {
-      errand.run();
-    } else if (timer.content instanceof Summons summons) {
-      answer(summons, self);
+    if (timer.content instanceof MailboxTask mailboxTask) {
+      mailboxTask.run();
+    } else if (timer.content instanceof TrackedMessage trackedMessage) {
+      answer(trackedMessage, self);
     } else {
       onActivity();
       behavior.onMessage(self, (M) timer.content);
@@ -442,22 +449,22 @@ final class Process<M> extends Mortal<M> {
   }
 
   @SuppressWarnings("unchecked") // Whoever has sent it vouches for the type.
-  private void answer(Summons summons, ProcessContext<M> self) throws Exception {
-    if (summons.message() instanceof Object message) {
+  private void answer(TrackedMessage trackedMessage, ProcessContext<M> self) throws Exception {
+    if (trackedMessage.message() instanceof Object message) {
       boolean isHandled = false;
       onActivity();
-      summons.onTaken();
+      trackedMessage.onTaken();
       try {
         behavior.onMessage(self, (M) message);
         isHandled = Turn.ofCaller().handling != null;
       } finally {
-        summons.onEnded(isHandled);
+        trackedMessage.onEnded(isHandled);
       }
     }
   }
 
   private @Nullable Reason stopReason() {
-    return agenda instanceof Agenda held ? held.stopReason() : null;
+    return pendingActions instanceof PendingActions held ? held.stopReason() : null;
   }
 
   /** Runs the stop hook, and returns the final reason, or null if a pause comes first. */
@@ -480,10 +487,10 @@ final class Process<M> extends Mortal<M> {
   private @Nullable Reason partFrom(Turn mine, Reason end) {
     try {
       if (pauses(mine)) {
-        agenda().endsAfterPause = end;
+        pendingActions().endsAfterPause = end;
         return null;
       }
-      if (agenda instanceof Agenda held) {
+      if (pendingActions instanceof PendingActions held) {
         held.sayFarewell();
       }
       return end;
@@ -496,7 +503,7 @@ final class Process<M> extends Mortal<M> {
   private Reason crashed(Turn mine, Throwable thrown) {
     try {
       mine.discardStaged();
-      if (agenda instanceof Agenda held) {
+      if (pendingActions instanceof PendingActions held) {
         held.cancelPause();
       }
       if (CallFailedException.isLoss(thrown)) {
@@ -529,12 +536,15 @@ final class Process<M> extends Mortal<M> {
     return isAlive() ? engine.reports.crashed(this, mine.handling, thrown) : Reason.KILLED;
   }
 
-  /** A burial needs a little memory. The process's own state is the likeliest to have taken it. */
+  /**
+   * An exit cleanup needs a little memory. The process's own state is the likeliest to have taken
+   * it.
+   */
   @SuppressWarnings("unchecked") // It accepts anything.
-  private void makeRoomForBurial(Reason end) {
+  private void makeRoomForExitCleanup(Reason end) {
     Class<?> kind = kind();
     behavior = (Behavior<M>) DEAD;
-    agenda = null;
+    pendingActions = null;
     FullHeap.awaitRoom();
     if (end == FullHeap.REASON) {
       engine.reports.ranOutOfMemory(this, kind);

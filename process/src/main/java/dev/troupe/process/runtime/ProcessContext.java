@@ -85,8 +85,8 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   public <T> void onComplete(
       CompletionStage<T> stage, Callback<T> onValue, Callback<Throwable> onFailure) {
     requireCallbacks("the future's get()");
-    Headroom.require();
-    Callback<Errand> inTrace = Observed.callback(process, Errand::run);
+    StackHeadroom.require();
+    Callback<MailboxTask> inTrace = Observed.callback(process, MailboxTask::run);
     var callback = new PendingCallback(process, false);
     stage.whenComplete(
         (value, failure) ->
@@ -160,15 +160,15 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   @Override
   public void idleTimeout(Duration timeout) {
     turn();
-    process.agenda().idleAfter(Clock.nanos(timeout));
+    process.pendingActions().idleAfter(Clock.nanos(timeout));
   }
 
   @Override
   public void continueWith(M content) {
     Turn turn = turn();
     M message = Observed.outgoing(process.engine, content);
-    var letter = Letter.message(message, turn.weigh(message));
-    turn.act(() -> process.agenda().continueWith(letter));
+    var entry = MailboxEntry.message(message, turn.weigh(message));
+    turn.act(() -> process.pendingActions().continueWith(entry));
   }
 
   @Override
@@ -187,41 +187,42 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
     if (message == null) {
       throw new IllegalStateException("Only onMessage can postpone, and only once");
     }
-    Letter letter =
-        Summons.in(Objects.requireNonNull(turn.handling)) instanceof Summons summons
-            ? Letter.notice(summons)
-            : Letter.message(message, turn.weigh(message));
+    MailboxEntry entry =
+        TrackedMessage.in(Objects.requireNonNull(turn.handling))
+                instanceof TrackedMessage trackedMessage
+            ? MailboxEntry.notice(trackedMessage)
+            : MailboxEntry.message(message, turn.weigh(message));
     turn.handling = null;
-    turn.act(() -> process.agenda().postpone(letter));
+    turn.act(() -> process.pendingActions().postpone(entry));
   }
 
   @Override
   public Optional<M> receive(Predicate<? super M> matches, Duration timeout) {
-    Letter letter =
+    MailboxEntry entry =
         select(
             candidate -> {
               M message = messageIn(candidate);
               return message != null && matches.test(message);
             },
             timeout);
-    if (letter != null && letter.content instanceof ProcessTimer timer && !letter.isMessage()) {
+    if (entry != null && entry.content instanceof ProcessTimer timer && !entry.isMessage()) {
       timer.takeUp();
     }
-    M message = letter == null ? null : messageIn(letter);
-    if (letter != null && Summons.in(letter) instanceof Summons summons) {
-      summons.onTaken();
-      summons.onEnded(true);
+    M message = entry == null ? null : messageIn(entry);
+    if (entry != null && TrackedMessage.in(entry) instanceof TrackedMessage trackedMessage) {
+      trackedMessage.onTaken();
+      trackedMessage.onEnded(true);
     }
     return Optional.ofNullable(message);
   }
 
   @Override
   public Optional<Signal> receiveSignal(Predicate<? super Signal> matches, Duration timeout) {
-    Letter letter =
+    MailboxEntry entry =
         select(
             candidate -> candidate.signal() instanceof Signal signal && matches.test(signal),
             timeout);
-    return Optional.ofNullable(letter == null ? null : letter.signal());
+    return Optional.ofNullable(entry == null ? null : entry.signal());
   }
 
   @Override
@@ -232,14 +233,16 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   @Override
   public void stop(Reason reason) {
     turn();
-    process.agenda().stop(Objects.requireNonNull(reason, "reason"), null);
+    process.pendingActions().stop(Objects.requireNonNull(reason, "reason"), null);
   }
 
   @Override
   public <R> void stopAndReply(Reason reason, Pid<R> caller, R content) {
     R reply = Messages.frozen(content);
     turn().weigh(reply);
-    process.agenda().stop(Objects.requireNonNull(reason, "reason"), () -> caller.send(reply));
+    process
+        .pendingActions()
+        .stop(Objects.requireNonNull(reason, "reason"), () -> caller.send(reply));
   }
 
   /** The running turn, if this is its thread and the process lives. */
@@ -267,35 +270,35 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
     }
   }
 
-  private @Nullable Letter select(Predicate<Letter> matches, Duration timeout) {
+  private @Nullable MailboxEntry select(Predicate<MailboxEntry> matches, Duration timeout) {
     Turn turn = turn();
-    Headroom.require();
-    Staging.flush();
+    StackHeadroom.require();
+    StagedEffects.flush();
     process.reorder();
-    Letter letter;
+    MailboxEntry entry;
     turn.receiving = true;
     try {
-      letter = process.select(matches, Patience.of(process.engine, Clock.nanos(timeout)));
+      entry = process.select(matches, WaitDeadline.of(process.engine, Clock.nanos(timeout)));
     } finally {
       turn.receiving = false;
     }
     process.mayAct();
     process.requireAlive();
-    if (letter != null) {
-      process.onReceived(letter);
+    if (entry != null) {
+      process.onReceived(entry);
     }
-    return letter;
+    return entry;
   }
 
-  /** The message that a letter or its timer carries, if any. */
+  /** The message that a mailbox entry or its timer carries, if any. */
   @SuppressWarnings("unchecked") // Only a Pid<M> or this context puts messages there.
-  private @Nullable M messageIn(Letter letter) {
-    if (letter.isMessage()) {
-      return letter.content instanceof CountedNotice ? null : (M) letter.open();
-    } else if (Summons.in(letter) instanceof Summons summons) {
-      return (M) summons.message();
+  private @Nullable M messageIn(MailboxEntry entry) {
+    if (entry.isMessage()) {
+      return entry.content instanceof CountedNotice ? null : (M) entry.open();
+    } else if (TrackedMessage.in(entry) instanceof TrackedMessage trackedMessage) {
+      return (M) trackedMessage.message();
     }
-    return letter.content instanceof ProcessTimer timer && !(timer.content instanceof Errand)
+    return entry.content instanceof ProcessTimer timer && !(timer.content instanceof MailboxTask)
         ? (M) timer.content
         : null;
   }

@@ -17,17 +17,17 @@ final class ProcessMonitor extends Tie implements Monitor, Opaque {
   private static final int CANCELLED = 2;
   private static final VarHandle STATE = Fields.handle(MethodHandles.lookup(), "state", int.class);
 
-  private final Mortal<?> watcher;
+  private final ProcessLifecycle<?> watcher;
   private final Destination<?> target;
   private volatile int state;
 
-  private ProcessMonitor(Mortal<?> watcher, Destination<?> target) {
+  private ProcessMonitor(ProcessLifecycle<?> watcher, Destination<?> target) {
     this.watcher = watcher;
     this.target = target;
   }
 
   /** Call this as an effect of {@code watcher}'s turn. */
-  static ProcessMonitor start(Mortal<?> watcher, Destination<?> target) {
+  static ProcessMonitor start(ProcessLifecycle<?> watcher, Destination<?> target) {
     var monitor = new ProcessMonitor(watcher, target);
     watcher.tie(monitor);
     target.watch(monitor);
@@ -43,7 +43,7 @@ final class ProcessMonitor extends Tie implements Monitor, Opaque {
   public void fire(Pid<?> pid, Reason reason) {
     if (STATE.compareAndSet(this, ACTIVE, FIRED)) {
       watcher.untie(this);
-      watcher.post(Letter.notice(new Down(this, pid, reason)));
+      watcher.post(MailboxEntry.notice(new Down(this, pid, reason)));
     }
   }
 
@@ -59,7 +59,7 @@ final class ProcessMonitor extends Tie implements Monitor, Opaque {
 
   @Override
   public boolean cancel() {
-    Headroom.require();
+    StackHeadroom.require();
     if ((int) STATE.getAndSet(this, CANCELLED) != ACTIVE) {
       return false;
     }

@@ -12,25 +12,25 @@ import org.jspecify.annotations.Nullable;
 final class ProcessTimer extends Tie implements Timer, Opaque {
   private static final long ONCE = -1;
 
-  /** A message, or an {@link Errand}. */
+  /** A message, or a {@link MailboxTask}. */
   final Object content;
 
-  private final Mortal<?> owner;
+  private final ProcessLifecycle<?> owner;
   private final long period;
   private @Nullable Alarm alarm;
   private boolean over;
 
-  private ProcessTimer(Mortal<?> owner, Object content, long period) {
+  private ProcessTimer(ProcessLifecycle<?> owner, Object content, long period) {
     this.owner = owner;
     this.content = content;
     this.period = period;
   }
 
-  static ProcessTimer once(Mortal<?> owner, long delay, Object content) {
+  static ProcessTimer once(ProcessLifecycle<?> owner, long delay, Object content) {
     return new ProcessTimer(owner, content, ONCE).start(delay);
   }
 
-  static ProcessTimer every(Mortal<?> owner, long period, Object content) {
+  static ProcessTimer every(ProcessLifecycle<?> owner, long period, Object content) {
     return new ProcessTimer(owner, content, period).start(period);
   }
 
@@ -45,7 +45,7 @@ final class ProcessTimer extends Tie implements Timer, Opaque {
 
   @Override
   public boolean cancel() {
-    Headroom.require();
+    StackHeadroom.require();
     synchronized (this) {
       if (over) {
         return false;
@@ -76,9 +76,9 @@ final class ProcessTimer extends Tie implements Timer, Opaque {
 
   private synchronized boolean arm(long delay) {
     if (!over && delay == 0) {
-      owner.post(Letter.notice(this));
+      owner.post(MailboxEntry.notice(this));
     } else if (!over) {
-      alarm = owner.engine.clock.after(delay, () -> owner.post(Letter.notice(this)));
+      alarm = owner.engine.clock.after(delay, () -> owner.post(MailboxEntry.notice(this)));
     }
     return !over;
   }

@@ -25,17 +25,17 @@ final class RemainingWork {
 
   private final Process<?> process;
 
-  /** The letters that must be handled, wherever they are now. */
-  private final Set<Letter> owed = Collections.newSetFromMap(new IdentityHashMap<>(2));
+  /** The mailbox entries that must be handled, wherever they are now. */
+  private final Set<MailboxEntry> owed = Collections.newSetFromMap(new IdentityHashMap<>(2));
 
   /** Empty whenever a handler runs, so that a blocking receive finds them in the mailbox. */
-  private final List<Letter> held = new ArrayList<>(0);
+  private final List<MailboxEntry> held = new ArrayList<>(0);
 
   private @Nullable ProcessTimer timer;
   private boolean holding;
   private boolean hadCallback;
 
-  RemainingWork(Process<?> process, List<Letter> postponed) {
+  RemainingWork(Process<?> process, List<MailboxEntry> postponed) {
     this.process = process;
     owed.addAll(postponed);
   }
@@ -46,7 +46,7 @@ final class RemainingWork {
 
   void startTimer() {
     if (timer == null) {
-      timer = ProcessTimer.every(process, TICK, (Errand) this::onTick);
+      timer = ProcessTimer.every(process, TICK, (MailboxTask) this::onTick);
     }
   }
 
@@ -56,44 +56,44 @@ final class RemainingWork {
     }
   }
 
-  void add(Letter letter) {
-    owed.add(letter);
+  void add(MailboxEntry entry) {
+    owed.add(entry);
   }
 
-  void onHandled(Letter letter) {
-    owed.remove(letter);
+  void onHandled(MailboxEntry entry) {
+    owed.remove(entry);
   }
 
   /**
-   * Returns true if the letter, which was next in the mailbox, must not be handled now.
+   * Returns true if the mailbox entry, which was next in the mailbox, must not be handled now.
    *
    * @param isLettingIn whether the request has been withdrawn, so that messages may come in. Only a
    *     notice sets free those that are held already
    */
-  boolean holdsBack(Letter letter, boolean isLettingIn) {
+  boolean holdsBack(MailboxEntry entry, boolean isLettingIn) {
     if ((!isLettingIn || !held.isEmpty())
-        && letter.isMessage()
+        && entry.isMessage()
         && holding
         && process.pendingCallbacks > 0
-        && !owed.contains(letter)) {
-      Letter own = letter.copy(); // Other receivers may share the letter.
+        && !owed.contains(entry)) {
+      MailboxEntry own = entry.copy(); // Other receivers may share the mailbox entry.
       if (process.charge(own)) {
         held.add(own);
       }
       return true;
     }
-    hadCallback |= !letter.isMessage() && letter.content instanceof PendingCallback;
-    boolean waits = !held.isEmpty() && !mayOvertake(letter);
+    hadCallback |= !entry.isMessage() && entry.content instanceof PendingCallback;
+    boolean waits = !held.isEmpty() && !mayOvertake(entry);
     if (waits) {
       owed.addAll(held);
-      held.add(letter.copy());
+      held.add(entry.copy());
     }
     held.reversed().forEach(process::putFirst);
     held.clear();
     return waits;
   }
 
-  private static boolean mayOvertake(Letter notice) {
+  private static boolean mayOvertake(MailboxEntry notice) {
     return notice.content instanceof ProcessTimer
         || (notice.content instanceof PendingCallback callback && !callback.isReply);
   }

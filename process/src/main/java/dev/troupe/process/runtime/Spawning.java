@@ -29,7 +29,7 @@ record Spawning<T>(
     @Nullable Attachment attachment) {
 
   /** A killed process is buried within moments; this only keeps the wait from being endless. */
-  private static final long BURIAL_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long EXIT_CLEANUP_NANOS = Duration.ofSeconds(30).toNanos();
 
   Spawning {
     Objects.requireNonNull(behavior, "behavior");
@@ -43,10 +43,10 @@ record Spawning<T>(
     return spawn(null);
   }
 
-  Unborn<T> prepare(@Nullable AnyPid<?> parent) {
+  UnstartedProcess<T> prepare(@Nullable AnyPid<?> parent) {
     var process = new Process<>(engine, behavior, mailboxLimit(), parent);
     admit(process);
-    return new Unborn<>(process);
+    return new UnstartedProcess<>(process);
   }
 
   Launch<T> launch() {
@@ -58,7 +58,7 @@ record Spawning<T>(
 
   Pid<T> start(Duration timeout) {
     var started = new CompletableFuture<Pid<T>>();
-    Patience patience = Patience.of(engine, Clock.nanos(timeout));
+    WaitDeadline patience = WaitDeadline.of(engine, Clock.nanos(timeout));
     var inTime = new Wait();
     var atLast = new Wait();
     Process<T> process =
@@ -74,7 +74,7 @@ record Spawning<T>(
       process.terminate(Reason.KILLED);
     }
     if (!started.isDone()) {
-      Turn.ofCaller().await(atLast, Patience.of(engine, BURIAL_NANOS));
+      Turn.ofCaller().await(atLast, WaitDeadline.of(engine, EXIT_CLEANUP_NANOS));
     }
     if (tooSlow) {
       throw new CallFailedException("The start of " + process, Reason.TIMEOUT);

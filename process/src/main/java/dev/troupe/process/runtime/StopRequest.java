@@ -22,7 +22,7 @@ public interface StopRequest {
 
   /**
    * How many callbacks and postponed messages the process is waiting for, or else {@link
-   * #IN_MAILBOX} plus about how many letters are ahead of the request. It may be stale.
+   * #IN_MAILBOX} plus about how many mailbox entries are ahead of the request. It may be stale.
    */
   long workLeft();
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a process affects others only between {@link #enter} and {@link #leave}. Entering
  * raises a flag and then checks that the process lives; a killer marks it dead and then waits for
- * the flag to fall. So every effect is either refused or complete before the burial.
+ * the flag to fall. So every effect is either refused or complete before the exit cleanup.
  */
 final class Turn {
   private static final Turn OUTSIDE = new Turn(null);
@@ -37,8 +37,8 @@ final class Turn {
   final @Nullable TaskThread worker;
   @Nullable Process<?> process;
 
-  /** The letter whose handler is running. */
-  @Nullable Letter handling;
+  /** The mailbox entry whose handler is running. */
+  @Nullable MailboxEntry handling;
 
   /** Whether the process is in a receive, and so waits for mail as an idle one does. */
   boolean receiving;
@@ -47,12 +47,12 @@ final class Turn {
   @Nullable CompletionStage<?> pausedUntil;
 
   /** What the running handler has staged. */
-  @Nullable Staging staging;
+  @Nullable StagedEffects staging;
 
-  /** What {@link Rows#readAhead} has last returned. */
+  /** What {@link ReceiverRows#readAhead} has last returned. */
   int readAhead;
 
-  /** Letters handled and fanned out since the turn began. */
+  /** Mailbox entries handled and fanned out since the turn began. */
   private int effort;
 
   private int nextLookAtClock;
@@ -86,9 +86,9 @@ final class Turn {
   }
 
   /**
-   * Whether the process may take another letter. After a short turn it may only work off what had
-   * piled up, for a limited time. So one that feeds itself soon yields, while a popular one keeps
-   * up however long the run queue is.
+   * Whether the process may take another mailbox entry. After a short turn it may only work off
+   * what had piled up, for a limited time. So one that feeds itself soon yields, while a popular
+   * one keeps up however long the run queue is.
    */
   boolean goesOn(boolean behind) {
     if (++effort <= SHORT_TURN_EFFORT || (behind && effort < nextLookAtClock)) {
@@ -115,7 +115,7 @@ final class Turn {
     if (self == null) {
       return;
     }
-    Headroom.require();
+    StackHeadroom.require();
     if (depth++ == 0) {
       acting = true;
     }
@@ -159,14 +159,14 @@ final class Turn {
 
   /** Between {@link #enter} and {@link #leave}. */
   void releaseInAnEffect() {
-    if (staging instanceof Staging staged) {
+    if (staging instanceof StagedEffects staged) {
       staging = null;
       staged.release();
     }
   }
 
   void discardStaged() {
-    if (staging instanceof Staging staged) {
+    if (staging instanceof StagedEffects staged) {
       staging = null;
       staged.discard();
     }
@@ -174,19 +174,19 @@ final class Turn {
 
   /** Checks a message. Passing on the one in hand costs nothing. */
   int weigh(Object message) {
-    Letter letter = handling;
-    if (letter != null && letter.content instanceof LazyMessage lazy) {
+    MailboxEntry entry = handling;
+    if (entry != null && entry.content instanceof LazyMessage lazy) {
       return lazy.weigh(message);
     }
-    return letter != null && letter.content == message && letter.isMessage()
-        ? letter.bytes - Letter.OVERHEAD_BYTES
+    return entry != null && entry.content == message && entry.isMessage()
+        ? entry.bytes - MailboxEntry.OVERHEAD_BYTES
         : Messages.weigh(message);
   }
 
   <M> void send(Destination<M> target, M content) {
     M message = Observed.outgoing(target.engine(), content);
     target.awaitRoom();
-    Outbox outbox = outbox(target);
+    SenderOutbox outbox = outbox(target);
     deliver(target, message, weigh(message), outbox);
     if (outbox != null) {
       outbox.pace();
@@ -210,7 +210,8 @@ final class Turn {
     return isSent;
   }
 
-  private <M> void deliver(Destination<M> target, M message, int bytes, @Nullable Outbox outbox) {
+  private <M> void deliver(
+      Destination<M> target, M message, int bytes, @Nullable SenderOutbox outbox) {
     enter();
     try {
       if (outbox == null) {
@@ -251,7 +252,7 @@ final class Turn {
     if (remote != null) {
       remote.forEach(Destination::awaitRoom);
     }
-    Outbox outbox = all.length == 0 ? null : outbox((AnyPid<?>) all[0]);
+    SenderOutbox outbox = all.length == 0 ? null : outbox((AnyPid<?>) all[0]);
     enter();
     try {
       // Remote first: if the message cannot be encoded, nobody gets it.
@@ -279,7 +280,7 @@ final class Turn {
 
   @SuppressWarnings("unchecked") // As above.
   private static <M> Object[] localsNotTaken(
-      Outbox outbox, Object[] receivers, M message, int bytes) {
+      SenderOutbox outbox, Object[] receivers, M message, int bytes) {
     return Arrays.stream(receivers)
         .filter(it -> it instanceof LocalPid && !outbox.takes((LocalPid<M>) it, message, bytes))
         .toArray();
@@ -301,7 +302,7 @@ final class Turn {
 
   /** Sends an exit signal, which may end the sender too. */
   void signal(AnyPid<?> target, Consumer<AnyPid<?>> signal) {
-    Outbox outbox = outbox(target);
+    SenderOutbox outbox = outbox(target);
     Runnable delivery = () -> signal.accept(target);
     act(
         () -> {
@@ -318,13 +319,13 @@ final class Turn {
   }
 
   /** Blocks until {@code wait} opens or {@code patience} ends. A kill cuts it short. */
-  void await(Wait wait, Patience patience) {
+  void await(Wait wait, WaitDeadline patience) {
     Process<?> self = process;
     if (self == null) {
       patience.await(wait);
       return;
     }
-    Headroom.require();
+    StackHeadroom.require();
     waitingAt = wait;
     if (self.isAlive()) {
       patience.await(wait);
@@ -336,7 +337,7 @@ final class Turn {
   }
 
   void sleep(Engine engine, long nanos) {
-    await(new Wait(), Patience.of(engine, nanos));
+    await(new Wait(), WaitDeadline.of(engine, nanos));
   }
 
   /** Another thread has killed {@code victim}: gets its handler out of whatever it waits for. */
@@ -350,7 +351,7 @@ final class Turn {
   }
 
   /** What the caller's sends must pass through just now, if anything. */
-  @Nullable Outbox outbox(Destination<?> target) {
+  @Nullable SenderOutbox outbox(Destination<?> target) {
     return process != null ? process.outbox() : target.engine().outboxes.inUse();
   }
 }

@@ -28,14 +28,14 @@ final class UnreadExits {
     return sums.getOrDefault(mailbox, 0L);
   }
 
-  /** Before the letter is posted. */
-  void add(Mailbox<?> mailbox, Letter exit) {
+  /** Before the mailbox entry is posted. */
+  void add(Mailbox<?> mailbox, MailboxEntry exit) {
     exit.isBudgetedExit = true;
     sums.compute(mailbox, (_, before) -> change(before == null ? 0 : before, exit.weight()));
   }
 
-  /** The process has taken the letter. */
-  void remove(Mailbox<?> mailbox, Letter exit) {
+  /** The process has taken the mailbox entry. */
+  void remove(Mailbox<?> mailbox, MailboxEntry exit) {
     sums.computeIfPresent(mailbox, (_, before) -> change(before, -exit.weight()));
     exit.isBudgetedExit = false;
   }

@@ -37,7 +37,7 @@ public abstract class Watch {
     return 0;
   }
 
-  /** A message of the watched process for this name has been dropped. See {@link Losses}. */
+  /** A message of the watched process for this name has been dropped. See {@link LossSignals}. */
   protected void onDropped(String name) {}
 
   /** The watches of a list, which stays as it is. */

@@ -4,7 +4,7 @@
  *
  * <p>Invariant: a process's effects on others all precede the signals of its death. A death has two
  * steps. {@link AnyPid#terminate} fixes the reason, from any thread and without waiting; from then
- * on the process's requests are refused. The <em>burial</em> follows once no request is under way:
- * it frees the names, and then signals the links and monitors.
+ * on the process's requests are refused. The <em>exit cleanup</em> follows once no request is under
+ * way: it frees the names, and then signals the links and monitors.
  */
 package dev.troupe.process.runtime;

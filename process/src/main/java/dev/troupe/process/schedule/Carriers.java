@@ -26,7 +26,7 @@ final class Carriers implements AutoCloseable {
   private static final int CALM_TICKS_BEFORE_SHRINKING = 1000;
 
   /**
-   * While only workers with a seat have carriers, a thread that waits has most likely been given
+   * While only workers with a slot have carriers, a thread that waits has most likely been given
    * one that lacks a core. To start threads then would only take more of the cores.
    */
   private static final int PATIENCE_TICKS_AMONG_WORKERS = 10 * PATIENCE_TICKS;
@@ -48,7 +48,7 @@ final class Carriers implements AutoCloseable {
    * Called every tick. Returns whether threads are waiting for a carrier in vain.
    *
    * @param detached how many tasks run, or block in foreign code, on threads of their own
-   * @param awake how many workers with a seat have a carrier, or are about to
+   * @param awake how many workers with a slot have a carrier, or are about to
    */
   boolean adjust(long progress, int detached, int awake) {
     long waiting = POOL.getQueuedVirtualThreadCount();

@@ -8,21 +8,21 @@ import org.jspecify.annotations.Nullable;
  * The signals and the recovery that wait for a worker. A worker runs them when it has no live task,
  * and otherwise for their {@linkplain Shares share} of its time.
  *
- * <p>Invariant: only the upper half of the seats take them, which leaves cores free for live work
+ * <p>Invariant: only the upper half of the slots take them, which leaves cores free for live work
  * and for the network's thread, and they take no recovery while a signal waits. But tasks that have
- * kept coming for half a second are <em>overdue</em>, and every seat takes them. Overdue signals
+ * kept coming for half a second are <em>overdue</em>, and every slot takes them. Overdue signals
  * get most of its time: a node is missed after 3 s, and its signals are promised within 5. Overdue
- * recovery gets from the lower seats only the time in which they would sleep.
+ * recovery gets from the lower slots only the time in which they would sleep.
  *
  * <p>A process is in each queue at most once, which bounds them.
  */
 final class DeferredTasks {
   private final Waves signals = new Waves();
   private final Waves recovery = new Waves();
-  private final int firstSeat;
+  private final int firstSlot;
 
-  DeferredTasks(int seats) {
-    firstSeat = seats - Math.max(1, seats / 2);
+  DeferredTasks(int slots) {
+    firstSlot = slots - Math.max(1, slots / 2);
   }
 
   void addSignal(Task task) {
@@ -42,22 +42,22 @@ final class DeferredTasks {
     return signals.isOverdue();
   }
 
-  /** The seats from this one on take these tasks at present. */
-  int firstSeat() {
-    return signals.isOverdue() || recovery.isOverdue() ? 0 : firstSeat;
+  /** The slots from this one on take these tasks at present. */
+  int firstSlot() {
+    return signals.isOverdue() || recovery.isOverdue() ? 0 : firstSlot;
   }
 
-  /** Whether a task waits that has a claim to a share of the seat's time. */
-  boolean hasTaskFor(int seat) {
-    return seat >= firstSeat ? !isEmpty() : isOverdue();
+  /** Whether a task waits that has a claim to a share of the slot's time. */
+  boolean hasTaskFor(int slot) {
+    return slot >= firstSlot ? !isEmpty() : isOverdue();
   }
 
-  @Nullable Task poll(int seat) {
-    Task signal = hasTaskFor(seat) ? signals.poll() : null;
-    return signal == null && seat >= firstSeat ? recovery.poll() : signal;
+  @Nullable Task poll(int slot) {
+    Task signal = hasTaskFor(slot) ? signals.poll() : null;
+    return signal == null && slot >= firstSlot ? recovery.poll() : signal;
   }
 
-  /** A task for a seat that has found no other on the whole node. */
+  /** A task for a slot that has found no other on the whole node. */
   @Nullable Task pollInsteadOfSleeping() {
     return recovery.isOverdue() ? recovery.poll() : null;
   }
@@ -100,7 +100,7 @@ final class DeferredTasks {
       return !tasks.isEmpty() && System.nanoTime() - waveBegan > OVERDUE_NANOS;
     }
 
-    /** Every seat reads this object between tasks, so it is written only now and then. */
+    /** Every slot reads this object between tasks, so it is written only now and then. */
     private void noteTaskAt(long now) {
       if (now - lastTask > PRECISION_NANOS) {
         lastTask = now;

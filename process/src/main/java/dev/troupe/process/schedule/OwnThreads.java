@@ -31,7 +31,7 @@ public final class OwnThreads {
     return TaskThread.current() != null || MARK.isBound();
   }
 
-  /** Whether the calling thread may be made to wait. A worker may, since another takes its seat. */
+  /** Whether the calling thread may be made to wait. A worker may, since another takes its slot. */
   public static boolean mayHoldCaller() {
     return TaskThread.current() != null || !MARK.isBound();
   }

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fixed number of seats, each with a worker.
+ * A fixed number of slots, each with a worker.
  *
  * <p>Work stays on the worker that made it. Another is woken only when none is awake, when a queue
  * grows long, or when the watchdog finds tasks waiting. So light load keeps one core warm instead
@@ -18,19 +18,19 @@ public final class Scheduler implements TaskScheduler {
   private static final int UNEVEN_BY = 128;
   private static final long ONE_RISE = 1L << Integer.SIZE;
 
-  final Arrivals arrivals = new Arrivals();
+  final InjectionQueue arrivals = new InjectionQueue();
   final FanOuts fanOuts = new FanOuts();
   final DeferredTasks deferred;
 
   /** Whether some worker has been in one task for a whole tick, with others waiting behind it. */
   volatile boolean heldUp;
 
-  final Roster roster = new Roster();
+  final WorkerIds workerIds = new WorkerIds();
   final Suspects suspects = new Suspects();
   final SlowTasks slowTasks;
   final SharedLoops loops = new SharedLoops(this);
 
-  private final AtomicReferenceArray<Worker> seats;
+  private final AtomicReferenceArray<Worker> slots;
   private final ThreadFactory threads;
 
   /** That of whoever starts the node. Frameworks find the application's classes through it. */
@@ -52,7 +52,7 @@ public final class Scheduler implements TaskScheduler {
 
   /** Starts {@code workers} workers, whose threads are called {@code name}. */
   public Scheduler(String name, int workers) {
-    seats = new AtomicReferenceArray<>(workers);
+    slots = new AtomicReferenceArray<>(workers);
     deferred = new DeferredTasks(workers);
     slowTasks = new SlowTasks(this);
     threads =
@@ -62,13 +62,13 @@ public final class Scheduler implements TaskScheduler {
             .uncaughtExceptionHandler((_, cause) -> fail(cause))
             .factory();
     watchdog = new Watchdog(this, name + "-watchdog");
-    for (int seat = 0; seat < workers; seat++) {
-      seats.set(seat, new Worker(this, seat));
+    for (int slot = 0; slot < workers; slot++) {
+      slots.set(slot, new Worker(this, slot));
     }
     awake.set(workers);
     busy.set(workers);
-    for (int seat = 0; seat < workers; seat++) {
-      seats.get(seat).start();
+    for (int slot = 0; slot < workers; slot++) {
+      slots.get(slot).start();
     }
     watchdog.start();
   }
@@ -110,7 +110,7 @@ public final class Scheduler implements TaskScheduler {
 
   @Override
   public @Nullable Worker worker(int number) {
-    return roster.get(number);
+    return workerIds.get(number);
   }
 
   @Override
@@ -140,8 +140,8 @@ public final class Scheduler implements TaskScheduler {
   @Override
   public void close() {
     closed = true;
-    for (int seat = 0; seat < seats.length(); seat++) {
-      seats.get(seat).wake();
+    for (int slot = 0; slot < slots.length(); slot++) {
+      slots.get(slot).wake();
     }
     watchdog.wake();
     loops.close();
@@ -150,8 +150,8 @@ public final class Scheduler implements TaskScheduler {
   /** Changes whenever a task begins, or a worker is replaced. */
   public long steps() {
     long steps = progress();
-    for (int seat = 0; seat < seats.length(); seat++) {
-      Worker worker = seats.get(seat);
+    for (int slot = 0; slot < slots.length(); slot++) {
+      Worker worker = slots.get(slot);
       steps = 31 * steps + worker.step() + worker.hashCode();
     }
     return steps;
@@ -180,7 +180,7 @@ public final class Scheduler implements TaskScheduler {
     if (awake.get() == 0) {
       wakeOne();
     } else if (!deferred.isEmpty()) {
-      seats.get(0).wake(); // Those that are awake may all be busy with deferred tasks.
+      slots.get(0).wake(); // Those that are awake may all be busy with deferred tasks.
     }
   }
 
@@ -196,20 +196,20 @@ public final class Scheduler implements TaskScheduler {
   }
 
   void wakeForDeferred() {
-    for (int seat = deferred.firstSeat(); seat < seats.length(); seat++) {
-      if (seats.get(seat).wake()) {
+    for (int slot = deferred.firstSlot(); slot < slots.length(); slot++) {
+      if (slots.get(slot).wake()) {
         return;
       }
     }
   }
 
-  /** After the one that waits for the sockets, low seats go first: their caches are the warmest. */
+  /** After the one that waits for the sockets, low slots go first: their caches are the warmest. */
   void wakeOne() {
     if (loops.lightestSleeper() instanceof Worker sleeper && sleeper.wake()) {
       return;
     }
-    for (int seat = 0; seat < seats.length() && awake.get() < seats.length(); seat++) {
-      if (seats.get(seat).wake()) {
+    for (int slot = 0; slot < slots.length() && awake.get() < slots.length(); slot++) {
+      if (slots.get(slot).wake()) {
         return;
       }
     }
@@ -221,8 +221,8 @@ public final class Scheduler implements TaskScheduler {
   }
 
   boolean stealFor(Worker thief) {
-    for (int offset = 1; offset < seats.length() && awake.get() > 1; offset++) {
-      if (thief.queue.stealFrom(seats.get((thief.seat + offset) % seats.length()).queue)) {
+    for (int offset = 1; offset < slots.length() && awake.get() > 1; offset++) {
+      if (thief.queue.stealFrom(slots.get((thief.slot + offset) % slots.length()).queue)) {
         return true;
       }
     }
@@ -234,7 +234,7 @@ public final class Scheduler implements TaskScheduler {
    * under full load one queue could stand seconds deep beside a short one.
    */
   void evenOut(Worker helper) {
-    RunQueue other = seats.get(helper.random().nextInt(seats.length())).queue;
+    RunQueue other = slots.get(helper.random().nextInt(slots.length())).queue;
     if (other != helper.queue && other.size() > 2 * helper.queue.size() + UNEVEN_BY) {
       helper.queue.stealFrom(other);
     }
@@ -242,7 +242,7 @@ public final class Scheduler implements TaskScheduler {
 
   void replace(Worker detached) {
     var successor = new Worker(detached);
-    seats.set(detached.seat, successor);
+    slots.set(detached.slot, successor);
     successor.start();
   }
 
@@ -252,12 +252,12 @@ public final class Scheduler implements TaskScheduler {
     return thread;
   }
 
-  int seatCount() {
-    return seats.length();
+  int slotCount() {
+    return slots.length();
   }
 
-  Worker workerAt(int seat) {
-    return seats.get(seat);
+  Worker workerAt(int slot) {
+    return slots.get(slot);
   }
 
   int awake() {

@@ -38,7 +38,7 @@ public final class SharedLoop implements AutoCloseable {
   private final SharedLoops loops;
   private final Rounds rounds;
   private final LoopThread ownThread = LoopThread.ofCaller();
-  private final Baton<LoopThread> baton = new Baton<>(ownThread);
+  private final WorkPermit<LoopThread> permit = new WorkPermit<>(ownThread);
   private volatile boolean lent;
 
   // For the holder.
@@ -71,12 +71,12 @@ public final class SharedLoop implements AutoCloseable {
 
   /** Whether {@code thread} may touch what belongs to the loop. */
   public boolean isHeldBy(Thread thread) {
-    return baton.holder() instanceof LoopThread holding && holding.thread() == thread;
+    return permit.holder() instanceof LoopThread holding && holding.thread() == thread;
   }
 
   /** Whom to examine if the loop stands still: its holder, or else its own thread. */
   public LoopThread threadInCharge() {
-    return baton.holder() instanceof LoopThread holding ? holding : ownThread;
+    return permit.holder() instanceof LoopThread holding ? holding : ownThread;
   }
 
   /**
@@ -90,7 +90,7 @@ public final class SharedLoop implements AutoCloseable {
     }
     if (rounds.isEnding()) {
       callOwnThread();
-    } else if (baton.request() && !isHeldBy(Thread.currentThread())) {
+    } else if (permit.request() && !isHeldBy(Thread.currentThread())) {
       loops.onDue();
     }
     return true;
@@ -123,14 +123,14 @@ public final class SharedLoop implements AutoCloseable {
 
   private void standBy() {
     lent = true;
-    baton.request();
+    permit.request();
     try {
-      baton.release();
+      permit.release();
       loops.callWorker();
       while (mayBeLent()) {
         boolean neglected = loops.areNeglected();
         if (neglected) {
-          baton.request();
+          permit.request();
           serveIfDue(ownThread);
           loops.callWorker();
         }
@@ -139,7 +139,7 @@ public final class SharedLoop implements AutoCloseable {
         }
       }
     } finally {
-      while (!baton.take(ownThread)) {
+      while (!permit.take(ownThread)) {
         LockSupport.parkNanos(this, POLL_NANOS);
       }
       lent = false;
@@ -151,15 +151,15 @@ public final class SharedLoop implements AutoCloseable {
   }
 
   void onReady() {
-    baton.request();
+    permit.request();
   }
 
   boolean awaitsRound() {
-    return baton.isUpForTaking();
+    return permit.isUpForTaking();
   }
 
   void serveIfDue(LoopThread caller) {
-    if (baton.takeIfWanted(caller)) {
+    if (permit.takeIfWanted(caller)) {
       long delay = 0;
       try {
         delay = rounds.runRound();
@@ -168,9 +168,9 @@ public final class SharedLoop implements AutoCloseable {
         }
       } finally {
         if (delay <= 0) {
-          baton.request();
+          permit.request();
         }
-        baton.release();
+        permit.release();
       }
     }
   }

@@ -1,19 +1,19 @@
 package dev.troupe.process.schedule;
 
 /**
- * Divides one seat's time among the places where tasks wait.
+ * Divides one slot's time among the places where tasks wait.
  *
  * <p>Invariant: every source that has tasks waiting gets its part of the <em>time</em>, however
  * many tasks the others have and however long those are. A share of the tasks would promise
- * nothing. The seat serves one source for a brief stint, and then turns to the one that has had the
+ * nothing. The slot serves one source for a brief stint, and then turns to the one that has had the
  * least for its weight. A source saves up nothing while it has no tasks.
  *
- * <p>It belongs to the seat and not to the worker, since every blocking call replaces the worker.
+ * <p>It belongs to the slot and not to the worker, since every blocking call replaces the worker.
  */
 final class Shares {
-  /** Where a seat finds tasks. Among equals, the first goes first. */
+  /** Where a slot finds tasks. Among equals, the first goes first. */
   enum Source {
-    /** What the seat's own tasks have set off. It gets the most, so that work is finished. */
+    /** What the slot's own tasks have set off. It gets the most, so that work is finished. */
     OWN(4),
 
     /** What the network, the timers and all other threads have set off. */
@@ -38,7 +38,7 @@ final class Shares {
   /** A stint ends with the first task that ends after so long. */
   private static final long STINT_NANOS = 50_000;
 
-  /** A longer task would have lost its seat, so the rest was a pause of the JVM or the machine. */
+  /** A longer task would have lost its slot, so the rest was a pause of the JVM or the machine. */
   private static final long MOST_CHARGED_NANOS = 12_000_000;
 
   /** Overdue signals leave live work an eighth of the time. Otherwise it has half. */
@@ -97,7 +97,7 @@ final class Shares {
     since += nanos;
   }
 
-  /** The seat has slept, so nobody was waiting, and nobody owes anything. */
+  /** The slot has slept, so nobody was waiting, and nobody owes anything. */
   void startOver(long now) {
     for (Source source : SOURCES) {
       level = used(source);

@@ -7,9 +7,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The tasks that get a thread of their own without being tried on a seat first.
+ * The tasks that get a thread of their own without being tried on a slot first.
  *
- * <p>Slow tasks come in crowds, and finding each costs a seat a tick or more. So every recent find
+ * <p>Slow tasks come in crowds, and finding each costs a slot a tick or more. So every recent find
  * doubles the number of tasks of its {@linkplain Task#kind kind} that are suspected. A find that
  * has ended counts no more, since it may only have been short of a core. But one that was seen
  * blocked still counts, or short waits would never add up, unless the last suspects were quick.

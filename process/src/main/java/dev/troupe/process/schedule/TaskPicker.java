@@ -3,7 +3,7 @@ package dev.troupe.process.schedule;
 import dev.troupe.process.schedule.Shares.Source;
 import org.jspecify.annotations.Nullable;
 
-/** Finds one worker's next task, by its seat's {@link Shares}. Only that worker calls it. */
+/** Finds one worker's next task, by its slot's {@link Shares}. Only that worker calls it. */
 final class TaskPicker {
   /** Waking a thread costs as much as dozens of tasks, so a shorter queue is not shared. */
   static final int WORTH_SHARING = 64;
@@ -12,7 +12,7 @@ final class TaskPicker {
 
   private final Worker worker;
   private final Scheduler scheduler;
-  private final int seat;
+  private final int slot;
   private final RunQueue queue;
   private final Shares shares;
   private boolean inBatch;
@@ -20,7 +20,7 @@ final class TaskPicker {
   TaskPicker(Worker worker, Shares shares) {
     this.worker = worker;
     this.scheduler = worker.scheduler;
-    this.seat = worker.seat;
+    this.slot = worker.slot;
     this.queue = worker.queue;
     this.shares = shares;
   }
@@ -54,7 +54,7 @@ final class TaskPicker {
         (queue.size() > 0 ? Source.OWN.bit : 0)
             | (scheduler.arrivals.isEmpty() ? 0 : Source.ARRIVALS.bit)
             | (scheduler.fanOuts.isEmpty() ? 0 : Source.FAN_OUTS.bit)
-            | (scheduler.deferred.hasTaskFor(seat) ? Source.DEFERRED.bit : 0);
+            | (scheduler.deferred.hasTaskFor(slot) ? Source.DEFERRED.bit : 0);
     shares.turn(now, waiting, scheduler.deferred.isOverdue());
     if (shares.serving() == Source.ARRIVALS) {
       shareIfWorthIt();
@@ -66,7 +66,7 @@ final class TaskPicker {
       case OWN -> queue.poll();
       case ARRIVALS -> scheduler.arrivals.poll(queue);
       case FAN_OUTS -> takeTurnOrBatch();
-      case DEFERRED -> scheduler.deferred.poll(seat);
+      case DEFERRED -> scheduler.deferred.poll(slot);
     };
   }
 
@@ -87,9 +87,9 @@ final class TaskPicker {
         shareIfWorthIt();
         next = queue.poll();
       }
-      if (next == null && scheduler.deferred.hasTaskFor(seat)) {
+      if (next == null && scheduler.deferred.hasTaskFor(slot)) {
         turn(System.nanoTime()); // So that the time is not held against live work.
-        next = scheduler.deferred.poll(seat);
+        next = scheduler.deferred.poll(slot);
       }
       if (next != null) {
         return next;

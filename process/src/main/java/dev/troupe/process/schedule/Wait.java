@@ -5,7 +5,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gate that one thread waits at, once. A worker hands on its seat first, so the wait holds up
+ * A gate that one thread waits at, once. A worker hands on its slot first, so the wait holds up
  * nobody, and does not count as busy until the gate opens.
  */
 public final class Wait {

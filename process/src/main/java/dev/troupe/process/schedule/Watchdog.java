@@ -20,7 +20,7 @@ final class Watchdog {
   private static final int QUIET_TICKS_BEFORE_REST = 16;
 
   /**
-   * A blocked task loses its seat as soon as it is seen. One that runs, or waits for a monitor,
+   * A blocked task loses its slot as soon as it is seen. One that runs, or waits for a monitor,
    * gets longer: the machine may merely be busy. Meanwhile other workers steal from its queue.
    */
   private static final int TICKS_TO_CALL_IT_SPINNING = 10;
@@ -61,7 +61,7 @@ final class Watchdog {
   private void run() {
     while (!scheduler.isClosed()) {
       try {
-        refillSeats();
+        refillSlots();
         try (var carriers = new Carriers()) {
           watch(carriers);
         }
@@ -73,29 +73,29 @@ final class Watchdog {
   }
 
   private void watch(Carriers carriers) {
-    long[] steps = new long[scheduler.seatCount()];
+    long[] steps = new long[scheduler.slotCount()];
     int[] stuckTicks = new int[steps.length];
     int quietTicks = 0;
     int looksUntilCalm = 0;
     while (!scheduler.isClosed()) {
       int ticks = looksUntilCalm > 0 ? 1 : TICKS_BETWEEN_CALM_LOOKS;
       LockSupport.parkNanos(this, ticks * TICK_NANOS);
-      refillSeats();
+      refillSlots();
       boolean worked = scheduler.awake() > 0;
       boolean heldUp = false;
       boolean amiss = false;
-      for (int seat = 0; seat < steps.length; seat++) {
-        Worker worker = scheduler.workerAt(seat);
+      for (int slot = 0; slot < steps.length; slot++) {
+        Worker worker = scheduler.workerAt(slot);
         long step = worker.step();
-        worked |= step != steps[seat];
-        stuckTicks[seat] = step == steps[seat] && step % 2 == 1 ? stuckTicks[seat] + 1 : 0;
-        boolean crawls = step - steps[seat] <= (long) ticks * STEPS_OF_A_SLOW_TICK;
-        steps[seat] = step;
-        heldUp |= stuckTicks[seat] > 0 && worker.queue.size() > 0;
+        worked |= step != steps[slot];
+        stuckTicks[slot] = step == steps[slot] && step % 2 == 1 ? stuckTicks[slot] + 1 : 0;
+        boolean crawls = step - steps[slot] <= (long) ticks * STEPS_OF_A_SLOW_TICK;
+        steps[slot] = step;
+        heldUp |= stuckTicks[slot] > 0 && worker.queue.size() > 0;
         boolean isAwaited = worker.queue.size() > 0 || scheduler.hasUnclaimedLiveTasks();
-        amiss |= stuckTicks[seat] > 0 || (crawls && step % 2 == 1 && isAwaited);
-        if (inspect(worker, step, stuckTicks[seat], crawls, carriers)) {
-          steps[seat] = 0;
+        amiss |= stuckTicks[slot] > 0 || (crawls && step % 2 == 1 && isAwaited);
+        if (inspect(worker, step, stuckTicks[slot], crawls, carriers)) {
+          steps[slot] = 0;
         }
       }
       if (heldUp != scheduler.heldUp) {
@@ -129,11 +129,11 @@ final class Watchdog {
         || !scheduler.deferred.isEmpty();
   }
 
-  /** A full heap can leave a seat empty. It would count as awake, so nobody else would be woken. */
-  private void refillSeats() {
-    for (int seat = 0; scheduler.failure() != null && seat < scheduler.seatCount(); seat++) {
-      Worker worker = scheduler.workerAt(seat);
-      if (worker.isTerminated() && scheduler.workerAt(seat) == worker) {
+  /** A full heap can leave a slot empty. It would count as awake, so nobody else would be woken. */
+  private void refillSlots() {
+    for (int slot = 0; scheduler.failure() != null && slot < scheduler.slotCount(); slot++) {
+      Worker worker = scheduler.workerAt(slot);
+      if (worker.isTerminated() && scheduler.workerAt(slot) == worker) {
         worker.wake();
         scheduler.replace(worker);
       }

@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A virtual thread that runs tasks from its queue for as long as it has a seat. Once detached it
+ * A virtual thread that runs tasks from its queue for as long as it has a slot. Once detached it
  * finishes the task in hand and ends, so interrupting it can never hit another task.
  */
 public final class Worker extends TaskThread {
@@ -26,7 +26,7 @@ public final class Worker extends TaskThread {
   private static final long SLOW_NANOS = 1_000_000;
 
   final Scheduler scheduler;
-  final int seat;
+  final int slot;
   final RunQueue queue;
 
   private final Thread thread;
@@ -50,19 +50,19 @@ public final class Worker extends TaskThread {
   /** See {@link BusyCarriers#carrierOfCaller}. It is noted between stints, so it is only a hint. */
   private int carrier;
 
-  /** Whether the task in hand lost its seat while it queued at a {@link GatedLock}. */
+  /** Whether the task in hand lost its slot while it queued at a {@link GatedLock}. */
   private boolean detachedAtGate;
 
   private boolean reachedGateDetached;
   private long reachedGateAt;
 
-  /** Since when it has run without a seat, moved on by the time that it has queued at gates. */
+  /** Since when it has run without a slot, moved on by the time that it has queued at gates. */
   private long aloneSince;
 
-  /** The first worker of a seat. */
-  Worker(Scheduler scheduler, int seat) {
+  /** The first worker of a slot. */
+  Worker(Scheduler scheduler, int slot) {
     this.scheduler = scheduler;
-    this.seat = seat;
+    this.slot = slot;
     this.queue = new RunQueue();
     this.shares = new Shares(System.nanoTime());
     this.picker = new TaskPicker(this, shares);
@@ -72,7 +72,7 @@ public final class Worker extends TaskThread {
   /** The successor of a detached worker. */
   Worker(Worker detached) {
     this.scheduler = detached.scheduler;
-    this.seat = detached.seat;
+    this.slot = detached.slot;
     this.shares = detached.shares;
     // A worker that was detached against its will may be in the middle of adding to its queue.
     boolean willing = detached.isCurrent();
@@ -85,9 +85,9 @@ public final class Worker extends TaskThread {
   /** A worker that is detached from the start, for one task. */
   Worker(Scheduler scheduler, Task only) {
     this.scheduler = scheduler;
-    this.seat = 0;
-    this.queue = scheduler.workerAt(seat).queue; // It never uses any of these three.
-    this.shares = scheduler.workerAt(seat).shares;
+    this.slot = 0;
+    this.queue = scheduler.workerAt(slot).queue; // It never uses any of these three.
+    this.shares = scheduler.workerAt(slot).shares;
     this.task = only;
     this.step = DETACHED;
     this.picker = new TaskPicker(this, shares);
@@ -111,7 +111,7 @@ public final class Worker extends TaskThread {
 
   /** A number whose low bits tend to differ between the workers that run at the same time. */
   long stripe() {
-    return step == DETACHED ? thread.threadId() : seat;
+    return step == DETACHED ? thread.threadId() : slot;
   }
 
   @Override
@@ -134,7 +134,7 @@ public final class Worker extends TaskThread {
     LockSupport.unpark(thread);
   }
 
-  /** Hands the seat on, because the calling task is about to block. */
+  /** Hands the slot on, because the calling task is about to block. */
   @Override
   public void detach() {
     detachAt(step);
@@ -182,7 +182,7 @@ public final class Worker extends TaskThread {
   }
 
   boolean takesDeferred() {
-    return step != DETACHED && scheduler.deferred.hasTaskFor(seat);
+    return step != DETACHED && scheduler.deferred.hasTaskFor(slot);
   }
 
   long step() {
@@ -311,7 +311,7 @@ public final class Worker extends TaskThread {
 
   /**
    * First workers and successors share this lambda. One that is first linked on a full heap fails
-   * for good, and no seat could then be filled again.
+   * for good, and no slot could then be filled again.
    */
   private Thread newServingThread(@Nullable RunQueue inherited) {
     return newThread(() -> serve(inherited));
@@ -321,11 +321,11 @@ public final class Worker extends TaskThread {
     return scheduler.newThread(
         () -> {
           setCurrent(this);
-          number = scheduler.roster.add(this);
+          number = scheduler.workerIds.add(this);
           try {
             body.run();
           } finally {
-            scheduler.roster.remove(number);
+            scheduler.workerIds.remove(number);
           }
         });
   }
@@ -408,8 +408,8 @@ public final class Worker extends TaskThread {
   }
 
   /**
-   * Such a task belongs on a seat, although it was once taken for stuck. On threads of their own, a
-   * few that always have work would take the cores from those who have a share of a seat's time.
+   * Such a task belongs on a slot, although it was once taken for stuck. On threads of their own, a
+   * few that always have work would take the cores from those who have a share of a slot's time.
    */
   private boolean hasComputedBriefly(long cpuAtStart) {
     if (carrier == 0 || carrier != BusyCarriers.carrierOfCaller()) {
@@ -490,7 +490,7 @@ public final class Worker extends TaskThread {
     asleep = true;
     while (asleep && !scheduler.isClosed()) {
       // Whoever submitted just now may have counted on this worker, or found nobody to wake.
-      if (scheduler.hasUnclaimedLiveTasks() || scheduler.deferred.hasTaskFor(seat)) {
+      if (scheduler.hasUnclaimedLiveTasks() || scheduler.deferred.hasTaskFor(slot)) {
         endSleep();
       } else if (scheduler.loops.awaitRound()) {
         // Or one loop that always wants a round would hide the others' sockets.

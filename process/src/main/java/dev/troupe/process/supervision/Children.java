@@ -49,7 +49,7 @@ public record Children(int count, List<Entry> listed) {
     if (limit < 0) {
       throw new IllegalArgumentException("Cannot list " + limit + " children");
     }
-    return ((Recipient<Request>) supervisor)
-        .ask(reply -> new Request.ListChildren(limit, reply), Supervisor.PATIENCE);
+    return ((Recipient<SupervisorRequest>) supervisor)
+        .ask(reply -> new SupervisorRequest.ListChildren(limit, reply), Supervisor.PATIENCE);
   }
 }

@@ -31,9 +31,9 @@ import java.util.function.Consumer;
  */
 public final class DynamicSupervisor<K, M> {
   private final Processes processes;
-  private final LocalName<Request> name;
+  private final LocalName<SupervisorRequest> name;
 
-  private DynamicSupervisor(Processes processes, LocalName<Request> name) {
+  private DynamicSupervisor(Processes processes, LocalName<SupervisorRequest> name) {
     this.processes = processes;
     this.name = name;
   }
@@ -41,13 +41,14 @@ public final class DynamicSupervisor<K, M> {
   /** The supervisor that runs, or will run, from {@code spec}; see {@link ChildSpec#supervisor}. */
   public static <K, M> DynamicSupervisor<K, M> of(
       Processes processes, DynamicSupervisorSpec<K, M> spec) {
-    return new DynamicSupervisor<>(processes, processes.localName(spec.name(), Request.class));
+    return new DynamicSupervisor<>(
+        processes, processes.localName(spec.name(), SupervisorRequest.class));
   }
 
   /** Starts a supervisor with none above it; see {@link Supervisor#startRoot}. */
   public static <K, M> DynamicSupervisor<K, M> startRoot(
       Processes processes, DynamicSupervisorSpec<K, M> spec, Consumer<Reason> onFailure) {
-    Escalation.startRoot(
+    SupervisorEscalation.startRoot(
         spec.name(),
         onFailure,
         first -> start(processes, processes, spec, SpawnOptions.DEFAULT, first));
@@ -71,7 +72,7 @@ public final class DynamicSupervisor<K, M> {
     return spawner.start(
         new DynamicSupervisorProcess<>(spec, first),
         options
-            .withName(processes.localName(spec.name(), Request.class))
+            .withName(processes.localName(spec.name(), SupervisorRequest.class))
             .withMailbox(new MailboxLimit(messages, Integer.MAX_VALUE)),
         Supervisor.PATIENCE);
   }
@@ -136,6 +137,6 @@ public final class DynamicSupervisor<K, M> {
 
   /** Stops all children at once, then the supervisor, with {@link Reason#SHUTDOWN}. */
   public CompletableFuture<?> stop() {
-    return name.<Boolean>ask(Request.Stop::new, Supervisor.PATIENCE);
+    return name.<Boolean>ask(SupervisorRequest.Stop::new, Supervisor.PATIENCE);
   }
 }

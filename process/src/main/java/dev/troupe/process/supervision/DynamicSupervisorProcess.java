@@ -28,11 +28,11 @@ import org.slf4j.LoggerFactory;
  * so nobody waits for it for ever. The end of a process is reported once: by its launch if it never
  * started, otherwise by its link.
  */
-final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelled {
+final class DynamicSupervisorProcess<K, M> implements Behavior<SupervisorRequest>, Labelled {
   private static final Logger LOG = LoggerFactory.getLogger(DynamicSupervisor.class);
 
   /** A message about one child. */
-  sealed interface Keyed<K, M> extends Request {
+  sealed interface Keyed<K, M> extends SupervisorRequest {
     record Start<K, M>(K key, Pid<Outcome<Pid<M>>> reply) implements Keyed<K, M> {}
 
     record Stop<K, M>(K key, Pid<Boolean> reply) implements Keyed<K, M> {}
@@ -43,7 +43,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
   private final DynamicSupervisorSpec<K, M> spec;
   private final ChildPolicy policy;
   private final Consumer<Context<?>> first;
-  private final Restarts restarts;
+  private final SupervisorRestarts restarts;
   private final ChildTable<K, M> children = new ChildTable<>();
   private final RestartWindow<DynamicChild<K, M>> window = new RestartWindow<>();
   private boolean shuttingDown;
@@ -55,7 +55,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
     this.first = first;
     this.spec = spec;
     this.policy = spec.policy();
-    this.restarts = new Restarts(spec.name(), spec.limit());
+    this.restarts = new SupervisorRestarts(spec.name(), spec.limit());
   }
 
   @Override
@@ -64,23 +64,24 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
   }
 
   @Override
-  public void onStart(Context<Request> self) {
+  public void onStart(Context<SupervisorRequest> self) {
     first.accept(self);
     self.trapExits(true);
   }
 
   @Override
   @SuppressWarnings("unchecked") // The handle has the spec's types.
-  public void onMessage(Context<Request> self, Request request) {
+  public void onMessage(Context<SupervisorRequest> self, SupervisorRequest request) {
     switch (request) {
       case Keyed<?, ?> keyed -> onKeyed(self, (Keyed<K, M>) keyed);
-      case Request.ListChildren(int limit, var reply) -> reply.send(children.describe(limit));
-      case Request.Stop(var reply) -> shutDown(self, Reason.SHUTDOWN).await(reply);
+      case SupervisorRequest.ListChildren(int limit, var reply) ->
+          reply.send(children.describe(limit));
+      case SupervisorRequest.Stop(var reply) -> shutDown(self, Reason.SHUTDOWN).await(reply);
       default -> throw new IllegalArgumentException("Not for this type of supervisor: " + request);
     }
   }
 
-  private void onKeyed(Context<Request> self, Keyed<K, M> request) {
+  private void onKeyed(Context<SupervisorRequest> self, Keyed<K, M> request) {
     switch (request) {
       case Keyed.Start<K, M>(K key, var reply) -> start(self, key, reply);
       case Keyed.Stop<K, M>(K key, var reply) -> stop(self, key, reply);
@@ -90,7 +91,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
   }
 
   @Override
-  public void onExit(Context<Request> self, Exit exit) {
+  public void onExit(Context<SupervisorRequest> self, Exit exit) {
     DynamicChild<K, M> child = children.withPid(exit.pid());
     if (child != null && child.pid != null) {
       // The link of a failed start is silent, so the child did start, though that news may be
@@ -98,14 +99,14 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
       confirmStart(self, child, child.pid);
       onDeath(self, child, exit.reason());
       launchWaiting(self);
-    } else if (Escalation.isFromParent(self, exit)) {
+    } else if (SupervisorEscalation.isFromParent(self, exit)) {
       shutDown(self, exit.reason());
     }
   }
 
   /** Only children that were killed for being late are monitored, in case they have unlinked. */
   @Override
-  public void onDown(Context<Request> self, Down down) {
+  public void onDown(Context<SupervisorRequest> self, Down down) {
     DynamicChild<K, M> child = children.withPid(down.pid());
     if (child != null) {
       onDeath(self, child, down.reason());
@@ -113,7 +114,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
     }
   }
 
-  private void start(Context<Request> self, K key, Pid<Outcome<Pid<M>>> reply) {
+  private void start(Context<SupervisorRequest> self, K key, Pid<Outcome<Pid<M>>> reply) {
     DynamicChild<K, M> child = children.withKey(key);
     if (child == null && children.size() == spec.maxChildren()) {
       String why =
@@ -134,18 +135,18 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
   }
 
   /** Ends each turn in which a restart may have become due, or may have made room for another. */
-  private void launchWaiting(Context<Request> self) {
+  private void launchWaiting(Context<SupervisorRequest> self) {
     for (DynamicChild<K, M> next; !shuttingDown && (next = window.next()) != null; ) {
       relaunch(self, next);
     }
   }
 
   /** It is live work: behind a recovery it could time out, which would count as another failure. */
-  private void relaunch(Context<Request> self, DynamicChild<K, M> child) {
+  private void relaunch(Context<SupervisorRequest> self, DynamicChild<K, M> child) {
     WorkClass.LIVE.run(() -> launch(self, child));
   }
 
-  private void launch(Context<Request> self, DynamicChild<K, M> child) {
+  private void launch(Context<SupervisorRequest> self, DynamicChild<K, M> child) {
     child.enter(State.STARTING, self.sendAfter(policy.startTimeout(), new Keyed.Deadline<>(child)));
     child.launched(self.processes().nanoTime());
     Launch<M> launch;
@@ -182,7 +183,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
         });
   }
 
-  private void confirmStart(Context<Request> self, DynamicChild<K, M> child, Pid<M> pid) {
+  private void confirmStart(Context<SupervisorRequest> self, DynamicChild<K, M> child, Pid<M> pid) {
     if (!shuttingDown
         && pid.equals(child.pid)
         && child.state() == State.STARTING
@@ -193,7 +194,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
     }
   }
 
-  private void stop(Context<Request> self, K key, Pid<Boolean> reply) {
+  private void stop(Context<SupervisorRequest> self, K key, Pid<Boolean> reply) {
     DynamicChild<K, M> child = children.withKey(key);
     if (child == null) {
       reply.send(false);
@@ -217,7 +218,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
     }
   }
 
-  private void onDeadline(Context<Request> self, DynamicChild<K, M> child) {
+  private void onDeadline(Context<SupervisorRequest> self, DynamicChild<K, M> child) {
     if (child.pid == null) {
       window.add(child, child.history(policy.limit()).failures().isRepeating());
     } else {
@@ -227,12 +228,13 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
     }
   }
 
-  private void onDeath(Context<Request> self, DynamicChild<K, M> child, Reason signalled) {
+  private void onDeath(
+      Context<SupervisorRequest> self, DynamicChild<K, M> child, Reason signalled) {
     onDeath(self, child, signalled, RestartBudget.isLoss(child.pid, signalled));
   }
 
   private void onDeath(
-      Context<Request> self, DynamicChild<K, M> child, Reason signalled, boolean loss) {
+      Context<SupervisorRequest> self, DynamicChild<K, M> child, Reason signalled, boolean loss) {
     Pid<M> dead = child.pid;
     children.setPid(child, null);
     window.remove(child);
@@ -251,7 +253,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
     }
   }
 
-  private void onStopped(Context<Request> self, DynamicChild<K, M> child, Reason reason) {
+  private void onStopped(Context<SupervisorRequest> self, DynamicChild<K, M> child, Reason reason) {
     var askedSince = child.takeAwaitingStart();
     forget(child, reason);
     if (child.everStarted()) {
@@ -261,7 +263,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
   }
 
   private void restart(
-      Context<Request> self, DynamicChild<K, M> child, Reason reason, boolean loss) {
+      Context<SupervisorRequest> self, DynamicChild<K, M> child, Reason reason, boolean loss) {
     long now = self.processes().nanoTime();
     DynamicChild.History history = child.history(policy.limit());
     if (child.state() == State.STARTING) {
@@ -300,7 +302,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
     child.settle(new Outcome.Failed<>(reason));
   }
 
-  private MassShutdown<K, M> shutDown(Context<Request> self, Reason reason) {
+  private MassShutdown<K, M> shutDown(Context<SupervisorRequest> self, Reason reason) {
     shuttingDown = true;
     var shutdown = new MassShutdown<>(spec, children, reason);
     self.become(shutdown);

@@ -18,10 +18,10 @@ import org.slf4j.LoggerFactory;
  * The last behaviour of a {@link DynamicSupervisor}: it tells all children to stop at once, kills
  * those left after one shutdown time, and ends when the last is gone.
  */
-final class MassShutdown<K, M> implements Behavior<Request> {
+final class MassShutdown<K, M> implements Behavior<SupervisorRequest> {
   private static final Logger LOG = LoggerFactory.getLogger(DynamicSupervisor.class);
 
-  private record TimeIsUp() implements Request {}
+  private record TimeIsUp() implements SupervisorRequest {}
 
   private final DynamicSupervisorSpec<K, M> spec;
   private final ChildTable<K, M> children;
@@ -35,7 +35,7 @@ final class MassShutdown<K, M> implements Behavior<Request> {
     this.reason = reason;
   }
 
-  void begin(Context<Request> self) {
+  void begin(Context<SupervisorRequest> self) {
     boolean brutal = spec.policy().shutdown().isZero();
     for (DynamicChild<K, M> child : children.all()) {
       Pid<M> pid = child.pid;
@@ -61,32 +61,33 @@ final class MassShutdown<K, M> implements Behavior<Request> {
   }
 
   @Override
-  public void onMessage(Context<Request> self, Request request) {
+  public void onMessage(Context<SupervisorRequest> self, SupervisorRequest request) {
     switch (request) {
       case TimeIsUp() -> killTheRest(self);
-      case Request.ListChildren(int limit, var reply) -> reply.send(children.describe(limit));
-      case Request.Stop(var reply) -> await(reply);
+      case SupervisorRequest.ListChildren(int limit, var reply) ->
+          reply.send(children.describe(limit));
+      case SupervisorRequest.Stop(var reply) -> await(reply);
       case Keyed.Start<?, ?> start -> start.reply().send(new Outcome.Failed<>(Reason.SHUTDOWN));
       default -> {} // Old deadlines; and callers of stopChild, who will see the supervisor end.
     }
   }
 
   @Override
-  public void onExit(Context<Request> self, Exit exit) {
+  public void onExit(Context<SupervisorRequest> self, Exit exit) {
     onGone(self, exit.pid());
   }
 
   @Override
-  public void onDown(Context<Request> self, Down down) {
+  public void onDown(Context<SupervisorRequest> self, Down down) {
     onGone(self, down.pid());
   }
 
   @Override
-  public void onStop(Context<Request> self, Reason reason) {
+  public void onStop(Context<SupervisorRequest> self, Reason reason) {
     awaitingStop.forEach(caller -> caller.send(true));
   }
 
-  private void killTheRest(Context<Request> self) {
+  private void killTheRest(Context<SupervisorRequest> self) {
     int late = 0;
     for (DynamicChild<K, M> child : children.all()) {
       if (child.pid != null) {
@@ -104,7 +105,7 @@ final class MassShutdown<K, M> implements Behavior<Request> {
     }
   }
 
-  private void onGone(Context<Request> self, Pid<?> pid) {
+  private void onGone(Context<SupervisorRequest> self, Pid<?> pid) {
     DynamicChild<K, M> child = children.withPid(pid);
     if (child != null) {
       forget(child);
@@ -117,7 +118,7 @@ final class MassShutdown<K, M> implements Behavior<Request> {
     child.settle(refusal);
   }
 
-  private void endIfEmpty(Context<Request> self) {
+  private void endIfEmpty(Context<SupervisorRequest> self) {
     if (children.size() == 0) {
       self.stop(reason);
     }

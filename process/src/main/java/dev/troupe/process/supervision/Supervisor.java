@@ -28,9 +28,9 @@ public final class Supervisor {
   /** Supervisors bound each of their own waits, so this only has to outlast the sum of them. */
   static final Duration PATIENCE = Duration.ofHours(1);
 
-  private final Pid<Request> pid;
+  private final Pid<SupervisorRequest> pid;
 
-  private Supervisor(Pid<Request> pid) {
+  private Supervisor(Pid<SupervisorRequest> pid) {
     this.pid = pid;
   }
 
@@ -43,7 +43,7 @@ public final class Supervisor {
    */
   public static Supervisor startRoot(
       Processes processes, SupervisorSpec spec, Consumer<Reason> onFailure) {
-    return Escalation.startRoot(
+    return SupervisorEscalation.startRoot(
         spec.name(),
         onFailure,
         first -> start(processes, processes, spec, SpawnOptions.DEFAULT, first));
@@ -62,7 +62,7 @@ public final class Supervisor {
       Consumer<Context<?>> first) {
     spec.children().forEach(spec::checkAdmits);
     if (spec.registered()) {
-      options = options.withName(processes.localName(spec.name(), Request.class));
+      options = options.withName(processes.localName(spec.name(), SupervisorRequest.class));
     }
     return new Supervisor(spawner.start(new SupervisorProcess(spec, first), options, PATIENCE));
   }
@@ -71,7 +71,7 @@ public final class Supervisor {
    * The {@linkplain SupervisorSpec#asRegistered registered} supervisor of that name, if it runs.
    */
   public static Optional<Supervisor> find(Processes processes, String name) {
-    return processes.localName(name, Request.class).whereIs().map(Supervisor::new);
+    return processes.localName(name, SupervisorRequest.class).whereIs().map(Supervisor::new);
   }
 
   /** The supervisor's process, to watch it. */
@@ -109,7 +109,7 @@ public final class Supervisor {
 
   /** Stops all children in reverse order, then the supervisor, with {@link Reason#SHUTDOWN}. */
   public CompletableFuture<?> stop() {
-    return pid.<Boolean>ask(Request.Stop::new, PATIENCE);
+    return pid.<Boolean>ask(SupervisorRequest.Stop::new, PATIENCE);
   }
 
   private CompletableFuture<ChildResult> change(Function<Pid<ChildResult>, Change> request) {

@@ -22,9 +22,9 @@ import java.util.function.Function;
  * <p>Invariant: a child has at most one process, since the last is known to be gone, or out of
  * reach, before the next starts; and every restart has first been paid for from the budget.
  */
-final class SupervisorProcess implements Behavior<Request>, Labelled {
+final class SupervisorProcess implements Behavior<SupervisorRequest>, Labelled {
   /** A request about one child. */
-  sealed interface Change extends Request {
+  sealed interface Change extends SupervisorRequest {
     Pid<ChildResult> reply();
 
     record Add(ChildSpec child, Pid<ChildResult> reply) implements Change {}
@@ -37,7 +37,7 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   }
 
   /** The backoff is over for the children that await this very object. */
-  static final class Resume implements Request {
+  static final class Resume implements SupervisorRequest {
     private final List<Child> group;
     private final boolean afterLoss;
 
@@ -48,11 +48,11 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   }
 
   /** It is the turn of the first restart in the queue. */
-  private record Next() implements Request {}
+  private record Next() implements SupervisorRequest {}
 
   private final SupervisorSpec spec;
   private final Consumer<Context<?>> first;
-  private final Restarts restarts;
+  private final SupervisorRestarts restarts;
   private final OrderedChildren children = new OrderedChildren();
 
   /**
@@ -66,7 +66,7 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   SupervisorProcess(SupervisorSpec spec, Consumer<Context<?>> first) {
     this.first = first;
     this.spec = spec;
-    this.restarts = new Restarts(spec.name(), spec.limit());
+    this.restarts = new SupervisorRestarts(spec.name(), spec.limit());
   }
 
   @Override
@@ -75,7 +75,7 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   }
 
   @Override
-  public void onStart(Context<Request> self) {
+  public void onStart(Context<SupervisorRequest> self) {
     first.accept(self);
     self.trapExits(true);
     for (ChildSpec child : spec.children()) {
@@ -91,42 +91,42 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   }
 
   @Override
-  public void onMessage(Context<Request> self, Request request) {
+  public void onMessage(Context<SupervisorRequest> self, SupervisorRequest request) {
     switch (request) {
       case Resume resume when resume.afterLoss -> enqueue(self, resume);
       case Resume resume -> resume(self, resume);
       case Next _ -> resumeNext(self);
       case Change change -> change.reply().send(apply(self, change));
-      case Request.ListChildren(int limit, var reply) ->
+      case SupervisorRequest.ListChildren(int limit, var reply) ->
           reply.send(
               new Children(
                   children.all().size(),
                   children.all().stream().limit(limit).map(Child::describe).toList()));
-      case Request.Stop(var reply) -> self.stopAndReply(Reason.SHUTDOWN, reply, true);
+      case SupervisorRequest.Stop(var reply) -> self.stopAndReply(Reason.SHUTDOWN, reply, true);
       default -> throw new IllegalArgumentException("Not for this type of supervisor: " + request);
     }
   }
 
   @Override
-  public void onExit(Context<Request> self, Exit exit) {
+  public void onExit(Context<SupervisorRequest> self, Exit exit) {
     Optional<Child> child = children.ended(exit.pid());
     if (child.isPresent()) {
       onChildDeath(self, child.get(), exit);
-    } else if (Escalation.isFromParent(self, exit)) {
+    } else if (SupervisorEscalation.isFromParent(self, exit)) {
       self.stop(exit.reason());
     }
   }
 
   @Override
-  public void onStop(Context<Request> self, Reason reason) {
+  public void onStop(Context<SupervisorRequest> self, Reason reason) {
     stopAll(self);
   }
 
-  private void stopAll(Context<Request> self) {
+  private void stopAll(Context<SupervisorRequest> self) {
     children.stopInReverse(self, List.copyOf(children.all()));
   }
 
-  private void onChildDeath(Context<Request> self, Child child, Exit exit) {
+  private void onChildDeath(Context<SupervisorRequest> self, Child child, Exit exit) {
     if (Restart.isDue(child.spec.restart(), exit.pid(), exit.reason())) {
       boolean loss = RestartBudget.isLoss(exit.pid(), exit.reason());
       restart(self, child, exit.reason(), loss, self::continueWith);
@@ -149,11 +149,11 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   }
 
   private void restart(
-      Context<Request> self,
+      Context<SupervisorRequest> self,
       Child failed,
       Reason reason,
       boolean loss,
-      Consumer<Request> withoutDelay) {
+      Consumer<SupervisorRequest> withoutDelay) {
     Optional<Reason> givingUp =
         restarts.spend(self, failed.spec.id(), reason, loss, failed.failures);
     if (givingUp.isPresent()) {
@@ -183,7 +183,7 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   }
 
   /** A child that has failed before goes first, so that a loop shows. */
-  private void enqueue(Context<Request> self, Resume resume) {
+  private void enqueue(Context<SupervisorRequest> self, Resume resume) {
     if (queue.isEmpty()) {
       self.sendAfter(Duration.ZERO, new Next());
     }
@@ -194,14 +194,14 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
     }
   }
 
-  private void resumeNext(Context<Request> self) {
+  private void resumeNext(Context<SupervisorRequest> self) {
     resume(self, queue.removeFirst());
     if (!queue.isEmpty()) {
       self.sendAfter(Duration.ZERO, new Next());
     }
   }
 
-  private void resume(Context<Request> self, Resume resume) {
+  private void resume(Context<SupervisorRequest> self, Resume resume) {
     for (Child child : resume.group) {
       long began = self.processes().nanoTime();
       if (child.awaited == resume
@@ -219,7 +219,7 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
     }
   }
 
-  private ChildResult apply(Context<Request> self, Change change) {
+  private ChildResult apply(Context<SupervisorRequest> self, Change change) {
     return switch (change) {
       case Change.Add(ChildSpec child, _) -> add(self, child);
       case Change.Stop(String id, _) ->
@@ -231,7 +231,7 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
     };
   }
 
-  private ChildResult add(Context<Request> self, ChildSpec child) {
+  private ChildResult add(Context<SupervisorRequest> self, ChildSpec child) {
     try {
       spec.checkAdmits(child);
     } catch (IllegalArgumentException misfit) {
@@ -249,7 +249,7 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
         && children.all().stream().anyMatch(child -> child.state() == State.RESTARTING);
   }
 
-  private ChildResult append(Context<Request> self, ChildSpec childSpec) {
+  private ChildResult append(Context<SupervisorRequest> self, ChildSpec childSpec) {
     var child = new Child(childSpec);
     ChildResult result = children.start(self, child);
     if (result instanceof ChildResult.Started
@@ -259,7 +259,7 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
     return result;
   }
 
-  private ChildResult stop(Context<Request> self, Child child) {
+  private ChildResult stop(Context<SupervisorRequest> self, Child child) {
     if (child.state() == State.RESTARTING) {
       // Those that depend on it were stopped along with it, and must not start without it.
       spec.strategy().affected(children.all(), child).forEach(sibling -> sibling.awaited = null);

@@ -16,7 +16,7 @@ class ProcessTableTest {
     Set<Long> numbers = new HashSet<>();
     for (int use = 0; use < 200_000; use++) {
       String label = use < 100_000 ? "room/a" : "room/" + use;
-      var pid = new Phantom<>(engine);
+      var pid = new PseudoPid<>(engine);
       engine.table.add(pid, label);
 
       assertThat(numbers.add(pid.number())).isTrue();

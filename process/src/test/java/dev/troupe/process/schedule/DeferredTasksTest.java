@@ -63,12 +63,12 @@ class DeferredTasksTest {
   @ParameterizedTest
   @EnumSource(names = {"SIGNAL", "RECOVERY"})
   void overdueTasksRunOnEverySeat(Priority priority) {
-    Set<Integer> seats = ConcurrentHashMap.newKeySet();
+    Set<Integer> slots = ConcurrentHashMap.newKeySet();
     try (var scheduler = new Scheduler("test", 4)) {
       for (int i = 0; i < 8; i++) {
-        repeat(scheduler, priority, () -> noteSeat(seats));
+        repeat(scheduler, priority, () -> noteSlot(slots));
       }
-      awaitThat(() -> seats.size() == 4);
+      awaitThat(() -> slots.size() == 4);
     }
   }
 
@@ -140,9 +140,9 @@ class DeferredTasksTest {
     }
   }
 
-  private static void noteSeat(Set<Integer> seats) {
+  private static void noteSlot(Set<Integer> slots) {
     if (Worker.current() instanceof Worker worker && worker.step() != Worker.DETACHED) {
-      seats.add(worker.seat);
+      slots.add(worker.slot);
     }
   }
 

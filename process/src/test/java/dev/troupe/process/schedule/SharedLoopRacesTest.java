@@ -12,24 +12,24 @@ class SharedLoopRacesTest {
 
   /** Counts tasks, as an event loop would queue and run them. */
   private static final class Loop {
-    final Baton<String> baton = new Baton<>("own thread");
+    final WorkPermit<String> permit = new WorkPermit<>("own thread");
     final AtomicInteger queued = new AtomicInteger();
     final AtomicInteger holders = new AtomicInteger();
     volatile boolean overlapped;
 
     void add() {
       queued.incrementAndGet();
-      baton.request();
+      permit.request();
     }
 
     void serve(String taker) {
-      if (baton.takeIfWanted(taker)) {
+      if (permit.takeIfWanted(taker)) {
         if (holders.incrementAndGet() > 1) {
           overlapped = true;
         }
         queued.set(0);
         holders.decrementAndGet();
-        baton.release();
+        permit.release();
       }
     }
 
@@ -38,7 +38,7 @@ class SharedLoopRacesTest {
         add();
         do {
           serve(taker);
-        } while (asksAgain && baton.isUpForTaking());
+        } while (asksAgain && permit.isUpForTaking());
       };
     }
   }
@@ -85,7 +85,7 @@ class SharedLoopRacesTest {
         INTERLEAVINGS,
         () -> {
           var loop = new Loop();
-          loop.baton.release();
+          loop.permit.release();
           together(
               loop.addAndServe("a", asksAgain),
               loop.addAndServe("b", asksAgain),

@@ -11,7 +11,7 @@ import dev.troupe.process.schedule.Shares.Source;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
-/** A seat's time is divided by the weights, whichever source has the long tasks. */
+/** A slot's time is divided by the weights, whichever source has the long tasks. */
 class SharesTest {
   private static final long SHORT = 50_000;
   private static final long LONG = 9_000_000;

@@ -12,12 +12,12 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which tasks keep a thread of their own, and so stay outside the shares of the seats. */
+/** Which tasks keep a thread of their own, and so stay outside the shares of the slots. */
 @EnabledOnOs(OS.LINUX)
 class SlowTasksTest {
   private static final long TURN_NANOS = 4_000_000;
 
-  private final AtomicInteger turnsOnASeat = new AtomicInteger();
+  private final AtomicInteger turnsOnASlot = new AtomicInteger();
   private final AtomicInteger turnsAloneInARow = new AtomicInteger();
 
   /** R12. */
@@ -25,7 +25,7 @@ class SlowTasksTest {
   void aTaskThatComputesForAFewMillisecondsComesBackToASeat() {
     try (var scheduler = new Scheduler("test", 1)) {
       scheduler.submit(new Job(scheduler, SlowTasksTest::compute));
-      await().atMost(Duration.ofSeconds(20)).until(() -> turnsOnASeat.get() > 10);
+      await().atMost(Duration.ofSeconds(20)).until(() -> turnsOnASlot.get() > 10);
     }
   }
 
@@ -37,7 +37,7 @@ class SlowTasksTest {
     }
   }
 
-  /** R18. Its first turn is on a seat, or on a thread of its own. */
+  /** R18. Its first turn is on a slot, or on a thread of its own. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneThatOnlyQueuesAtAGateIsNotTakenForSlow(boolean wasSlow) {
@@ -131,7 +131,7 @@ class SlowTasksTest {
         turnsAloneInARow.incrementAndGet();
       } else {
         turnsAloneInARow.set(0);
-        turnsOnASeat.incrementAndGet();
+        turnsOnASlot.incrementAndGet();
       }
       turn.run();
       scheduler.submit(this);

@@ -13,20 +13,20 @@ import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.author.Author;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.disk.Storage;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.message.Answer;
+import dev.troupe.state.message.QueryAnswer;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.peer.Holders.Roll;
 import dev.troupe.state.protocol.StateProtocol;
 import dev.troupe.state.read.Follower;
+import dev.troupe.state.read.MirrorSubject;
 import dev.troupe.state.read.Scan;
-import dev.troupe.state.read.Subject;
 import dev.troupe.state.store.Slice;
-import dev.troupe.state.write.Ending;
 import dev.troupe.state.write.Mutation;
+import dev.troupe.state.write.MutationEnding;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -136,12 +136,12 @@ public final class Gateway {
     if (writeWeight.addAndGet(weight) > MAX_WRITE_WEIGHT) {
       writeWeight.addAndGet(-weight);
       String detail = "this node has too many writes in flight. Wait for some to end";
-      end(write, Ending.declined(mutation, WriteOutcome.Why.OVERLOADED, detail));
+      end(write, MutationEnding.declined(mutation, WriteOutcome.Why.OVERLOADED, detail));
     } else if (closed) {
-      end(write, Ending.declined(mutation, WriteOutcome.Why.UNAVAILABLE, STOPPED));
+      end(write, MutationEnding.declined(mutation, WriteOutcome.Why.UNAVAILABLE, STOPPED));
     } else if (author != null && !author.beginWrite()) {
       writeWeight.addAndGet(-weight);
-      end(write, Ending.superseded(mutation, author.name()));
+      end(write, MutationEnding.superseded(mutation, author.name()));
     } else {
       submit(mutation, author, weight, write);
     }
@@ -152,8 +152,8 @@ public final class Gateway {
     long madeAt = host.nanoTime();
     WorkClass workClass = WorkClass.current();
     writes.incrementAndGet();
-    Runnable abort = () -> end(write, new Ending(new WriteOutcome.Unknown(STOPPED), null));
-    Consumer<Ending> done =
+    Runnable abort = () -> end(write, new MutationEnding(new WriteOutcome.Unknown(STOPPED), null));
+    Consumer<MutationEnding> done =
         ending -> {
           budgetOf(mutation).used.addAndGet(-weight);
           writes.decrementAndGet();
@@ -181,11 +181,13 @@ public final class Gateway {
         "%s to '%s' takes %d bytes, and the limit is %d. Split it up"
             .formatted(what, mutation.key(), bytes, limit);
     var write = new PendingWrite(this, null);
-    end(write, new Ending(new WriteOutcome.Refused(WriteOutcome.Why.TOO_LARGE, detail), null));
+    end(
+        write,
+        new MutationEnding(new WriteOutcome.Refused(WriteOutcome.Why.TOO_LARGE, detail), null));
     return write;
   }
 
-  private void end(PendingWrite write, Ending ending) {
+  private void end(PendingWrite write, MutationEnding ending) {
     switch (ending.outcome()) {
       case WriteOutcome.Acknowledged _ -> acknowledged.increment();
       case WriteOutcome.Refused _ -> refused.increment();
@@ -207,7 +209,7 @@ public final class Gateway {
 
   /** Rows keep arriving however busy the workers are, so those that wait for one need a bound. */
   private <T> Supplier<T> decoding(
-      Scan scan, @Nullable String replica, Answer answer, Function<Slice, T> toValue) {
+      Scan scan, @Nullable String replica, QueryAnswer answer, Function<Slice, T> toValue) {
     int bytes = answer.bytes();
     if (bytes > LARGE_READ_BYTES && undecodedBytes.get() > MAX_UNDECODED_BYTES) {
       return () -> {
@@ -243,7 +245,7 @@ public final class Gateway {
   }
 
   /** See {@link Scan#search}. It fails unless a home that has caught up has answered. */
-  public CompletableFuture<Answer> search(
+  public CompletableFuture<QueryAnswer> search(
       Scan scan, @Nullable String replica, boolean asksAll, Bytes covered) {
     return request(
         result ->
@@ -256,7 +258,7 @@ public final class Gateway {
   }
 
   /** Reads rows from one home, which also says which of some encoded dots it has not seen. */
-  public CompletableFuture<Answer> readExpecting(
+  public CompletableFuture<QueryAnswer> readExpecting(
       Scan scan, @Nullable String replica, Bytes expected) {
     return request(
         result ->
@@ -273,7 +275,8 @@ public final class Gateway {
   }
 
   /** See {@link Scan#canvass}. */
-  public CompletableFuture<Answer> canvass(Scan scan, Roll roll, boolean waitsForSlow, Dots probe) {
+  public CompletableFuture<QueryAnswer> canvass(
+      Scan scan, Roll roll, boolean waitsForSlow, Dots probe) {
     return request(
         result ->
             scan.canvass(
@@ -284,7 +287,7 @@ public final class Gateway {
                 answer -> result.accept(() -> answer)));
   }
 
-  private static Answer caughtUp(Scan scan, @Nullable String replica, Answer answer) {
+  private static QueryAnswer caughtUp(Scan scan, @Nullable String replica, QueryAnswer answer) {
     if (!answer.caughtUp()) {
       throw new StateUnavailableException(
           "'%s' cannot be read now: %s is in reach, has caught up and has room to answer. Try again"
@@ -293,7 +296,7 @@ public final class Gateway {
     return answer;
   }
 
-  private static Slice checked(Scan scan, @Nullable String replica, Answer answer) {
+  private static Slice checked(Scan scan, @Nullable String replica, QueryAnswer answer) {
     if (!caughtUp(scan, replica, answer).slice().otherType().isEmpty()) {
       throw new WrongTypeException(
           scan.key(), Places.type(scan.scope()), answer.slice().otherType());
@@ -356,7 +359,7 @@ public final class Gateway {
 
   /** Completes once a follower has been told all that a home had at some time after this call. */
   public CompletableFuture<Follower> confirm(Follower follower) {
-    Subject subject = follower.subject();
+    MirrorSubject subject = follower.subject();
     Supplier<Follower> unconfirmed =
         () -> {
           throw new StateUnavailableException(

@@ -4,8 +4,8 @@ import dev.troupe.state.Write;
 import dev.troupe.state.WriteFailedException;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.author.Author;
-import dev.troupe.state.write.Ending;
 import dev.troupe.state.write.Mutation;
+import dev.troupe.state.write.MutationEnding;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -20,10 +20,10 @@ final class PendingWrite extends Write {
 
   /** One try that has ended. It has at most one next, or a refused write could be made twice. */
   private static final class Attempt {
-    final Ending ending;
+    final MutationEnding ending;
     @Nullable PendingWrite next;
 
-    Attempt(Ending ending) {
+    Attempt(MutationEnding ending) {
       this.ending = ending;
     }
   }
@@ -39,7 +39,7 @@ final class PendingWrite extends Write {
     this.gateway = gateway;
   }
 
-  void end(Ending ending) {
+  void end(MutationEnding ending) {
     end(new Attempt(ending));
   }
 
@@ -108,13 +108,13 @@ final class PendingWrite extends Write {
     }
   }
 
-  private boolean isWorthRetrying(Ending ending) {
+  private boolean isWorthRetrying(MutationEnding ending) {
     return ending.retry() != null
         && !isRefused(ending, WriteOutcome.Why.WRONG_TYPE)
         && !gateway.isClosed();
   }
 
-  private static boolean isRefused(Ending ending, WriteOutcome.Why reason) {
+  private static boolean isRefused(MutationEnding ending, WriteOutcome.Why reason) {
     return ending.outcome() instanceof WriteOutcome.Refused(var why, var _) && why == reason;
   }
 }

@@ -4,13 +4,13 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.StateUnavailableException;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Fence;
-import dev.troupe.state.fact.Legacy;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Stamp;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Fence;
+import dev.troupe.state.crdt.Legacy;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Stamp;
 import dev.troupe.state.gateway.Gateway;
-import dev.troupe.state.message.Answer;
+import dev.troupe.state.message.QueryAnswer;
 import dev.troupe.state.peer.Holders;
 import dev.troupe.state.peer.Holders.Roll;
 import dev.troupe.state.peer.Reach;
@@ -221,7 +221,7 @@ final class AgreedRead<V> {
   private void canvass(Roll roll, Dots shown, Set<Long> entities) {
     boolean waitsForSlow = reach.isConverging();
     boolean hasAllFences = entities.size() <= MOST_ENTITIES;
-    CompletableFuture<Answer> all = gateway.canvass(scan, roll, waitsForSlow, shown);
+    CompletableFuture<QueryAnswer> all = gateway.canvass(scan, roll, waitsForSlow, shown);
     for (long entity : hasAllFences ? entities : Set.<Long>of()) {
       Scan fences = Scan.all(Fence.keyFor(entity, scan.key()), Bytes.EMPTY);
       all =
@@ -241,7 +241,7 @@ final class AgreedRead<V> {
   }
 
   /** Enough holders have answered only if that is so for each question. */
-  private static Answer both(Answer one, Answer other) {
+  private static QueryAnswer both(QueryAnswer one, QueryAnswer other) {
     return one.join(other).withStanding(one.caughtUp() ? other.standing() : one.standing());
   }
 

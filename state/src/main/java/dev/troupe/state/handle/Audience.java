@@ -6,11 +6,11 @@ import dev.troupe.process.message.Messages;
 import dev.troupe.process.schedule.GatedLock;
 import dev.troupe.state.StateUnavailableException;
 import dev.troupe.state.WrongTypeException;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.read.Follower;
-import dev.troupe.state.read.Subject;
+import dev.troupe.state.read.MirrorSubject;
 import dev.troupe.state.read.Transition;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -111,7 +111,7 @@ final class Audience<M> implements Follower {
   }
 
   @Override
-  public Subject subject() {
+  public MirrorSubject subject() {
     return group.location.subject();
   }
 

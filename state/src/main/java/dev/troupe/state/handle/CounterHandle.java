@@ -2,8 +2,8 @@ package dev.troupe.state.handle;
 
 import dev.troupe.state.SharedCounter;
 import dev.troupe.state.Write;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Share;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Share;
 import java.math.BigInteger;
 import java.util.List;
 
@@ -12,7 +12,7 @@ import java.util.List;
  * reset.
  */
 final class CounterHandle extends WholeHandle<Long> implements SharedCounter {
-  CounterHandle(Location location) {
+  CounterHandle(ValueLocation location) {
     super(location);
   }
 

@@ -1,7 +1,7 @@
 package dev.troupe.state.handle;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.read.Transition;
 import java.util.List;
 import java.util.function.UnaryOperator;

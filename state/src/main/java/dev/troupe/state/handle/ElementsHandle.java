@@ -2,15 +2,15 @@ package dev.troupe.state.handle;
 
 import dev.troupe.process.message.IndexedSet;
 import dev.troupe.state.SharedSet;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
 /** A value that reads as a set: each child that has any row is an element. */
-abstract class ElementsHandle<E> extends Handle<Set<E>, SharedSet.Change<E>> {
-  ElementsHandle(Location location) {
+abstract class ElementsHandle<E> extends SharedHandle<Set<E>, SharedSet.Change<E>> {
+  ElementsHandle(ValueLocation location) {
     super(location);
   }
 

@@ -2,12 +2,12 @@ package dev.troupe.state.handle;
 
 import dev.troupe.state.SharedFlag;
 import dev.troupe.state.Write;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Row;
 import java.util.List;
 
 /** True while it has any row. */
 final class FlagHandle extends WholeHandle<Boolean> implements SharedFlag {
-  FlagHandle(Location location) {
+  FlagHandle(ValueLocation location) {
     super(location);
   }
 

@@ -4,16 +4,16 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
 import dev.troupe.state.ProcessGroup;
 import dev.troupe.state.Write;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.write.Mutation;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Presence without metadata. */
 final class GroupHandle<M> extends ElementsHandle<Pid<M>> implements ProcessGroup<M> {
-  private final Map<Location, Audience<?>> audiences;
+  private final Map<ValueLocation, Audience<?>> audiences;
 
-  GroupHandle(Location location, Map<Location, Audience<?>> audiences) {
+  GroupHandle(ValueLocation location, Map<ValueLocation, Audience<?>> audiences) {
     super(location);
     this.audiences = audiences;
   }

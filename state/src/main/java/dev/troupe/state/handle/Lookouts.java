@@ -3,12 +3,12 @@ package dev.troupe.state.handle;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.state.WrongTypeException;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.handle.Spellings.Level;
 import dev.troupe.state.read.Follower;
-import dev.troupe.state.read.Subject;
+import dev.troupe.state.read.MirrorSubject;
 import dev.troupe.state.read.Transition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,16 +44,16 @@ final class Lookouts {
   private static final int MAX_WAITING = MailboxLimit.DEFAULT.messages();
 
   private final Gateway gateway;
-  private final BiFunction<Bytes, Subject, Bytes> respell;
+  private final BiFunction<Bytes, MirrorSubject, Bytes> respell;
   private final Map<Level, Lookout> byLevel = new HashMap<>();
 
-  Lookouts(Gateway gateway, BiFunction<Bytes, Subject, Bytes> respell) {
+  Lookouts(Gateway gateway, BiFunction<Bytes, MirrorSubject, Bytes> respell) {
     this.gateway = gateway;
     this.respell = respell;
   }
 
   /** Looks out for a place within {@code stem}, until the result is run. */
-  synchronized Runnable add(Bytes place, Subject stem, Ward ward) {
+  synchronized Runnable add(Bytes place, MirrorSubject stem, Ward ward) {
     Level level = Level.of(place, stem);
     Lookout lookout = byLevel.get(level) instanceof Lookout open ? open : begin(level);
     lookout.wards.computeIfAbsent(place, _ -> new LinkedHashSet<>(2)).add(ward);
@@ -96,7 +96,7 @@ final class Lookouts {
     }
 
     @Override
-    public Subject subject() {
+    public MirrorSubject subject() {
       return level.stem();
     }
 

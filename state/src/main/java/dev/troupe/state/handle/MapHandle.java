@@ -9,8 +9,8 @@ import dev.troupe.state.Kind;
 import dev.troupe.state.Page;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.Write;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,12 +21,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** A map has no rows of its own: an entry is whatever its value keeps below the entry's key. */
-final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
+final class MapHandle<K, H, V> extends SharedHandle<Map<K, V>, SharedMap.Change<K, V>>
     implements SharedMap<K, H, V> {
   private final Class<K> keyType;
   private final Kind<H, V> values;
 
-  MapHandle(Location location, Class<K> keyType, Kind<H, V> values) {
+  MapHandle(ValueLocation location, Class<K> keyType, Kind<H, V> values) {
     super(location);
     this.keyType = keyType;
     this.values = values;
@@ -35,7 +35,7 @@ final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
   @Override
   @SuppressWarnings("unchecked") // A kind's handle is its H.
   public H at(K key) {
-    return (H) Handle.of(values, location.child(keyType.cast(key)));
+    return (H) SharedHandle.of(values, location.child(keyType.cast(key)));
   }
 
   @Override
@@ -83,7 +83,7 @@ final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
     var merged = new HashMap<Bytes, List<Row>>();
     children.forEach(
         (child, rows) -> {
-          Location own = location.at(location.respell(child));
+          ValueLocation own = location.at(location.respell(child));
           own.moved(rows, child)
               .forEach(merged.computeIfAbsent(own.place(), _ -> new ArrayList<>())::add);
         });
@@ -124,6 +124,6 @@ final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
 
   @SuppressWarnings("unchecked") // A kind's handle reads as its V.
   private V valueAt(Bytes child, List<Row> rows) {
-    return (V) Handle.of(values, location.at(child)).value(rows);
+    return (V) SharedHandle.of(values, location.at(child)).value(rows);
   }
 }

@@ -14,7 +14,7 @@ import dev.troupe.state.ProcessGroup;
 import dev.troupe.state.State;
 import dev.troupe.state.StateMetrics;
 import dev.troupe.state.Write;
-import dev.troupe.state.fact.Places;
+import dev.troupe.state.crdt.Places;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.write.Mutation;
 import java.util.List;
@@ -30,7 +30,7 @@ public final class NodeState implements State {
   private final Spellings spellings;
   private final @Nullable String replica;
   private final boolean isTroupesOwn;
-  private final Map<Location, Audience<?>> audiences;
+  private final Map<ValueLocation, Audience<?>> audiences;
   private final Map<Kind<?, ?>, Root> roots = new ConcurrentHashMap<>();
 
   private record Root(Bytes place, boolean isOfRecords) {}
@@ -46,7 +46,7 @@ public final class NodeState implements State {
       Spellings spellings,
       @Nullable String replica,
       boolean isTroupesOwn,
-      Map<Location, Audience<?>> audiences) {
+      Map<ValueLocation, Audience<?>> audiences) {
     this.gateway = gateway;
     this.codec = codec;
     this.spellings = spellings;
@@ -64,7 +64,7 @@ public final class NodeState implements State {
   @SuppressWarnings("unchecked") // A kind's handle is its H.
   public <H> H at(String key, Kind<H, ?> kind) {
     Root root = roots.computeIfAbsent(kind, this::root);
-    return (H) Handle.of(kind, location(key, root.place, root.isOfRecords));
+    return (H) SharedHandle.of(kind, location(key, root.place, root.isOfRecords));
   }
 
   @Override
@@ -88,7 +88,7 @@ public final class NodeState implements State {
 
   @Override
   public CompletableFuture<Page<String>> keys(String prefix, String after, int limit) {
-    Location.requirePositive(limit);
+    ValueLocation.requirePositive(limit);
     return gateway.list(
         prefix.isEmpty() ? prefix : checked(prefix),
         after.isEmpty() ? after : checked(after),
@@ -122,8 +122,8 @@ public final class NodeState implements State {
     return gateway.metrics();
   }
 
-  private Location location(String key, Bytes root, boolean isOfRecords) {
-    return new Location(
+  private ValueLocation location(String key, Bytes root, boolean isOfRecords) {
+    return new ValueLocation(
         gateway,
         codec,
         spellings,

@@ -5,8 +5,8 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.WorkClass;
 import dev.troupe.state.Presence;
 import dev.troupe.state.Write;
-import dev.troupe.state.fact.Attendee;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.PresenceOwner;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.write.Mutation;
 import java.util.HashMap;
 import java.util.List;
@@ -14,11 +14,11 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Each process has one ephemeral row, which holds its metadata. */
-final class PresenceHandle<T> extends Handle<Map<Pid<?>, T>, Presence.Change<T>>
+final class PresenceHandle<T> extends SharedHandle<Map<Pid<?>, T>, Presence.Change<T>>
     implements Presence<T> {
   private final Class<T> type;
 
-  PresenceHandle(Location location, Class<T> type) {
+  PresenceHandle(ValueLocation location, Class<T> type) {
     super(location);
     this.type = type;
   }
@@ -45,7 +45,7 @@ final class PresenceHandle<T> extends Handle<Map<Pid<?>, T>, Presence.Change<T>>
             row ->
                 entries.put(
                     location.owner(row),
-                    location.codec().decodeStored(Attendee.metadata(row), type)));
+                    location.codec().decodeStored(PresenceOwner.metadata(row), type)));
     return Map.copyOf(entries);
   }
 

@@ -6,8 +6,8 @@ import dev.troupe.process.message.Scalar;
 import dev.troupe.process.message.Shape;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.state.Write;
-import dev.troupe.state.fact.Lineage;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Lineage;
+import dev.troupe.state.crdt.Row;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class RegisterHandle<T> extends WholeHandle<Set<T>> implements SharedRegister<T> {
   private final Class<T> type;
 
-  RegisterHandle(Location location, Class<T> type) {
+  RegisterHandle(ValueLocation location, Class<T> type) {
     super(location);
     this.type = type;
   }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.troupe.state.Page;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.Write;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Row;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 final class SetHandle<E> extends ElementsHandle<E> implements SharedSet<E> {
   private final Class<E> type;
 
-  SetHandle(Location location, Class<E> type) {
+  SetHandle(ValueLocation location, Class<E> type) {
     super(location);
     this.type = type;
   }
@@ -64,7 +64,7 @@ final class SetHandle<E> extends ElementsHandle<E> implements SharedSet<E> {
     return location.segment(row.place(), type);
   }
 
-  private Location locationOf(E element) {
+  private ValueLocation locationOf(E element) {
     return location.child(type.cast(element));
   }
 }

@@ -2,13 +2,13 @@ package dev.troupe.state.handle;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.StateUnavailableException;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.handle.Spellings.Level;
-import dev.troupe.state.message.Answer;
+import dev.troupe.state.message.QueryAnswer;
+import dev.troupe.state.read.MirrorSubject;
 import dev.troupe.state.read.Scan;
-import dev.troupe.state.read.Subject;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,7 @@ final class SpellingIndex {
 
   private final Gateway gateway;
   private final Level level;
-  private final Subject stem;
+  private final MirrorSubject stem;
   private final UnaryOperator<Bytes> respell;
 
   private Map<Bytes, Set<Bytes>> othersByOwn = Map.of();
@@ -150,12 +150,12 @@ final class SpellingIndex {
         });
   }
 
-  private void search(int limit, Consumer<Answer> then) {
+  private void search(int limit, Consumer<QueryAnswer> then) {
     var scan = new Scan(stem.key(), stem.scope(), Bytes.EMPTY, limit);
     whenAnswered(gateway.search(scan, stem.replica(), asksAll, covered.encode()), then);
   }
 
-  private void whenAnswered(CompletableFuture<Answer> asked, Consumer<Answer> then) {
+  private void whenAnswered(CompletableFuture<QueryAnswer> asked, Consumer<QueryAnswer> then) {
     var _ =
         asked
             .thenAccept(
@@ -181,7 +181,7 @@ final class SpellingIndex {
     }
   }
 
-  private void end(Answer last) {
+  private void end(QueryAnswer last) {
     uncoverDoubtful();
     updated.complete(new Found(othersByOwn, last.coverage().homes()));
   }

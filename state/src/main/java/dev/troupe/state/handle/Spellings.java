@@ -9,10 +9,10 @@ import dev.troupe.process.message.Scalar;
 import dev.troupe.process.message.Shape;
 import dev.troupe.state.Kind;
 import dev.troupe.state.WrongTypeException;
-import dev.troupe.state.fact.Places;
+import dev.troupe.state.crdt.Places;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.handle.SpellingIndex.Found;
-import dev.troupe.state.read.Subject;
+import dev.troupe.state.read.MirrorSubject;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,8 +37,8 @@ final class Spellings {
   private static final long MAX_KEPT_BYTES = 64 << 20;
 
   /** The places that lie so many segments below a stem. */
-  record Level(Subject stem, int depth) {
-    static Level of(Bytes place, Subject stem) {
+  record Level(MirrorSubject stem, int depth) {
+    static Level of(Bytes place, MirrorSubject stem) {
       int depth = 0;
       for (int end = stem.scope().length(); end < place.length(); depth++) {
         end = Places.childToward(place, end).length();
@@ -96,17 +96,17 @@ final class Spellings {
   }
 
   /** The other spellings of a place that one home has or had, all of which lie in {@code stem}. */
-  CompletableFuture<List<Bytes>> othersOf(Bytes place, Subject stem) {
+  CompletableFuture<List<Bytes>> othersOf(Bytes place, MirrorSubject stem) {
     return find(Level.of(place, stem), false).thenApply(found -> found.othersOf(place));
   }
 
   /** What a write would observe of the spellings at the level of a place. */
-  CompletableFuture<Found> observe(Bytes place, Subject stem) {
+  CompletableFuture<Found> observe(Bytes place, MirrorSubject stem) {
     return find(Level.of(place, stem), true);
   }
 
   /** Those that a write must observe, be they stored or only noted. */
-  CompletableFuture<List<Bytes>> toReplace(Bytes place, Subject stem, List<Bytes> noted) {
+  CompletableFuture<List<Bytes>> toReplace(Bytes place, MirrorSubject stem, List<Bytes> noted) {
     var level = Level.of(place, stem);
     Stream<Bytes> late =
         noted.stream()
@@ -141,7 +141,7 @@ final class Spellings {
    *
    * @throws WrongTypeException if one has a type that is not registered, and so may be any value
    */
-  Bytes respell(Bytes place, Subject stem) {
+  Bytes respell(Bytes place, MirrorSubject stem) {
     int stemLength = stem.scope().length();
     Bytes own = Bytes.copyOf(place.toArray(), 0, stemLength);
     for (int end = stemLength; end < place.length(); ) {

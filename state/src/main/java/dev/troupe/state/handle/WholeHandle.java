@@ -1,13 +1,13 @@
 package dev.troupe.state.handle;
 
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.read.Transition;
 import java.util.List;
 import java.util.Optional;
 
 /** A small value, whose subscribers are told all of it whenever it changes. */
-abstract class WholeHandle<V> extends Handle<V, V> {
-  WholeHandle(Location location) {
+abstract class WholeHandle<V> extends SharedHandle<V, V> {
+  WholeHandle(ValueLocation location) {
     super(location);
   }
 

@@ -2,7 +2,7 @@ package dev.troupe.state.memory;
 
 import static dev.troupe.state.memory.Cells.NONE;
 
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Row;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -25,10 +25,10 @@ public final class RowTree {
   private final EntryOrder order;
   private final long seed;
   private final byte[] reservedPrefix;
-  private KeyIndex keys;
+  private RootIndex keys;
 
   /** These are few, and mostly looked for in vain, so a small index of their own is quicker. */
-  private KeyIndex reservedKeys;
+  private RootIndex reservedKeys;
 
   private DotIndex dots;
   private long ephemeralFootprint;
@@ -44,8 +44,8 @@ public final class RowTree {
     this.seed = seed;
     rows = new RowCells(cells);
     order = new EntryOrder(rows);
-    keys = new KeyIndex(rows);
-    reservedKeys = new KeyIndex(rows);
+    keys = new RootIndex(rows);
+    reservedKeys = new RootIndex(rows);
     dots = new DotIndex(rows);
   }
 
@@ -64,7 +64,7 @@ public final class RowTree {
     int row = rows.create(entry, value);
     int length = keyLength(entry);
     int hash = hash(entry, length);
-    KeyIndex index = indexOf(entry);
+    RootIndex index = indexOf(entry);
     int slot = index.find(entry, length, hash);
     index.setRoot(slot, hash, order.add(index.root(slot), row, entry));
     dots.add(row);
@@ -80,7 +80,7 @@ public final class RowTree {
     byte[] entry = rows.entry(row);
     int length = keyLength(entry);
     int hash = hash(entry, length);
-    KeyIndex index = indexOf(entry);
+    RootIndex index = indexOf(entry);
     int slot = index.find(entry, length, hash);
     index.setRoot(slot, hash, order.remove(index.root(slot), row));
     count(row, -1);
@@ -98,8 +98,8 @@ public final class RowTree {
   /** Removes every row. */
   public void clear() {
     dots.freeAll();
-    keys = new KeyIndex(rows);
-    reservedKeys = new KeyIndex(rows);
+    keys = new RootIndex(rows);
+    reservedKeys = new RootIndex(rows);
     dots = new DotIndex(rows);
     ephemeralFootprint = 0;
   }
@@ -162,11 +162,11 @@ public final class RowTree {
 
   private int root(byte[] entry) {
     int length = keyLength(entry);
-    KeyIndex index = indexOf(entry);
+    RootIndex index = indexOf(entry);
     return index.root(index.find(entry, length, hash(entry, length)));
   }
 
-  private KeyIndex indexOf(byte[] entry) {
+  private RootIndex indexOf(byte[] entry) {
     int length = reservedPrefix.length;
     return entry.length >= length && Arrays.equals(entry, 0, length, reservedPrefix, 0, length)
         ? reservedKeys

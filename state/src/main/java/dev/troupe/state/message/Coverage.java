@@ -1,7 +1,7 @@
 package dev.troupe.state.message;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Dots;
+import dev.troupe.state.crdt.Dots;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * What a node has of a shard.
  *
- * @param hash of its ledger
+ * @param hash of its causal context
  * @param caughtUp whether it answers reads of the shard
  * @param writers those whose facts it has, if they are few; or else none
  */

@@ -25,7 +25,7 @@ public record Query(
     READ,
     /** A write that takes away only its own node's rows. */
     ADD,
-    /** A write that takes away what it finds, and so needs the traces too. */
+    /** A write that takes away what it finds, and so needs the removal intents too. */
     REMOVE,
     /** One that may do without a slow node: a {@code set}, or a removal of Troupe's own. */
     OVERWRITE,
@@ -60,8 +60,8 @@ public record Query(
     return purpose == Purpose.SEARCH || purpose == Purpose.SEARCH_ALL;
   }
 
-  /** Whether the traces of earlier removals are wanted. */
-  public boolean needsTraces() {
+  /** Whether the removal intents of earlier removals are wanted. */
+  public boolean needsIntents() {
     return purpose == Purpose.REMOVE || purpose == Purpose.OVERWRITE || purpose == Purpose.REPLACE;
   }
 

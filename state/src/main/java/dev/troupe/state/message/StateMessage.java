@@ -1,16 +1,16 @@
 package dev.troupe.state.message;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Share;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Share;
 import dev.troupe.state.store.Supply;
 import java.util.List;
 
 /** A message of the state protocol. Each request is answered, unless the stream ends first. */
 public sealed interface StateMessage {
   /** Asks for writes to be synced. */
-  record Put(long batch, List<Entry> entries, Urgency urgency) implements StateMessage {
+  record Put(long batch, List<Entry> entries, WriteUrgency urgency) implements StateMessage {
     /**
      * One write.
      *
@@ -66,7 +66,7 @@ public sealed interface StateMessage {
   record Ask(List<Query> queries) implements StateMessage {}
 
   /** Answers some queries. */
-  record Answers(List<Answer> answers) implements StateMessage {}
+  record Answers(List<QueryAnswer> answers) implements StateMessage {}
 
   /** Asks for the first keys, of those in some shards. */
   record ListKeys(long id, List<Integer> shards, String prefix, String after, int limit)
@@ -100,7 +100,7 @@ public sealed interface StateMessage {
   }
 
   /** News on some feeds. With no updates it is a sign of life. */
-  record Updates(List<Update> updates) implements StateMessage {}
+  record Updates(List<FeedUpdate> updates) implements StateMessage {}
 
   /** The shards in which the sender may have facts that the receiver lacks. Needs no answer. */
   record Offers(List<Holding> holdings) implements StateMessage {}

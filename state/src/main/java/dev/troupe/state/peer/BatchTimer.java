@@ -1,12 +1,13 @@
 package dev.troupe.state.peer;
 
 import dev.troupe.cluster.protocol.Host;
-import dev.troupe.state.message.Urgency;
+import dev.troupe.state.message.WriteUrgency;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says when a batch is due, which is as soon as the {@link Urgency} of any of its items demands.
+ * Says when a batch is due, which is as soon as the {@link WriteUrgency} of any of its items
+ * demands.
  */
 public final class BatchTimer {
   private static final long PACE = Duration.ofMillis(4).toNanos();
@@ -29,12 +30,12 @@ public final class BatchTimer {
    * Notes an item. Returns true if the batch is due already; then {@code onDue} is left to the
    * caller.
    */
-  public boolean add(Urgency urgency) {
-    if (urgency == Urgency.NOW) {
+  public boolean add(WriteUrgency urgency) {
+    if (urgency == WriteUrgency.NOW) {
       return true;
     }
     long now = host.nanoTime();
-    long wait = urgency == Urgency.PACED ? lastBatchAt + PACE - now : LINGER;
+    long wait = urgency == WriteUrgency.PACED ? lastBatchAt + PACE - now : LINGER;
     if (wait > 0 && (timer == null || now + wait - dueAt < 0)) {
       cancel();
       dueAt = now + wait;

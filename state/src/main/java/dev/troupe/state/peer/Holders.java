@@ -7,7 +7,7 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
-import dev.troupe.state.fact.Mint;
+import dev.troupe.state.crdt.DotAllocator;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Cleared;
 import dev.troupe.state.message.StateMessage.Present;
@@ -81,15 +81,15 @@ public final class Holders {
   private record Call(long number, List<Runnable> waiting) {}
 
   private final Host<StateMessage> host;
-  private final Peers peers;
+  private final StatePeers peers;
   private final int copies;
   private final BitSet cleared = new BitSet();
   private final BitSet vouched = new BitSet();
-  private final Map<NodeId, Word> words = new HashMap<>();
+  private final Map<NodeId, RollCallReply> words = new HashMap<>();
   private final Map<Integer, List<NodeId>> byShard = new HashMap<>();
   private final Deque<Call> open = new ArrayDeque<>();
   private final Deque<Call> announcements = new ArrayDeque<>();
-  private final Alarm nextInquiry;
+  private final OnDemandTimer nextInquiry;
 
   /** By shard, the view in which this node learnt of its present homes. */
   private long[] homesSince = {};
@@ -109,12 +109,12 @@ public final class Holders {
   private volatile boolean vouchesForAll;
 
   /** A write is acknowledged when it is on {@code copies} disks. */
-  public Holders(Host<StateMessage> host, Peers peers, int copies) {
+  public Holders(Host<StateMessage> host, StatePeers peers, int copies) {
     this.host = host;
     this.peers = peers;
     this.copies = copies;
     lastMadeAt = host.nanoTime() - BETWEEN_REFRESHES;
-    nextInquiry = new Alarm(host, Duration.ofNanos(BETWEEN_REFRESHES), this::inquire);
+    nextInquiry = new OnDemandTimer(host, Duration.ofNanos(BETWEEN_REFRESHES), this::inquire);
   }
 
   /** The members in reach that are a shard's holders, as far as they have told. */
@@ -165,7 +165,7 @@ public final class Holders {
     if (node.equals(peers.self())) {
       return vouched.get(shard);
     }
-    Word word = words.get(node);
+    RollCallReply word = words.get(node);
     return word != null && word.vouched.get(shard);
   }
 
@@ -288,14 +288,15 @@ public final class Holders {
   public Optional<LongPredicate> runningWriters() {
     var firstIds = new ArrayList<>(ownWriters);
     for (Member member : peers.view().members().values()) {
-      if (words.get(member.id()) instanceof Word word) {
+      if (words.get(member.id()) instanceof RollCallReply word) {
         firstIds.addAll(word.writers);
       } else if (!member.id().equals(peers.self())) {
         return Optional.empty();
       }
     }
     long[] ids = firstIds.stream().mapToLong(id -> id).toArray();
-    return Optional.of(writer -> Arrays.stream(ids).anyMatch(first -> Mint.isOf(first, writer)));
+    return Optional.of(
+        writer -> Arrays.stream(ids).anyMatch(first -> DotAllocator.isOf(first, writer)));
   }
 
   private void refresh() {
@@ -347,8 +348,8 @@ public final class Holders {
     endAnsweredCalls();
   }
 
-  private Word hear(NodeId from, Cleared told) {
-    Word word = words.computeIfAbsent(from, _ -> new Word());
+  private RollCallReply hear(NodeId from, Cleared told) {
+    RollCallReply word = words.computeIfAbsent(from, _ -> new RollCallReply());
     if (word.update(told)) {
       byShard.clear();
     }
@@ -374,7 +375,7 @@ public final class Holders {
     if (node.equals(peers.self())) {
       return cleared.get(shard);
     }
-    Word word = words.get(node);
+    RollCallReply word = words.get(node);
     return word != null
         && word.answeredCall >= sinceCall
         && word.view >= homesSince[shard]
@@ -409,7 +410,7 @@ public final class Holders {
     long answered = lastMade;
     for (Member member : peers.membersInReach()) {
       if (!member.id().equals(peers.self())) {
-        Word word = words.get(member.id());
+        RollCallReply word = words.get(member.id());
         answered = Math.min(answered, word == null ? 0 : word.answeredCall);
       }
     }

@@ -8,8 +8,8 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.disk.Storage;
-import dev.troupe.state.fact.Row;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Answers;
 import dev.troupe.state.message.StateMessage.Ask;
@@ -33,37 +33,37 @@ import dev.troupe.state.message.StateMessage.Supplies;
 import dev.troupe.state.message.StateMessage.Survey;
 import dev.troupe.state.message.StateMessage.Surveyed;
 import dev.troupe.state.message.StateMessage.Updates;
-import dev.troupe.state.peer.Alarm;
 import dev.troupe.state.peer.Holders;
-import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.OnDemandTimer;
 import dev.troupe.state.peer.Reach;
+import dev.troupe.state.peer.StatePeers;
 import dev.troupe.state.read.Lister;
 import dev.troupe.state.read.Mirrors;
-import dev.troupe.state.read.Reader;
+import dev.troupe.state.read.ReadCoordinator;
+import dev.troupe.state.repair.AntiEntropyClient;
+import dev.troupe.state.repair.AntiEntropyServer;
 import dev.troupe.state.repair.CatchUp;
-import dev.troupe.state.repair.Custodian;
-import dev.troupe.state.repair.Donor;
 import dev.troupe.state.repair.FenceCollector;
-import dev.troupe.state.repair.Offerer;
-import dev.troupe.state.repair.Orphans;
-import dev.troupe.state.repair.Puller;
+import dev.troupe.state.repair.HintedHandoff;
+import dev.troupe.state.repair.HorizonReporter;
+import dev.troupe.state.repair.OrphanedIntents;
+import dev.troupe.state.repair.RepairTraffic;
 import dev.troupe.state.repair.Retirements;
 import dev.troupe.state.repair.Salvage;
 import dev.troupe.state.repair.SurveyResponder;
-import dev.troupe.state.repair.Traffic;
 import dev.troupe.state.replica.Baselines;
-import dev.troupe.state.replica.Feeds;
-import dev.troupe.state.replica.Replica;
+import dev.troupe.state.replica.ChangeFeeds;
+import dev.troupe.state.replica.PresenceSweeper;
 import dev.troupe.state.replica.Settler;
+import dev.troupe.state.replica.StateReplica;
 import dev.troupe.state.replica.StoreQueue;
-import dev.troupe.state.replica.Sweeper;
 import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.store.StoreStamp.Content;
-import dev.troupe.state.write.Admission;
-import dev.troupe.state.write.Attendance;
+import dev.troupe.state.write.LocalPresence;
 import dev.troupe.state.write.Mutator;
 import dev.troupe.state.write.Notes;
-import dev.troupe.state.write.Writer;
+import dev.troupe.state.write.WriteAdmission;
+import dev.troupe.state.write.WriteCoordinator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,35 +84,35 @@ public final class StateProtocol implements Protocol<StateMessage> {
   /** A member that is not in reach after so many reviews is not waited for. */
   private static final int REVIEWS_TO_CONNECT = 30;
 
-  private final Peers peers;
+  private final StatePeers peers;
   private final Reach reach;
   private final Holders holders;
   private final StoreQueue queue;
-  private final Replica replica;
-  private final Feeds feeds;
+  private final StateReplica replica;
+  private final ChangeFeeds feeds;
   private final Baselines baselines;
-  private final Sweeper sweeper;
+  private final PresenceSweeper sweeper;
   private final Settler settler;
-  private final Orphans orphans;
+  private final OrphanedIntents orphans;
   private final FenceCollector fenceCollector;
   private final SurveyResponder surveys;
-  private final Traffic traffic;
+  private final RepairTraffic traffic;
   private final CatchUp catchUp;
-  private final Offerer offerer;
-  private final Puller puller;
-  private final Donor donor;
-  private final Custodian custodian;
+  private final HintedHandoff hintedHandoff;
+  private final AntiEntropyClient antiEntropyClient;
+  private final AntiEntropyServer antiEntropyServer;
+  private final HorizonReporter horizonReporter;
   private final Retirements retirements;
 
-  private final Reader reader;
+  private final ReadCoordinator reader;
   private final Lister lister;
   private final Mirrors mirrors;
-  private final Writer writer;
-  private final Attendance attendance;
+  private final WriteCoordinator writer;
+  private final LocalPresence localPresence;
   private final Notes notes;
   private final Mutator mutator;
-  private final Admission admission;
-  private final Alarm review;
+  private final WriteAdmission admission;
+  private final OnDemandTimer review;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private int reviewsAsMember;
   private volatile boolean hasStaleStore;
@@ -142,35 +142,36 @@ public final class StateProtocol implements Protocol<StateMessage> {
    */
   public StateProtocol(
       Host<StateMessage> host, Storage storage, int copies, Consumer<Pid<?>> watch) {
-    peers = new Peers(host.self());
+    peers = new StatePeers(host.self());
     reach = new Reach(host);
     holders = new Holders(host, peers, copies);
     queue = new StoreQueue(host, storage, copies > 1, new StoreListener());
-    traffic = new Traffic(host);
+    traffic = new RepairTraffic(host);
     catchUp = new CatchUp(host, peers, traffic, queue, new Salvage(host, storage, queue));
-    replica = new Replica(host, peers, holders, queue, catchUp::isCaughtUp);
-    feeds = new Feeds(host, peers, queue, catchUp::isCaughtUp);
+    replica = new StateReplica(host, peers, holders, queue, catchUp::isCaughtUp);
+    feeds = new ChangeFeeds(host, peers, queue, catchUp::isCaughtUp);
     baselines = new Baselines(host, peers, queue);
-    sweeper = new Sweeper(host, peers, queue);
-    offerer = new Offerer(host, peers, holders, queue, traffic, copies);
-    puller = new Puller(host, peers, reach, queue, traffic, catchUp);
-    settler = new Settler(host, queue, puller::isRepairing);
-    donor = new Donor(peers, queue, traffic, catchUp::isCaughtUp);
-    reader = new Reader(host, peers, holders);
-    orphans = new Orphans(host, peers, queue, reader, copies);
+    sweeper = new PresenceSweeper(host, peers, queue);
+    hintedHandoff = new HintedHandoff(host, peers, holders, queue, traffic, copies);
+    antiEntropyClient = new AntiEntropyClient(host, peers, reach, queue, traffic, catchUp);
+    settler = new Settler(host, queue, antiEntropyClient::isRepairing);
+    antiEntropyServer = new AntiEntropyServer(peers, queue, traffic, catchUp::isCaughtUp);
+    reader = new ReadCoordinator(host, peers, holders);
+    orphans = new OrphanedIntents(host, peers, queue, reader, copies);
     lister = new Lister(host, peers);
     mirrors = new Mirrors(host, peers);
-    writer = new Writer(host, peers, copies);
+    writer = new WriteCoordinator(host, peers, copies);
     fenceCollector = new FenceCollector(host, peers, queue);
-    custodian = new Custodian(peers, holders, queue, writer, offerer, catchUp);
+    horizonReporter = new HorizonReporter(peers, holders, queue, writer, hintedHandoff, catchUp);
     retirements = new Retirements(host, peers, holders, queue);
-    surveys = new SurveyResponder(host, peers, queue, writer, custodian);
-    attendance = new Attendance(host, peers, writer, watch);
+    surveys = new SurveyResponder(host, peers, queue, writer, horizonReporter);
+    localPresence = new LocalPresence(host, peers, writer, watch);
     notes = new Notes(host, peers, reader);
-    mutator = new Mutator(host, peers, reader, writer, attendance, notes, queue.clients(), copies);
-    holders.onWriters(List.of(mutator.firstWriter(), attendance.firstWriter()));
-    admission = new Admission(host, mutator);
-    review = new Alarm(host, BETWEEN_REVIEWS, this::review);
+    mutator =
+        new Mutator(host, peers, reader, writer, localPresence, notes, queue.clients(), copies);
+    holders.onWriters(List.of(mutator.firstWriter(), localPresence.firstWriter()));
+    admission = new WriteAdmission(host, mutator);
+    review = new OnDemandTimer(host, BETWEEN_REVIEWS, this::review);
   }
 
   private final class StoreListener implements StoreQueue.Listener {
@@ -192,7 +193,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     public void onSetAside(boolean isDamaged) {
       holders.onSetAside();
       if (isDamaged) {
-        custodian.onDamage();
+        horizonReporter.onDamage();
       }
     }
 
@@ -204,12 +205,12 @@ public final class StateProtocol implements Protocol<StateMessage> {
   }
 
   /** Where writes go in. Use it only in a step. */
-  public Admission admission() {
+  public WriteAdmission admission() {
     return admission;
   }
 
   /** Where reads go in. Use it only in a step. */
-  public Reader reader() {
+  public ReadCoordinator reader() {
     return reader;
   }
 
@@ -241,7 +242,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
 
   /** A watched process has died. */
   public void onDeath(Pid<?> process) {
-    attendance.onDeath(process);
+    localPresence.onDeath(process);
   }
 
   /** These former members have yet to hand over, and some of them may still run. */
@@ -272,7 +273,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   }
 
   /** What repair has cost. Thread-safe. */
-  public Traffic traffic() {
+  public RepairTraffic traffic() {
     return traffic;
   }
 
@@ -307,7 +308,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   @Override
   public void onStart() {
     queue.open();
-    offerer.round();
+    hintedHandoff.round();
     sweeper.start();
     settler.start();
     orphans.start();
@@ -333,15 +334,15 @@ public final class StateProtocol implements Protocol<StateMessage> {
       case Keys keys -> lister.onKeys(keys);
       case Follow follow -> feeds.onFollow(from, follow);
       case Updates updates -> mirrors.onUpdates(from, updates);
-      case Offers offers -> puller.onOffers(from, offers);
+      case Offers offers -> antiEntropyClient.onOffers(from, offers);
       case Census census -> {
-        offerer.distrust(from);
-        donor.onCensus(from, census);
+        hintedHandoff.distrust(from);
+        antiEntropyServer.onCensus(from, census);
       }
-      case Holdings holdings -> puller.onHoldings(from, holdings);
-      case Pull pull -> donor.onPull(from, pull);
-      case Supplies supplies -> puller.onSupplies(from, supplies);
-      case Covered covered -> offerer.onCovered(from, covered);
+      case Holdings holdings -> antiEntropyClient.onHoldings(from, holdings);
+      case Pull pull -> antiEntropyServer.onPull(from, pull);
+      case Supplies supplies -> antiEntropyClient.onSupplies(from, supplies);
+      case Covered covered -> hintedHandoff.onCovered(from, covered);
       case Survey survey -> surveys.onSurvey(from, survey);
       case Seen seen -> fenceCollector.onSeen(seen);
       case Surveyed answer -> fenceCollector.onSurveyed(from, answer);
@@ -350,7 +351,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
 
   /** See {@link dev.troupe.state.State#isRepairing}. Thread-safe. */
   public boolean isRepairing() {
-    return puller.isRepairing();
+    return antiEntropyClient.isRepairing();
   }
 
   /** Thread-safe. */
@@ -366,7 +367,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     catchUp.onPeerUp(peer.id());
     mirrors.onPeerUp();
     baselines.onPeerUp(peer.id());
-    offerer.onPeerUp(peer.id());
+    hintedHandoff.onPeerUp(peer.id());
   }
 
   @Override
@@ -377,8 +378,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
     feeds.onPeerDown(peer);
     baselines.onPeerDown(peer);
     catchUp.onPeerDown(peer);
-    offerer.distrust(peer);
-    puller.onPeerDown(peer);
+    hintedHandoff.distrust(peer);
+    antiEntropyClient.onPeerDown(peer);
     reader.onPeerDown(peer);
     mirrors.onPeerDown(peer);
     writer.onPeerDown(peer);
@@ -389,12 +390,12 @@ public final class StateProtocol implements Protocol<StateMessage> {
     View last = peers.view();
     peers.onView(view);
     queue.onHorizon(view.horizon().passed());
-    custodian.onView();
+    horizonReporter.onView();
     holders.onView(last);
     reach.onView(view);
     catchUp.onView();
     feeds.endUnserved();
-    offerer.onView();
+    hintedHandoff.onView();
     mirrors.onView();
   }
 
@@ -403,7 +404,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     return shardsBehind;
   }
 
-  /** See {@link Puller#shardsLagging}, as of a moment ago. Thread-safe. */
+  /** See {@link AntiEntropyClient#shardsLagging}, as of a moment ago. Thread-safe. */
   public List<Integer> shardsLagging() {
     return shardsLagging;
   }
@@ -411,7 +412,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private void review() {
     View view = peers.view();
     catchUp.review();
-    custody = custodian.review(retirements.wantsHorizon());
+    custody = horizonReporter.review(retirements.wantsHorizon());
     if (view.number() > settledView && isSettled()) {
       settledView = view.number();
     }
@@ -431,14 +432,14 @@ public final class StateProtocol implements Protocol<StateMessage> {
       }
     }
     shardsBehind = List.copyOf(behind);
-    shardsLagging = puller.shardsLagging();
+    shardsLagging = antiEntropyClient.shardsLagging();
     condition =
         new Condition(
             mutator.writtenBytes(),
-            offerer.rows(),
+            hintedHandoff.rows(),
             behind.size(),
             shortOfCopies,
-            Math.max(offerer.shardsToHandOver(), holders.ownCount()),
+            Math.max(hintedHandoff.shardsToHandOver(), holders.ownCount()),
             mirrors.size(),
             !queue.isFailing(),
             catchUp.awaited());
@@ -453,6 +454,6 @@ public final class StateProtocol implements Protocol<StateMessage> {
   }
 
   private boolean isSettled() {
-    return catchUp.isDone() && (!peers.isAboutToGo() || offerer.hasHandedOver());
+    return catchUp.isDone() && (!peers.isAboutToGo() || hintedHandoff.hasHandedOver());
   }
 }

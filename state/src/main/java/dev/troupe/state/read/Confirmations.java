@@ -1,7 +1,7 @@
 package dev.troupe.state.read;
 
 import dev.troupe.cluster.protocol.Host;
-import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.peer.OnDemandTimer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,18 +15,18 @@ final class Confirmations {
   record Waiter(Mirror mirror, long after, long deadline, Consumer<Boolean> done) {}
 
   private final Host<?> host;
-  private final Alarm check;
+  private final OnDemandTimer check;
 
   /** The oldest first, as in each mirror's own queue. Some have been told already. */
   private final Deque<Waiter> all = new ArrayDeque<>();
 
   Confirmations(Host<?> host) {
     this.host = host;
-    check = new Alarm(host, BETWEEN_CHECKS, this::endOverdue);
+    check = new OnDemandTimer(host, BETWEEN_CHECKS, this::endOverdue);
   }
 
   void add(Mirror mirror, long lastTicket, Consumer<Boolean> done) {
-    var waiter = new Waiter(mirror, lastTicket, host.nanoTime() + Lookup.TIMEOUT.toNanos(), done);
+    var waiter = new Waiter(mirror, lastTicket, host.nanoTime() + HomeRead.TIMEOUT.toNanos(), done);
     mirror.waiters = mirror.waiters != null ? mirror.waiters : new ArrayDeque<>(2);
     mirror.waiters.add(waiter);
     all.add(waiter);

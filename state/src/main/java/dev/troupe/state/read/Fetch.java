@@ -1,10 +1,10 @@
 package dev.troupe.state.read;
 
 import dev.troupe.process.NodeId;
-import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query;
-import dev.troupe.state.peer.Outbox;
-import dev.troupe.state.peer.Peers;
+import dev.troupe.state.message.QueryAnswer;
+import dev.troupe.state.peer.BatchingOutbox;
+import dev.troupe.state.peer.StatePeers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,18 +12,18 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** One slice being fetched: whom it has asked, and who has yet to answer. */
-abstract sealed class Fetch permits Lookup, Observation, Canvass {
+abstract sealed class Fetch permits HomeRead, Observation, HoldersRead {
   private static final Duration BEFORE_ASKING_AGAIN = Duration.ofMillis(100);
 
-  final Peers peers;
+  final StatePeers peers;
   final Query query;
-  final Consumer<Answer> done;
+  final Consumer<QueryAnswer> done;
   private final long made;
   final List<NodeId> awaited = new ArrayList<>(1);
   private final List<NodeId> asked = new ArrayList<>(1);
   long askedAt;
 
-  Fetch(Peers peers, Query query, Consumer<Answer> done, long now) {
+  Fetch(StatePeers peers, Query query, Consumer<QueryAnswer> done, long now) {
     this.peers = peers;
     this.query = query;
     this.done = done;
@@ -32,19 +32,19 @@ abstract sealed class Fetch permits Lookup, Observation, Canvass {
   }
 
   /** Takes the answer of a node that was awaited. */
-  abstract void take(NodeId from, Answer answer);
+  abstract void take(NodeId from, QueryAnswer answer);
 
   /** Asks whoever should be asked now, and returns the result if there is nothing to wait for. */
-  abstract Optional<Answer> advance(long now, Outbox<Query> queries);
+  abstract Optional<QueryAnswer> advance(long now, BatchingOutbox<Query> queries);
 
   /** How long it may take. */
   abstract Duration timeout();
 
   /** The result when time has run out. */
-  abstract Answer atTimeout();
+  abstract QueryAnswer atTimeout();
 
   /** Asks a node, unless it has been. */
-  final boolean ask(NodeId node, long now, Outbox<Query> queries) {
+  final boolean ask(NodeId node, long now, BatchingOutbox<Query> queries) {
     if (asked.contains(node)) {
       return false;
     }

@@ -1,12 +1,12 @@
 package dev.troupe.state.read;
 
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Row;
 import java.util.List;
 
 /** Is told about some rows, as steps of the protocol. It must not block or throw. */
 public interface Follower {
   /** Which rows; always the same. */
-  Subject subject();
+  MirrorSubject subject();
 
   /** All the rows, once they have been fetched. */
   void onSnapshot(List<Row> rows);

@@ -9,7 +9,7 @@ import dev.troupe.state.Page;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Keys;
 import dev.troupe.state.message.StateMessage.ListKeys;
-import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.StatePeers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,12 +45,12 @@ public final class Lister {
   }
 
   private final Host<StateMessage> host;
-  private final Peers peers;
+  private final StatePeers peers;
   private final Map<Long, Listing> listings = new HashMap<>();
   private long lastId;
 
   /** Callers bound the number of listings. */
-  public Lister(Host<StateMessage> host, Peers peers) {
+  public Lister(Host<StateMessage> host, StatePeers peers) {
     this.host = host;
     this.peers = peers;
   }

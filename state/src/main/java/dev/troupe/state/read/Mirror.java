@@ -2,8 +2,8 @@ package dev.troupe.state.read;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.message.Update;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.message.FeedUpdate;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * to hide, and pay for no more.
  */
 final class Mirror {
-  final Subject subject;
+  final MirrorSubject subject;
   final int slot;
 
   /** The ticket of the request that started it, or 0 if it must be started anew. */
@@ -37,7 +37,7 @@ final class Mirror {
   private @Nullable RowSet loading;
   private boolean hasHeldEphemeralRows;
 
-  Mirror(Subject subject, int slot) {
+  Mirror(MirrorSubject subject, int slot) {
     this.subject = subject;
     this.slot = slot;
   }
@@ -86,7 +86,7 @@ final class Mirror {
     loading = new RowSet(subject);
   }
 
-  void apply(Update update, Predicate<Row> isVisible) {
+  void apply(FeedUpdate update, Predicate<Row> isVisible) {
     for (Row row : update.added()) {
       hasHeldEphemeralRows |= Row.isEphemeral(row.writer());
     }
@@ -94,7 +94,7 @@ final class Mirror {
     if (loaded != null) {
       update.added().forEach(loaded::put);
       update.removed().forEach(row -> removeFrom(loaded, row));
-      if (update.phase() == Update.Phase.CURRENT) {
+      if (update.phase() == FeedUpdate.Phase.CURRENT) {
         loading = null;
         hidden = null;
         adopt(loaded, isVisible);

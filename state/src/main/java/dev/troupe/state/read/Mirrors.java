@@ -6,16 +6,16 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.process.NodeId;
+import dev.troupe.state.message.FeedUpdate;
+import dev.troupe.state.message.FeedUpdate.Phase;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Follow;
 import dev.troupe.state.message.StateMessage.Follow.Action;
 import dev.troupe.state.message.StateMessage.Follow.Request;
 import dev.troupe.state.message.StateMessage.Updates;
-import dev.troupe.state.message.Update;
-import dev.troupe.state.message.Update.Phase;
-import dev.troupe.state.peer.Alarm;
-import dev.troupe.state.peer.Outbox;
-import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.BatchingOutbox;
+import dev.troupe.state.peer.OnDemandTimer;
+import dev.troupe.state.peer.StatePeers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -55,12 +55,12 @@ public final class Mirrors {
   }
 
   private final Host<StateMessage> host;
-  private final Peers peers;
-  private final Outbox<Request> requests;
+  private final StatePeers peers;
+  private final BatchingOutbox<Request> requests;
   private final Confirmations confirmations;
-  private final Alarm check;
-  private final Alarm nextTry;
-  private final Alarm refilter;
+  private final OnDemandTimer check;
+  private final OnDemandTimer nextTry;
+  private final OnDemandTimer refilter;
   private final Map<ShardMirrors.Name, ShardMirrors> shards = new LinkedHashMap<>();
   private final Map<NodeId, Source> sources = new LinkedHashMap<>();
   private final LinkedHashSet<ShardMirrors> unfiltered = new LinkedHashSet<>();
@@ -82,14 +82,15 @@ public final class Mirrors {
   private int unanswered;
 
   /** Callers bound the number of followers and of confirmations. */
-  public Mirrors(Host<StateMessage> host, Peers peers) {
+  public Mirrors(Host<StateMessage> host, StatePeers peers) {
     this.host = host;
     this.peers = peers;
-    requests = new Outbox<>(host, (to, items) -> host.send(to, Lane.LIVE, new Follow(items)));
+    requests =
+        new BatchingOutbox<>(host, (to, items) -> host.send(to, Lane.LIVE, new Follow(items)));
     confirmations = new Confirmations(host);
-    check = new Alarm(host, BETWEEN_CHECKS, this::check);
-    refilter = new Alarm(host, BEFORE_REFILTERING, this::refilter);
-    nextTry = new Alarm(host, BEFORE_TRYING_AGAIN, this::tryAgain);
+    check = new OnDemandTimer(host, BETWEEN_CHECKS, this::check);
+    refilter = new OnDemandTimer(host, BEFORE_REFILTERING, this::refilter);
+    nextTry = new OnDemandTimer(host, BEFORE_TRYING_AGAIN, this::tryAgain);
   }
 
   /** How many places are mirrored. */
@@ -103,7 +104,7 @@ public final class Mirrors {
       early.add(follower);
       return;
     }
-    Subject subject = follower.subject();
+    MirrorSubject subject = follower.subject();
     ShardMirrors shard = shards.computeIfAbsent(nameOf(subject), ShardMirrors::new);
     Mirror mirror = shard.get(subject);
     if (mirror == null) {
@@ -120,7 +121,7 @@ public final class Mirrors {
   /** Undoes {@link #follow}. */
   public void unfollow(Follower follower) {
     early.remove(follower);
-    Subject subject = follower.subject();
+    MirrorSubject subject = follower.subject();
     if (shardOf(subject) instanceof ShardMirrors shard
         && shard.get(subject) instanceof Mirror mirror
         && !mirror.remove(follower)) {
@@ -132,7 +133,7 @@ public final class Mirrors {
    * Says "true" once the followers of a subject have been told all that a home had at some time
    * after this call, or "false" if that takes as long as a read may.
    */
-  public void confirm(Subject subject, Consumer<Boolean> done) {
+  public void confirm(MirrorSubject subject, Consumer<Boolean> done) {
     if (shardOf(subject) instanceof ShardMirrors shard
         && shard.get(subject) instanceof Mirror mirror) {
       confirmations.add(mirror, lastTicket, done);
@@ -142,11 +143,11 @@ public final class Mirrors {
     }
   }
 
-  private @Nullable ShardMirrors shardOf(Subject subject) {
+  private @Nullable ShardMirrors shardOf(MirrorSubject subject) {
     return peers.hasJoined() ? shards.get(nameOf(subject)) : null;
   }
 
-  private ShardMirrors.Name nameOf(Subject subject) {
+  private ShardMirrors.Name nameOf(MirrorSubject subject) {
     return new ShardMirrors.Name(peers.view().shardOf(subject.key()), subject.replica());
   }
 
@@ -158,7 +159,7 @@ public final class Mirrors {
     }
     source.lastHeard = host.nanoTime();
     source.leaving.clear();
-    for (Update update : news.updates()) {
+    for (FeedUpdate update : news.updates()) {
       if (source.feeds.get(update.feed()) instanceof ShardMirrors shard) {
         apply(shard, update);
       }
@@ -166,7 +167,7 @@ public final class Mirrors {
     askSoon();
   }
 
-  private void apply(ShardMirrors shard, Update update) {
+  private void apply(ShardMirrors shard, FeedUpdate update) {
     if (update.phase() == Phase.FEED_ENDED) {
       detach(shard);
       due.remove(shard);
@@ -181,7 +182,7 @@ public final class Mirrors {
     }
   }
 
-  private void apply(ShardMirrors shard, Mirror mirror, Update update) {
+  private void apply(ShardMirrors shard, Mirror mirror, FeedUpdate update) {
     if (update.phase() != Phase.ENDED) {
       mirror.apply(update, peers::shows);
       if (update.phase() == Phase.CURRENT) {
@@ -369,7 +370,7 @@ public final class Mirrors {
     }
     mirror.ticket = ++lastTicket;
     mirror.startLoading();
-    Subject place = mirror.subject;
+    MirrorSubject place = mirror.subject;
     requests.add(
         source,
         new Request(Action.START, shard.feed, mirror.slot, lastTicket, place.key(), place.scope()),

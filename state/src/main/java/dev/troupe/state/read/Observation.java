@@ -3,13 +3,13 @@ package dev.troupe.state.read;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Fence;
-import dev.troupe.state.message.Answer;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Fence;
 import dev.troupe.state.message.Query;
+import dev.troupe.state.message.QueryAnswer;
+import dev.troupe.state.peer.BatchingOutbox;
 import dev.troupe.state.peer.Holders;
-import dev.troupe.state.peer.Outbox;
-import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.StatePeers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +41,7 @@ final class Observation extends Fetch {
   private final Holders holders;
   private final Dots disputed;
   private @Nullable Dots onEveryHome;
-  private Answer joined;
+  private QueryAnswer joined;
   private int homesCaughtUp;
   private boolean wasAnyBusy;
   private List<Member> askedMembers = List.of();
@@ -51,18 +51,23 @@ final class Observation extends Fetch {
    * @param done if the write carries parts of the values over, it also gets the dots of the rows
    *     that one node shows and a home does not
    */
-  Observation(Peers peers, Holders holders, Query query, BiConsumer<Answer, Dots> done, long now) {
+  Observation(
+      StatePeers peers,
+      Holders holders,
+      Query query,
+      BiConsumer<QueryAnswer, Dots> done,
+      long now) {
     var disputed = new Dots();
     super(peers, query, answer -> done.accept(answer, disputed), now);
     this.disputed = disputed;
     this.holders = holders;
-    joined = Answer.declined(query.id());
+    joined = QueryAnswer.declined(query.id());
   }
 
   @Override
-  void take(NodeId from, Answer answer) {
-    wasAnyBusy |= answer.standing() == Answer.Standing.BUSY;
-    if (answer.standing() == Answer.Standing.BUSY) {
+  void take(NodeId from, QueryAnswer answer) {
+    wasAnyBusy |= answer.standing() == QueryAnswer.Standing.BUSY;
+    if (answer.standing() == QueryAnswer.Standing.BUSY) {
       busy.add(from);
     } else if (!answer.isDeclined()) {
       homesCaughtUp += answer.caughtUp() ? 1 : 0;
@@ -73,7 +78,7 @@ final class Observation extends Fetch {
     }
   }
 
-  private void compare(Answer answer) {
+  private void compare(QueryAnswer answer) {
     if (answer.caughtUp()) {
       Dots shown = Dots.of(answer.slice().rows());
       onEveryHome = onEveryHome == null ? shown : onEveryHome.intersection(shown);
@@ -84,7 +89,7 @@ final class Observation extends Fetch {
   }
 
   @Override
-  Optional<Answer> advance(long now, Outbox<Query> queries) {
+  Optional<QueryAnswer> advance(long now, BatchingOutbox<Query> queries) {
     List<NodeId> homes = peers.sources(query.key(), null);
     if (!joined.caughtUp()) {
       allowAskingAgain(homes, now);
@@ -143,7 +148,9 @@ final class Observation extends Fetch {
 
   /** A write may do without homes that are away, but not without those that are slow or busy. */
   @Override
-  Answer atTimeout() {
-    return isIncomplete() || (wasAnyBusy && !joined.caughtUp()) ? Answer.busy(query.id()) : joined;
+  QueryAnswer atTimeout() {
+    return isIncomplete() || (wasAnyBusy && !joined.caughtUp())
+        ? QueryAnswer.busy(query.id())
+        : joined;
   }
 }

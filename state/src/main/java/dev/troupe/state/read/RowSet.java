@@ -1,9 +1,9 @@
 package dev.troupe.state.read;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Stamp;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Stamp;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,11 +31,11 @@ final class RowSet {
       (one, other) ->
           Arrays.compareUnsigned(one, HEADER, positionEnd(one), other, HEADER, positionEnd(other));
 
-  private final Subject subject;
+  private final MirrorSubject subject;
   private byte[][] few = NONE;
   private @Nullable NavigableMap<byte[], byte[]> many;
 
-  RowSet(Subject subject) {
+  RowSet(MirrorSubject subject) {
     this.subject = subject;
   }
 

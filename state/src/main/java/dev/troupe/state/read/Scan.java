@@ -1,11 +1,11 @@
 package dev.troupe.state.read;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.message.Answer;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.message.Query;
 import dev.troupe.state.message.Query.Purpose;
+import dev.troupe.state.message.QueryAnswer;
 import dev.troupe.state.peer.Holders;
 import dev.troupe.state.store.Slice;
 import java.util.ArrayList;
@@ -35,32 +35,44 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
   }
 
   /** Reads the rows from one home; from the node {@code replica} alone, if one is given. */
-  public void read(Reader reader, @Nullable String replica, Consumer<Answer> done) {
+  public void read(ReadCoordinator reader, @Nullable String replica, Consumer<QueryAnswer> done) {
     read(reader, replica, Bytes.EMPTY, done);
   }
 
   /** The same, but it stops short unless the home has seen some encoded dots. */
-  public void read(Reader reader, @Nullable String replica, Bytes expected, Consumer<Answer> done) {
+  public void read(
+      ReadCoordinator reader,
+      @Nullable String replica,
+      Bytes expected,
+      Consumer<QueryAnswer> done) {
     new Walk(this, from(reader, replica), Purpose.READ, Bytes.EMPTY, expected, done).start();
   }
 
   /** Finds the dots that some holders have there, and whether they have removed any of a probe. */
   public void canvass(
-      Reader reader, Holders.Roll roll, boolean waitsForSlow, Dots probe, Consumer<Answer> done) {
+      ReadCoordinator reader,
+      Holders.Roll roll,
+      boolean waitsForSlow,
+      Dots probe,
+      Consumer<QueryAnswer> done) {
     Source source = (query, answered) -> reader.canvass(query, roll, waitsForSlow, answered);
     new Walk(this, source, Purpose.ADD, probe.encode(), Bytes.EMPTY, done).start();
   }
 
   /** Learns which of some dots the home {@code replica} has removed; none, if it does not say. */
-  public void probe(Reader reader, String replica, Dots dots, Consumer<Dots> done) {
-    Consumer<Answer> answered = answer -> done.accept(Dots.decode(answer.removed()));
+  public void probe(ReadCoordinator reader, String replica, Dots dots, Consumer<Dots> done) {
+    Consumer<QueryAnswer> answered = answer -> done.accept(Dots.decode(answer.removed()));
     new Walk(this, from(reader, replica), Purpose.READ, dots.encode(), Bytes.EMPTY, answered)
         .start();
   }
 
   /** The same, and which of some {@code expected} dots it has not seen. */
   public void check(
-      Reader reader, String replica, Dots probe, Dots expected, Consumer<Answer> done) {
+      ReadCoordinator reader,
+      String replica,
+      Dots probe,
+      Dots expected,
+      Consumer<QueryAnswer> done) {
     new Walk(this, from(reader, replica), Purpose.READ, probe.encode(), expected.encode(), done)
         .start();
   }
@@ -69,10 +81,14 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
    * Finds the dots that the homes and this node have there, each perhaps several times.
    *
    * @param probe encoded dots, to learn which are known to be removed. The answer may name more
-   * @param expected encoded dots that must not be overlooked; see {@link Answer#hasSeenAll}
+   * @param expected encoded dots that must not be overlooked; see {@link QueryAnswer#hasSeenAll}
    */
   public void observe(
-      Reader reader, Purpose purpose, Bytes probe, Bytes expected, Consumer<Answer> done) {
+      ReadCoordinator reader,
+      Purpose purpose,
+      Bytes probe,
+      Bytes expected,
+      Consumer<QueryAnswer> done) {
     new Walk(this, from(reader, null), purpose, probe, expected, done).start();
   }
 
@@ -83,22 +99,22 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
    * @param covered the encoded dots that earlier answers have accounted for
    */
   public void search(
-      Reader reader,
+      ReadCoordinator reader,
       @Nullable String replica,
       boolean asksAll,
       Bytes covered,
-      Consumer<Answer> done) {
+      Consumer<QueryAnswer> done) {
     Purpose purpose = asksAll ? Purpose.SEARCH_ALL : Purpose.SEARCH;
     reader.fetch(
         new Query(0, key, scope, from, limit, purpose, covered, Bytes.EMPTY), replica, done);
   }
 
-  private static Source from(Reader reader, @Nullable String replica) {
+  private static Source from(ReadCoordinator reader, @Nullable String replica) {
     return (query, answered) -> reader.fetch(query, replica, answered);
   }
 
   private interface Source {
-    void fetch(Query query, Consumer<Answer> answered);
+    void fetch(Query query, Consumer<QueryAnswer> answered);
   }
 
   private static final class Walk {
@@ -107,9 +123,9 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
     private final Purpose purpose;
     private final Bytes probe;
     private final Bytes expected;
-    private final Consumer<Answer> done;
+    private final Consumer<QueryAnswer> done;
     private final List<Row> rows = new ArrayList<>();
-    private List<Row> traces = List.of();
+    private List<Row> intents = List.of();
     private long bytes;
 
     Walk(
@@ -118,7 +134,7 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
         Purpose purpose,
         Bytes probe,
         Bytes expected,
-        Consumer<Answer> done) {
+        Consumer<QueryAnswer> done) {
       this.scan = scan;
       this.source = source;
       this.purpose = purpose;
@@ -137,10 +153,10 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
       source.fetch(query, this::fetched);
     }
 
-    private void fetched(Answer answer) {
+    private void fetched(QueryAnswer answer) {
       Slice slice = answer.slice();
       rows.addAll(slice.rows());
-      traces = answer.withTraces(traces);
+      intents = answer.withIntents(intents);
       bytes += Row.bytes(slice.rows());
       boolean hasRoom = rows.size() < scan.limit && bytes < scan.maxBytes;
       if (answer.caughtUp() && answer.hasSeenAll() && slice.hasMore() && hasRoom) {
@@ -148,7 +164,7 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
       } else {
         var all = new Slice(rows, slice.next(), rows.isEmpty() ? slice.otherType() : "");
         done.accept(
-            new Answer(0, answer.standing(), all, traces, answer.removed(), answer.unseen()));
+            new QueryAnswer(0, answer.standing(), all, intents, answer.removed(), answer.unseen()));
       }
     }
   }

@@ -26,7 +26,7 @@ final class ShardMirrors {
   /** How many homes in a row have ended its feed. */
   int attempts;
 
-  private final Index<Subject, Mirror> bySubject = new Index<>(mirror -> mirror.subject);
+  private final Index<MirrorSubject, Mirror> bySubject = new Index<>(mirror -> mirror.subject);
   private final List<@Nullable Mirror> slots = new ArrayList<>();
   private final BitSet taken = new BitSet();
   private final BitSet due = new BitSet();
@@ -42,7 +42,7 @@ final class ShardMirrors {
     return bySubject.size();
   }
 
-  @Nullable Mirror get(Subject subject) {
+  @Nullable Mirror get(MirrorSubject subject) {
     return bySubject.get(subject);
   }
 
@@ -54,7 +54,7 @@ final class ShardMirrors {
     return taken.stream().mapToObj(slot -> Objects.requireNonNull(slots.get(slot)));
   }
 
-  Mirror add(Subject subject) {
+  Mirror add(MirrorSubject subject) {
     int slot = taken.nextClearBit(noneFreeBefore);
     var mirror = new Mirror(subject, slot);
     noneFreeBefore = slot + 1;

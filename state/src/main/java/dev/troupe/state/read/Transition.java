@@ -1,8 +1,8 @@
 package dev.troupe.state.read;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;

@@ -11,8 +11,8 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.message.Holding;
 import dev.troupe.state.message.StateMessage.Census;
-import dev.troupe.state.peer.Alarm;
-import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.OnDemandTimer;
+import dev.troupe.state.peer.StatePeers;
 import dev.troupe.state.replica.StoreQueue;
 import dev.troupe.state.store.StoreStamp.Content;
 import java.time.Duration;
@@ -76,13 +76,13 @@ public final class CatchUp {
   }
 
   private final Host<?> host;
-  private final Peers peers;
-  private final Traffic traffic;
+  private final StatePeers peers;
+  private final RepairTraffic traffic;
   private final StoreQueue queue;
   private final Salvage salvage;
-  private final Alarm nextRound;
-  private final Alarm nextComplaint;
-  private final Alarm nextSecondLook;
+  private final OnDemandTimer nextRound;
+  private final OnDemandTimer nextComplaint;
+  private final OnDemandTimer nextSecondLook;
   private final BitSet caughtUp = new BitSet();
   private final Map<Integer, Progress> pending = new TreeMap<>();
   private final Set<NodeId> asked = new HashSet<>();
@@ -96,16 +96,17 @@ public final class CatchUp {
   private long graceEnds;
 
   /** Caught up on nothing. */
-  public CatchUp(Host<?> host, Peers peers, Traffic traffic, StoreQueue queue, Salvage salvage) {
+  public CatchUp(
+      Host<?> host, StatePeers peers, RepairTraffic traffic, StoreQueue queue, Salvage salvage) {
     this.host = host;
     this.peers = peers;
     this.traffic = traffic;
     this.queue = queue;
     this.salvage = salvage;
     startedAt = host.nanoTime();
-    nextRound = new Alarm(host, BETWEEN_ROUNDS, this::round);
-    nextComplaint = new Alarm(host, BETWEEN_COMPLAINTS, this::complain);
-    nextSecondLook = new Alarm(host, BETWEEN_SECOND_LOOKS, this::askHomesAgain);
+    nextRound = new OnDemandTimer(host, BETWEEN_ROUNDS, this::round);
+    nextComplaint = new OnDemandTimer(host, BETWEEN_COMPLAINTS, this::complain);
+    nextSecondLook = new OnDemandTimer(host, BETWEEN_SECOND_LOOKS, this::askHomesAgain);
   }
 
   /** Whether reads of a shard may be answered. */

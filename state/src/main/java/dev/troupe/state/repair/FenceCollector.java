@@ -4,17 +4,17 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Fence;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Fence;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Seen;
 import dev.troupe.state.message.StateMessage.Survey;
 import dev.troupe.state.message.StateMessage.Surveyed;
-import dev.troupe.state.peer.Alarm;
-import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.OnDemandTimer;
+import dev.troupe.state.peer.StatePeers;
 import dev.troupe.state.replica.StoreQueue;
-import dev.troupe.state.store.Store;
+import dev.troupe.state.store.FactStore;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -72,19 +72,19 @@ public final class FenceCollector {
   }
 
   private final Host<StateMessage> host;
-  private final Peers peers;
+  private final StatePeers peers;
   private final StoreQueue queue;
-  private final Alarm nextStep;
+  private final OnDemandTimer nextStep;
   private @Nullable Collection current;
   private int steps;
   private long survey;
 
   /** It sends nothing while there are no fences. */
-  public FenceCollector(Host<StateMessage> host, Peers peers, StoreQueue queue) {
+  public FenceCollector(Host<StateMessage> host, StatePeers peers, StoreQueue queue) {
     this.host = host;
     this.peers = peers;
     this.queue = queue;
-    nextStep = new Alarm(host, BETWEEN_STEPS, this::step);
+    nextStep = new OnDemandTimer(host, BETWEEN_STEPS, this::step);
   }
 
   /** Sets the first step. */
@@ -226,11 +226,11 @@ public final class FenceCollector {
             () -> {});
   }
 
-  private static boolean removeIfAllSeen(Store store, int shard, Dots fences, Dots seen) {
+  private static boolean removeIfAllSeen(FactStore store, int shard, Dots fences, Dots seen) {
     boolean needless =
         store.hasEnforcedFences(shard)
             && store.hasLookedThroughLenses(shard, fences)
-            && store.ledger(shard).unseenAmong(seen).isEmpty();
+            && store.causalContext(shard).unseenAmong(seen).isEmpty();
     if (needless) {
       store.merge(new Delta(shard, List.of(), fences.without(store.neededFences(shard)).encode()));
     }

@@ -1,12 +1,12 @@
 package dev.troupe.state.repair;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Digest;
-import dev.troupe.state.fact.Ledger;
+import dev.troupe.state.crdt.CausalContext;
+import dev.troupe.state.crdt.OutlineDigest;
 import dev.troupe.state.message.Holding;
 import dev.troupe.state.message.StateMessage.Pull;
-import dev.troupe.state.peer.Peers;
-import dev.troupe.state.store.Store;
+import dev.troupe.state.peer.StatePeers;
+import dev.troupe.state.store.FactStore;
 import dev.troupe.state.store.Supply;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,10 +16,11 @@ import java.util.Map;
 import java.util.function.Function;
 
 /**
- * Says in a pull what this node has. Each start of a node leaves its writers in the ledgers for
- * ever. Once those are most of a shard's, a pull has a {@link Digest}, and outlines only the
- * buckets that donors have asked for in this view: those of the writers that are still at work. A
- * donor that asks for more gets them only until it has supplied all.
+ * Says in a pull what this node has. Each start of a node leaves its writers in the causal contexts
+ * for ever. Once those are most of a shard's, a pull has an {@link OutlineDigest}, and outlines
+ * only the buckets that anti-entropy servers have asked for in this view: those of the writers that
+ * are still at work. An anti-entropy server that asks for more gets them only until it has supplied
+ * all.
  */
 final class Outliner {
   private static final int BYTES_PER_PULL = 256 << 10;
@@ -29,19 +30,19 @@ final class Outliner {
   /** A running node has two. With few more than that, a digest is not worth a second round trip. */
   private static final int FEW_WRITERS_PER_MEMBER = 16;
 
-  private final Peers peers;
+  private final StatePeers peers;
 
   /** By shard. */
   private final Map<Integer, BitSet> askedFor = new HashMap<>();
 
   private long view;
 
-  Outliner(Peers peers) {
+  Outliner(StatePeers peers) {
     this.peers = peers;
   }
 
   /** The store's work that makes a pull for the first few of these shards. */
-  Function<Store, Pull> pull(Source source, List<Holding> shards) {
+  Function<FactStore, Pull> pull(Source source, List<Holding> shards) {
     forgetOlderViews();
     int members = Math.max(1, peers.view().members().size());
     int weight = source.weight;
@@ -51,14 +52,14 @@ final class Outliner {
       var wants = new ArrayList<Pull.Want>();
       for (int i = 0, bytes = 0; i < shards.size() && bytes < BYTES_PER_PULL; i++) {
         Holding theirs = shards.get(i);
-        wants.add(want(store.ledger(theirs.shard()), theirs, members, buckets.get(i)));
+        wants.add(want(store.causalContext(theirs.shard()), theirs, members, buckets.get(i)));
         bytes += wants.getLast().bytes();
       }
       return new Pull(List.copyOf(wants), weight);
     };
   }
 
-  /** Notes the buckets that a donor asks for. */
+  /** Notes the buckets that an anti-entropy server asks for. */
   void onSupply(Source source, Supply supply) {
     if (supply.toOutline().length() > 0) {
       forgetOlderViews();
@@ -71,18 +72,20 @@ final class Outliner {
     }
   }
 
-  private static Pull.Want want(Ledger ledger, Holding theirs, int members, BitSet outlined) {
+  private static Pull.Want want(
+      CausalContext causalContext, Holding theirs, int members, BitSet outlined) {
     if (!theirs.writers().isEmpty()) {
-      return new Pull.Want(theirs.shard(), ledger.outline(theirs.writers()), Bytes.EMPTY);
+      return new Pull.Want(theirs.shard(), causalContext.outline(theirs.writers()), Bytes.EMPTY);
     }
-    if (ledger.writerCount() <= FEW_WRITERS_PER_MEMBER * members) {
-      return new Pull.Want(theirs.shard(), ledger.outline(), Bytes.EMPTY);
+    if (causalContext.writerCount() <= FEW_WRITERS_PER_MEMBER * members) {
+      return new Pull.Want(theirs.shard(), causalContext.outline(), Bytes.EMPTY);
     }
     // With so many, the hashes take about as much room as the buckets of the running writers.
-    int buckets = Integer.highestOneBit((int) Math.sqrt(4.0 * members * ledger.writerCount()));
-    Digest digest = Digest.of(ledger, buckets, outlined);
+    int buckets =
+        Integer.highestOneBit((int) Math.sqrt(4.0 * members * causalContext.writerCount()));
+    OutlineDigest digest = OutlineDigest.of(causalContext, buckets, outlined);
     return new Pull.Want(
-        theirs.shard(), ledger.only(digest::isOutlined).outline(), digest.encode());
+        theirs.shard(), causalContext.only(digest::isOutlined).outline(), digest.encode());
   }
 
   /** A copy, since the store's thread reads it. */

@@ -3,17 +3,17 @@ package dev.troupe.state.repair;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Mint;
-import dev.troupe.state.fact.Retirement;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Trace;
-import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.DotAllocator;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.RemovalIntent;
+import dev.troupe.state.crdt.Retirement;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.peer.Holders;
-import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.OnDemandTimer;
+import dev.troupe.state.peer.StatePeers;
 import dev.troupe.state.replica.StoreQueue;
-import dev.troupe.state.store.Store;
+import dev.troupe.state.store.FactStore;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +32,7 @@ public final class Retirements {
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(5);
   private static final int SHARDS_PER_JOB = 32;
   private static final int MOST_ROWS = 64;
-  private static final int MOST_TRACES = 4096;
+  private static final int MOST_INTENTS = 4096;
 
   /**
    * Each start leaves two writers. Fewer than one restart of all leaves are not worth a horizon.
@@ -42,11 +42,11 @@ public final class Retirements {
   /** A shard has one row at a time that is not ripe, and a heal may have to bring it: 6 KB. */
   private static final int WRITERS_PER_ROW = 512;
 
-  private final Peers peers;
+  private final StatePeers peers;
   private final Holders holders;
   private final StoreQueue queue;
-  private final Mint mint;
-  private final Alarm nextSweep;
+  private final DotAllocator dotAllocator;
+  private final OnDemandTimer nextSweep;
 
   /** By shard, the horizon at which its rows were first found ripe. For the store's jobs. */
   private final Map<Integer, Long> ripeAt = new HashMap<>();
@@ -55,12 +55,12 @@ public final class Retirements {
   private long newest = -1;
 
   /** It sends nothing itself. */
-  public Retirements(Host<?> host, Peers peers, Holders holders, StoreQueue queue) {
+  public Retirements(Host<?> host, StatePeers peers, Holders holders, StoreQueue queue) {
     this.peers = peers;
     this.holders = holders;
     this.queue = queue;
-    mint = new Mint(host.random().nextLong(), false);
-    nextSweep = new Alarm(host, BETWEEN_SWEEPS, () -> sweepFrom(0));
+    dotAllocator = new DotAllocator(host.random().nextLong(), false);
+    nextSweep = new OnDemandTimer(host, BETWEEN_SWEEPS, () -> sweepFrom(0));
   }
 
   /** Sets the first sweep. */
@@ -109,7 +109,7 @@ public final class Retirements {
     }
 
     /** Returns the view of the shard's newest retirement that is not ripe, or -1. */
-    long over(Store store, int shard) {
+    long over(FactStore store, int shard) {
       List<Row> rows =
           store
               .rows()
@@ -138,19 +138,20 @@ public final class Retirements {
       return retireMore(store, shard) ? view.number() : -1;
     }
 
-    private boolean retireMore(Store store, int shard) {
+    private boolean retireMore(FactStore store, int shard) {
       int least = WRITERS_PER_MEMBER * view.members().size();
-      Dots spent = store.ledger(shard).withoutRows(running.negate(), WRITERS_PER_ROW);
+      Dots spent = store.causalContext(shard).withoutRows(running.negate(), WRITERS_PER_ROW);
       if (spent.writerCount() >= least) {
-        // A trace goes only once the homes say that its dots are removed.
-        for (Row trace : store.rows().traces(key -> view.shardOf(key) == shard, MOST_TRACES)) {
-          spent.removeAll(Trace.dots(trace));
+        // A removal intent goes only once the homes say that its dots are removed.
+        for (Row intent : store.rows().intents(key -> view.shardOf(key) == shard, MOST_INTENTS)) {
+          spent.removeAll(RemovalIntent.dots(intent));
         }
       }
       if (spent.writerCount() < least) {
         return false;
       }
-      Row row = new Retirement(view.number(), spent.encode()).toRow(mint, shard, keys[shard]);
+      Row row =
+          new Retirement(view.number(), spent.encode()).toRow(dotAllocator, shard, keys[shard]);
       store.merge(new Delta(shard, List.of(row), Bytes.EMPTY));
       return true;
     }

@@ -2,12 +2,12 @@ package dev.troupe.state.repair;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Loss;
+import dev.troupe.state.crdt.Outline;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
-import dev.troupe.state.fact.Outline;
 import dev.troupe.state.memory.Cells;
 import dev.troupe.state.replica.StoreQueue;
-import dev.troupe.state.store.Store;
+import dev.troupe.state.store.FactStore;
 import dev.troupe.state.store.Supply;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -29,7 +29,7 @@ public final class Salvage {
   private boolean busy;
 
   /** Used only off the protocol's thread, by one piece of work at a time. */
-  private @Nullable Store stale;
+  private @Nullable FactStore stale;
 
   /** It opens nothing until a shard is asked for. */
   public Salvage(Host<?> host, Storage storage, StoreQueue queue) {
@@ -73,7 +73,7 @@ public final class Salvage {
         .repair()
         .run(
             1,
-            store -> Outline.decode(store.ledger(shard).outline()),
+            store -> Outline.decode(store.causalContext(shard).outline()),
             outline ->
                 host.offload(
                     () -> supply(shard, outline),
@@ -91,9 +91,9 @@ public final class Salvage {
     try {
       if (stale == null) {
         var cells = new Cells(Math.min(MEMORY_BYTES, storage.memoryBytes()));
-        stale = new Store(storage.openStale(), cells, 0);
+        stale = new FactStore(storage.openStale(), cells, 0);
       }
-      return Optional.of(stale.supply(shard, outline, Puller.LEAST_WEIGHT_PER_PULL));
+      return Optional.of(stale.supply(shard, outline, AntiEntropyClient.LEAST_WEIGHT_PER_PULL));
     } catch (StorageException failure) {
       stale = null;
       LOG.error("Shard {} goes on without its stale copy: {}", shard, failure.getMessage());

@@ -7,29 +7,33 @@ import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Seen;
 import dev.troupe.state.message.StateMessage.Survey;
 import dev.troupe.state.message.StateMessage.Surveyed;
-import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.StatePeers;
 import dev.troupe.state.replica.StoreQueue;
-import dev.troupe.state.store.Store;
-import dev.troupe.state.write.Writer;
+import dev.troupe.state.store.FactStore;
+import dev.troupe.state.write.WriteCoordinator;
 import java.util.List;
 import java.util.TreeSet;
 
 /** Answers the surveys of a {@link FenceCollector}. */
 public final class SurveyResponder {
   private final Host<StateMessage> host;
-  private final Peers peers;
+  private final StatePeers peers;
   private final StoreQueue queue;
-  private final Writer writer;
-  private final Custodian custodian;
+  private final WriteCoordinator writer;
+  private final HorizonReporter horizonReporter;
 
   /** It tells of this node's writes and of its store. */
   public SurveyResponder(
-      Host<StateMessage> host, Peers peers, StoreQueue queue, Writer writer, Custodian custodian) {
+      Host<StateMessage> host,
+      StatePeers peers,
+      StoreQueue queue,
+      WriteCoordinator writer,
+      HorizonReporter horizonReporter) {
     this.host = host;
     this.peers = peers;
     this.queue = queue;
     this.writer = writer;
-    this.custodian = custodian;
+    this.horizonReporter = horizonReporter;
   }
 
   /** The dots are read behind all the writes that have arrived here. A failed disk is silent. */
@@ -43,7 +47,7 @@ public final class SurveyResponder {
             writer.begun(),
             writer.arrived(),
             List.copyOf(outOfReach),
-            !custodian.isHorizonCurrent());
+            !horizonReporter.isHorizonCurrent());
     queue
         .clients()
         .run(
@@ -56,10 +60,10 @@ public final class SurveyResponder {
             () -> {});
   }
 
-  private static List<Seen> seen(Store store, Survey survey) {
+  private static List<Seen> seen(FactStore store, Survey survey) {
     return survey.shards().stream()
         .filter(store.hashes()::containsKey)
-        .map(shard -> new Seen(survey.id(), shard, store.ledger(shard).seen()))
+        .map(shard -> new Seen(survey.id(), shard, store.causalContext(shard).seen()))
         .toList();
   }
 }

@@ -3,18 +3,18 @@ package dev.troupe.state.replica;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.process.NodeId;
-import dev.troupe.state.fact.Baseline;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Share;
+import dev.troupe.state.crdt.Baseline;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Share;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.CloseShares;
 import dev.troupe.state.message.StateMessage.SharesClosed;
-import dev.troupe.state.peer.Outbox;
-import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.BatchingOutbox;
+import dev.troupe.state.peer.StatePeers;
+import dev.troupe.state.store.FactStore;
 import dev.troupe.state.store.KeyChange;
-import dev.troupe.state.store.Store;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -32,16 +32,17 @@ public final class Baselines {
   /** Beyond this the oldest questions are given up, and their baselines stay. */
   private static final int MAX_UNANSWERED = 100_000;
 
-  private final Peers peers;
+  private final StatePeers peers;
   private final StoreQueue queue;
-  private final Outbox<Row> requests;
+  private final BatchingOutbox<Row> requests;
   private final LinkedHashMap<Share, Row> unanswered = new LinkedHashMap<>();
 
   /** With nothing asked yet. */
-  public Baselines(Host<StateMessage> host, Peers peers, StoreQueue queue) {
+  public Baselines(Host<StateMessage> host, StatePeers peers, StoreQueue queue) {
     this.peers = peers;
     this.queue = queue;
-    requests = new Outbox<>(host, (to, rows) -> host.send(to, Lane.LIVE, new CloseShares(rows)));
+    requests =
+        new BatchingOutbox<>(host, (to, rows) -> host.send(to, Lane.LIVE, new CloseShares(rows)));
   }
 
   /** Asks about the baselines among what a turn has added. */
@@ -92,10 +93,10 @@ public final class Baselines {
     requests.discard(peer);
   }
 
-  private static Delta erasure(Store store, SharesClosed.Entry entry) {
+  private static Delta erasure(FactStore store, SharesClosed.Entry entry) {
     int shard = entry.shard();
     boolean isSpent =
-        store.ledger(shard).unseenAmong(Dots.decode(entry.laterDots())).isEmpty()
+        store.causalContext(shard).unseenAmong(Dots.decode(entry.laterDots())).isEmpty()
             && store.rows().of(shard, entry.share()).isEmpty();
     List<Row> baselines = isSpent ? store.rows().baselines(shard, entry.share()) : List.of();
     return new Delta(shard, List.of(), Dots.of(baselines).encode());

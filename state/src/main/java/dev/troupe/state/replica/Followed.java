@@ -3,7 +3,7 @@ package dev.troupe.state.replica;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.index.Index;
-import dev.troupe.state.message.Update.Phase;
+import dev.troupe.state.message.FeedUpdate.Phase;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

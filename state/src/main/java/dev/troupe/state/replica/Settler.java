@@ -1,7 +1,7 @@
 package dev.troupe.state.replica;
 
 import dev.troupe.cluster.protocol.Host;
-import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.peer.OnDemandTimer;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
@@ -16,17 +16,17 @@ public final class Settler {
 
   private record Left(boolean isCrowded, boolean hasUnfinishedFences) {}
 
-  private final Line line;
+  private final JobQueue line;
   private final BooleanSupplier isRepairing;
-  private final Alarm nextLook;
-  private final Alarm nextStep;
+  private final OnDemandTimer nextLook;
+  private final OnDemandTimer nextStep;
 
   /** It waits its turn among the clients, and keeps its syncs out of the way of a heal. */
   public Settler(Host<?> host, StoreQueue queue, BooleanSupplier isRepairing) {
     this.isRepairing = isRepairing;
     line = queue.clients();
-    nextLook = new Alarm(host, BETWEEN_LOOKS, this::settle);
-    nextStep = new Alarm(host, WHILE_FENCES_ARE_UNFINISHED, this::settle);
+    nextLook = new OnDemandTimer(host, BETWEEN_LOOKS, this::settle);
+    nextStep = new OnDemandTimer(host, WHILE_FENCES_ARE_UNFINISHED, this::settle);
   }
 
   /** Sets the first look. */

@@ -4,12 +4,12 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.memory.Cells;
-import dev.troupe.state.message.Urgency;
-import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.message.WriteUrgency;
 import dev.troupe.state.peer.BatchTimer;
-import dev.troupe.state.replica.Line.Job;
+import dev.troupe.state.peer.OnDemandTimer;
+import dev.troupe.state.replica.JobQueue.Job;
+import dev.troupe.state.store.FactStore;
 import dev.troupe.state.store.KeyChange;
-import dev.troupe.state.store.Store;
 import dev.troupe.state.store.StoreStamp;
 import dev.troupe.state.store.StoreStamp.Content;
 import java.time.Duration;
@@ -59,7 +59,7 @@ public final class StoreQueue {
     void onCommitted(List<KeyChange> changes);
   }
 
-  private record Opened(Store store, Content content) {}
+  private record Opened(FactStore store, Content content) {}
 
   private record Turn(List<KeyChange> changes, List<Runnable> results, StoreStamp stamp) {}
 
@@ -68,16 +68,16 @@ public final class StoreQueue {
   private final Cells cells;
   private final boolean hasOtherCopies;
   private final Listener listener;
-  private final Line clients = new Line(this, CLIENTS_PER_TURN);
-  private final Line repair = new Line(this, REPAIR_PER_TURN);
+  private final JobQueue clients = new JobQueue(this, CLIENTS_PER_TURN);
+  private final JobQueue repair = new JobQueue(this, REPAIR_PER_TURN);
   private final Allowance allowance = new Allowance();
   private final BatchTimer nextSync;
-  private final Alarm hangCheck;
+  private final OnDemandTimer hangCheck;
   private boolean isTurnDue;
   private List<Job<?>> running = List.of();
   private boolean opening;
   private int secondsRunning;
-  private @Nullable Store idle;
+  private @Nullable FactStore idle;
   private int failures;
   private boolean failing;
   private boolean damaged;
@@ -98,7 +98,7 @@ public final class StoreQueue {
     this.hasOtherCopies = hasOtherCopies;
     this.listener = listener;
     nextSync = new BatchTimer(host, this::hurry);
-    hangCheck = new Alarm(host, Duration.ofSeconds(1), this::checkForHang);
+    hangCheck = new OnDemandTimer(host, Duration.ofSeconds(1), this::checkForHang);
   }
 
   /** Opens the store. Jobs wait for that, unless it takes so long that it counts as hung. */
@@ -129,7 +129,7 @@ public final class StoreQueue {
                 "The store was older than the cluster's horizon, and was set aside as"
                     + " 'state.stale-TIME'. Delete that once 'status' reports no loss");
           }
-          var store = new Store(storage.open(), cells, random);
+          var store = new FactStore(storage.open(), cells, random);
           return new Opened(store, contentOf(store));
         },
         this::opened,
@@ -190,12 +190,12 @@ public final class StoreQueue {
   }
 
   /** For writes, reads and subscriptions. */
-  public Line clients() {
+  public JobQueue clients() {
     return clients;
   }
 
   /** For repair, whose jobs are few. */
-  public Line repair() {
+  public JobQueue repair() {
     return repair;
   }
 
@@ -204,7 +204,7 @@ public final class StoreQueue {
     return allowance;
   }
 
-  void add(Line line, Job<?> job, Urgency urgency) {
+  void add(JobQueue line, Job<?> job, WriteUrgency urgency) {
     if (failing || !line.offer(job)) {
       host.execute(job.failed());
     } else if (nextSync.add(urgency)) {
@@ -216,14 +216,14 @@ public final class StoreQueue {
     isTurnDue = !clients.isEmpty() || !repair.isEmpty();
     if (isTurnDue && idle != null) {
       // What has already arrived may as well share the sync.
-      Store store = idle;
+      FactStore store = idle;
       idle = null;
       host.execute(() -> startTurn(store));
     }
   }
 
   /** A store gets its first stamp with its first turn, and a crash may come before that. */
-  private Content contentOf(Store store) {
+  private Content contentOf(FactStore store) {
     if (!store.stamp().equals(StoreStamp.NONE) || !store.hashes().isEmpty()) {
       return store.stamp().content();
     }
@@ -235,7 +235,7 @@ public final class StoreQueue {
   }
 
   private void opened(Opened opened) {
-    Store store = opened.store();
+    FactStore store = opened.store();
     if (failing) {
       LOG.info("The store of shared state is open again");
     }
@@ -247,7 +247,7 @@ public final class StoreQueue {
     startTurn(store);
   }
 
-  private void startTurn(Store store) {
+  private void startTurn(FactStore store) {
     if (isStale(store)) {
       setAsideAsStale();
       return;
@@ -270,7 +270,7 @@ public final class StoreQueue {
     host.offload(() -> runTurn(store, jobs, next), turn -> endTurn(store, turn), this::fail);
   }
 
-  private boolean isStale(Store store) {
+  private boolean isStale(FactStore store) {
     return store.stamp().view() < horizon && !store.hashes().isEmpty();
   }
 
@@ -280,7 +280,7 @@ public final class StoreQueue {
     open();
   }
 
-  private void endTurn(Store store, Turn turn) {
+  private void endTurn(FactStore store, Turn turn) {
     if (failing) {
       // It had been given up for hung.
       open();
@@ -315,7 +315,7 @@ public final class StoreQueue {
     }
   }
 
-  private Turn runTurn(Store store, List<Job<?>> jobs, StoreStamp next) {
+  private Turn runTurn(FactStore store, List<Job<?>> jobs, StoreStamp next) {
     store.restamp(next);
     allowance.renew();
     var results = new ArrayList<Runnable>(jobs.size());
@@ -325,7 +325,8 @@ public final class StoreQueue {
     return new Turn(changes, results, next);
   }
 
-  private static void run(Store store, List<Job<?>> jobs, boolean changes, List<Runnable> results) {
+  private static void run(
+      FactStore store, List<Job<?>> jobs, boolean changes, List<Runnable> results) {
     for (Job<?> job : jobs) {
       if (job.changes() == changes) {
         results.add(job.run(store));

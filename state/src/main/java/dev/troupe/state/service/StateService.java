@@ -12,13 +12,13 @@ import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.State;
 import dev.troupe.state.author.Author;
 import dev.troupe.state.author.NoteLog;
+import dev.troupe.state.crdt.Baseline;
+import dev.troupe.state.crdt.Fence;
+import dev.troupe.state.crdt.RemovalIntent;
+import dev.troupe.state.crdt.Retirement;
 import dev.troupe.state.disk.RocksLibrary;
 import dev.troupe.state.disk.RocksStorage;
 import dev.troupe.state.disk.Storage;
-import dev.troupe.state.fact.Baseline;
-import dev.troupe.state.fact.Fence;
-import dev.troupe.state.fact.Retirement;
-import dev.troupe.state.fact.Trace;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.gateway.ProcessPort;
 import dev.troupe.state.handle.NodeState;
@@ -138,16 +138,16 @@ public final class StateService implements AutoCloseable {
   }
 
   /** Reads up to {@code limit} entries of a key of any type, or fewer if they are large. */
-  public CompletableFuture<Glimpse> glimpse(String key, int limit) {
+  public CompletableFuture<ValuePreview> preview(String key, int limit) {
     var _ = ownState().flag(key); // Checks the key.
     // These lie in the shard of the key that they are about, and their rows are no entries.
-    if (Stream.of(Fence.KEYS, Trace.KEYS, Baseline.KEYS, Retirement.KEYS)
+    if (Stream.of(Fence.KEYS, RemovalIntent.KEYS, Baseline.KEYS, Retirement.KEYS)
         .anyMatch(key::startsWith)) {
       throw new IllegalArgumentException(
           "'%s' is among Troupe's own records of removals, which cannot be shown".formatted(key));
     }
     var scan = new Scan(key, Bytes.EMPTY, Bytes.EMPTY, limit + SPARE_ROWS, GLIMPSED_BYTES);
-    return gateway.read(scan, null, slice -> Glimpse.of(slice, limit, codec));
+    return gateway.read(scan, null, slice -> ValuePreview.of(slice, limit, codec));
   }
 
   /** See {@link StateProtocol#settledView}. */

@@ -24,7 +24,7 @@ final class Batch {
     return changes.containsKey(entry) ? changes.get(entry) : table.get(entry);
   }
 
-  /** An entry that the ledger says must be there. */
+  /** An entry that the causal context says must be there. */
   byte[] require(byte[] entry) {
     byte[] value = get(entry);
     if (value == null) {

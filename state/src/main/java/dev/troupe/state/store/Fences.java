@@ -2,17 +2,17 @@ package dev.troupe.state.store;
 
 import dev.troupe.cluster.codec.Vocabulary;
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Fence;
-import dev.troupe.state.fact.Ledger;
-import dev.troupe.state.fact.Lens;
-import dev.troupe.state.fact.Mint;
-import dev.troupe.state.fact.Omissions;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Stamp;
-import dev.troupe.state.fact.Trace;
+import dev.troupe.state.crdt.CausalContext;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.DotAllocator;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Fence;
+import dev.troupe.state.crdt.Lens;
+import dev.troupe.state.crdt.Omissions;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.RemovalIntent;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Stamp;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,8 +46,8 @@ final class Fences {
 
   private record ShardAndWriter(int shard, long writer) {}
 
-  private final Rows rows;
-  private final Mint mint;
+  private final RowReader rows;
+  private final DotAllocator dotAllocator;
   private final Passes passes;
   private final Spared spared;
 
@@ -58,10 +58,10 @@ final class Fences {
   private final Deque<Sweep> unfinished = new ArrayDeque<>();
   private final List<Delta> superseded = new ArrayList<>();
 
-  /** {@code mint} numbers the traces of the removals. */
-  Fences(Rows rows, Mint mint) {
+  /** {@code dotAllocator} numbers the removal intents of the removals. */
+  Fences(RowReader rows, DotAllocator dotAllocator) {
     this.rows = rows;
-    this.mint = mint;
+    this.dotAllocator = dotAllocator;
     passes = new Passes(rows);
     spared = new Spared(rows);
   }
@@ -84,7 +84,7 @@ final class Fences {
   /**
    * Takes up the fences of a store that has just opened, and may have crashed before it was done.
    */
-  void recover(Unchecked unchecked, Shards shards) {
+  void recover(Unchecked unchecked, StoredShards shards) {
     findStored();
     Unchecked.Note note = unchecked.read();
     live(note.arrivals(), shards).forEach(arrivals::add);
@@ -115,12 +115,12 @@ final class Fences {
         });
   }
 
-  private static List<Arrival> live(Map<Integer, Dots> byShard, Shards shards) {
+  private static List<Arrival> live(Map<Integer, Dots> byShard, StoredShards shards) {
     var live = new ArrayList<Arrival>();
     byShard.forEach(
         (number, dots) -> {
-          Shard shard = shards.get(number);
-          for (var dot = shard.ledger().liveAmong(dots).cursor(); dot.advance(); ) {
+          StoredShard shard = shards.get(number);
+          for (var dot = shard.causalContext().liveAmong(dots).cursor(); dot.advance(); ) {
             live.add(new Arrival(number, shard.row(dot.writer(), dot.counter())));
           }
         });
@@ -142,8 +142,8 @@ final class Fences {
   }
 
   /** The dots of up to {@code limit} of a shard's fences, but none that is {@link #needed}. */
-  Dots in(int shard, Ledger ledger, int limit) {
-    Dots live = ledger.liveAmong(stored.getOrDefault(shard, new Dots()));
+  Dots in(int shard, CausalContext causalContext, int limit) {
+    Dots live = causalContext.liveAmong(stored.getOrDefault(shard, new Dots()));
     stored.compute(shard, (_, _) -> live.isEmpty() ? null : live);
     Dots needed = needed(shard);
     return (needed.isEmpty() ? live : live.without(needed)).first(limit);
@@ -243,10 +243,10 @@ final class Fences {
 
   /** Those of the fences under a key whose scopes may hold a row, as it is or as they see it. */
   private List<Row> around(int shard, String key, Row row) {
-    var places = new LinkedHashSet<>(Trace.around(row.place()));
+    var places = new LinkedHashSet<>(RemovalIntent.around(row.place()));
     for (Vocabulary known : vocabularies(shard, key)) {
       Stream.of(Omissions.leafOf(row.place()), Lens.leafSeenWith(known, row))
-          .flatMap(leaf -> Trace.around(leaf).stream())
+          .flatMap(leaf -> RemovalIntent.around(leaf).stream())
           .forEach(place -> places.add(Fence.among(known, place)));
     }
     return places.stream().flatMap(at -> all(shard, key, at).stream()).toList();
@@ -278,7 +278,7 @@ final class Fences {
 
   /** One fence for each scope and version is enough, however often an entity sets a register. */
   private void noteSuperseded(Row row, Fence fence) {
-    Bytes place = Fence.among(fence.lens().known(), Trace.exactly(fence.scope()));
+    Bytes place = Fence.among(fence.lens().known(), RemovalIntent.exactly(fence.scope()));
     var latestFirst = new ArrayList<>(all(fence.shard(), row.key(), place));
     if (latestFirst.size() > 1) {
       latestFirst.sort(Comparator.comparing((Row each) -> Fence.of(each).before()).reversed());
@@ -307,11 +307,11 @@ final class Fences {
     return removal(fence, scope, List.of(covered));
   }
 
-  /** Like every removal it leaves a trace, since the fence may be on this disk alone. */
+  /** Like every removal it leaves a removal intent, since the fence may be on this disk alone. */
   private Delta removal(Fence fence, Bytes scope, List<Row> covered) {
     int shard = fence.shard();
     Dots dots = Dots.of(covered);
-    Row trace = Trace.of(mint, shard, fence.key(), scope, dots, List.of());
-    return new Delta(shard, List.of(trace), dots.encode());
+    Row intent = RemovalIntent.of(dotAllocator, shard, fence.key(), scope, dots, List.of());
+    return new Delta(shard, List.of(intent), dots.encode());
   }
 }

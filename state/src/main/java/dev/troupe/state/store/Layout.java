@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.State;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Stamp;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Stamp;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 

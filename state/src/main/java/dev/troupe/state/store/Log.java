@@ -1,10 +1,10 @@
 package dev.troupe.state.store;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.crdt.ByteSink;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Varints;
 import dev.troupe.state.disk.Table;
-import dev.troupe.state.fact.ByteSink;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Varints;
 import java.nio.ByteBuffer;
 
 /**

@@ -1,6 +1,6 @@
 package dev.troupe.state.store;
 
-import dev.troupe.state.fact.Dots;
+import dev.troupe.state.crdt.Dots;
 
 /**
  * The rows in one shard's log for which a replay had no room, as when a node is restarted with a

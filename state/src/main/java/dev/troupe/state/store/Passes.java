@@ -2,12 +2,12 @@ package dev.troupe.state.store;
 
 import dev.troupe.cluster.codec.Vocabulary;
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Fence;
-import dev.troupe.state.fact.Lens;
-import dev.troupe.state.fact.Omissions;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Fence;
+import dev.troupe.state.crdt.Lens;
+import dev.troupe.state.crdt.Omissions;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -60,13 +60,13 @@ final class Passes {
     }
   }
 
-  private final Rows rows;
+  private final RowReader rows;
   private final SequencedMap<Subject, Pass> passes = new LinkedHashMap<>();
 
   /** The vocabularies that lack no field of a collection, or of what a pass has seen of it. */
   private final SequencedMap<Stem, Set<Vocabulary>> uniform = new LinkedHashMap<>();
 
-  Passes(Rows rows) {
+  Passes(RowReader rows) {
     this.rows = rows;
   }
 

@@ -1,8 +1,8 @@
 package dev.troupe.state.store;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.crdt.Places;
 import dev.troupe.state.disk.Table;
-import dev.troupe.state.fact.Places;
 import java.util.Optional;
 import java.util.function.Predicate;
 

@@ -1,6 +1,6 @@
 package dev.troupe.state.store;
 
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Row;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package dev.troupe.state.store;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Row;
 import java.util.List;
 
 /**

@@ -1,14 +1,14 @@
 package dev.troupe.state.store;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Fence;
-import dev.troupe.state.fact.Fence.Point;
-import dev.troupe.state.fact.Legacy;
-import dev.troupe.state.fact.Lineage;
-import dev.troupe.state.fact.Omissions;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Stamp;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Fence;
+import dev.troupe.state.crdt.Fence.Point;
+import dev.troupe.state.crdt.Legacy;
+import dev.troupe.state.crdt.Lineage;
+import dev.troupe.state.crdt.Omissions;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Stamp;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -40,11 +40,11 @@ final class Spared {
    */
   private record Stay(Row row, Dots grounds, Dots needed) {}
 
-  private final Rows rows;
+  private final RowReader rows;
   private final Map<Integer, LinkedHashMap<Dot, Stay>> byShard = new HashMap<>();
   private final BitSet changed = new BitSet();
 
-  Spared(Rows rows) {
+  Spared(RowReader rows) {
     this.rows = rows;
   }
 

@@ -1,16 +1,16 @@
 package dev.troupe.state.store;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Delta;
+import dev.troupe.state.crdt.Delta;
 import java.util.List;
 
 /**
  * Facts that another replica lacks.
  *
  * @param complete whether these are all of them
- * @param hash of the supplier's ledger at that moment
- * @param toOutline the bits of the {@linkplain dev.troupe.state.fact.Digest buckets} that the other
- *     replica has to outline before it can get the rest
+ * @param hash of the supplier's causal context at that moment
+ * @param toOutline the bits of the {@linkplain dev.troupe.state.crdt.OutlineDigest buckets} that
+ *     the other replica has to outline before it can get the rest
  */
 public record Supply(Delta facts, boolean complete, long hash, Bytes toOutline) {
   private static final int MOST_BYTES = 2 << 20;

@@ -2,9 +2,9 @@ package dev.troupe.state.store;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.process.index.Index;
-import dev.troupe.state.fact.Baseline;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Share;
+import dev.troupe.state.crdt.Baseline;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Share;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,7 +63,7 @@ final class Watched {
   }
 
   /** What a share's row counts for depends on its baselines, so it is read after the commit. */
-  List<KeyChange> takeChanges(Rows committed) {
+  List<KeyChange> takeChanges(RowReader committed) {
     shardsOfChangedShares.forEach(
         (share, shard) -> changeOf(share.key()).added().addAll(committed.of(shard, share)));
     shardsOfChangedShares.clear();

@@ -3,11 +3,11 @@ package dev.troupe.state.upgrade;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Stamp;
+import dev.troupe.state.crdt.Varints;
 import dev.troupe.state.disk.Table;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Stamp;
-import dev.troupe.state.fact.Varints;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package dev.troupe.state.upgrade;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Baseline;
-import dev.troupe.state.fact.ByteSink;
-import dev.troupe.state.fact.Fence;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Trace;
+import dev.troupe.state.crdt.Baseline;
+import dev.troupe.state.crdt.ByteSink;
+import dev.troupe.state.crdt.Fence;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.RemovalIntent;
+import dev.troupe.state.crdt.Row;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -21,13 +21,13 @@ record Recoding(UnaryOperator<byte[]> recode) {
 
   /** Whether a row only tells of the removal of others. */
   static boolean isHidden(Row row) {
-    return Trace.is(row) || Fence.is(row) || Baseline.is(row);
+    return RemovalIntent.is(row) || Fence.is(row) || Baseline.is(row);
   }
 
   Row of(Row row) {
-    if (Trace.is(row)) {
-      List<Row> baselines = Trace.baselines(row).stream().map(this::of).toList();
-      return with(row, placeOfScope(row), Trace.value(Trace.dots(row), baselines));
+    if (RemovalIntent.is(row)) {
+      List<Row> baselines = RemovalIntent.baselines(row).stream().map(this::of).toList();
+      return with(row, placeOfScope(row), RemovalIntent.value(RemovalIntent.dots(row), baselines));
     } else if (Fence.is(row)) {
       var head = new ByteSink().write(Arrays.copyOf(row.value().toArray(), FENCE_HEAD_BYTES));
       return with(row, placeOfScope(row), head.write(place(scope(row))).toBytes());
@@ -39,12 +39,12 @@ record Recoding(UnaryOperator<byte[]> recode) {
 
   private Bytes placeOfScope(Row row) {
     long serial = row.place().asBuffer().getLong(row.place().length() - Long.BYTES);
-    return Trace.place(place(scope(row)), serial);
+    return RemovalIntent.place(place(scope(row)), serial);
   }
 
-  /** In the place of a trace or a fence, a zero and a serial number follow it. */
+  /** In the place of a removal intent or a fence, a zero and a serial number follow it. */
   private static Bytes scope(Row row) {
-    int start = Trace.ROOT.length();
+    int start = RemovalIntent.ROOT.length();
     return Bytes.copyOf(
         row.place().toArray(), start, row.place().length() - start - 1 - Long.BYTES);
   }

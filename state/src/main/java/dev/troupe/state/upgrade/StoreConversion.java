@@ -4,16 +4,16 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.cluster.codec.EarlyEncoding;
 import dev.troupe.process.Bytes;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.RemovalIntent;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.disk.RocksStorage;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Trace;
 import dev.troupe.state.memory.Cells;
-import dev.troupe.state.store.Store;
+import dev.troupe.state.store.FactStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -127,12 +127,13 @@ public final class StoreConversion {
   private void copy(OldStore old, Path target) throws IOException {
     var storage = new RocksStorage(target);
     try {
-      var store = new Store(storage.open(), new Cells(MEMORY_BYTES), new SecureRandom().nextLong());
+      var store =
+          new FactStore(storage.open(), new Cells(MEMORY_BYTES), new SecureRandom().nextLong());
       old.forEachRow((row, shard) -> merge(store, converted(shard, row)));
       old.seen()
           .forEach(
               (shard, seen) -> {
-                Dots removed = store.ledger(shard).unseenAmong(seen);
+                Dots removed = store.causalContext(shard).unseenAmong(seen);
                 merge(store, new Delta(shard, List.of(), removed.encode()));
               });
       store.commit();
@@ -143,7 +144,7 @@ public final class StoreConversion {
     }
   }
 
-  private void merge(Store store, Delta delta) {
+  private void merge(FactStore store, Delta delta) {
     store.merge(delta);
     uncommittedBytes += delta.bytes();
     if (uncommittedBytes > BYTES_PER_COMMIT) {
@@ -153,11 +154,11 @@ public final class StoreConversion {
   }
 
   /**
-   * Presence has ended with the nodes' starts. Format 2 had two forms of trace that cannot be told
-   * apart, and repair spreads their removals without them.
+   * Presence has ended with the nodes' starts. Format 2 had two forms of removal intent that cannot
+   * be told apart, and repair spreads their removals without them.
    */
   private Delta converted(int shard, Row row) {
-    if (Row.isEphemeral(row.writer()) || (format == 2 && Trace.is(row))) {
+    if (Row.isEphemeral(row.writer()) || (format == 2 && RemovalIntent.is(row))) {
       return new Delta(shard, List.of(), Dots.of(List.of(row)).encode());
     }
     try {

@@ -4,7 +4,7 @@ import dev.troupe.state.State;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.WriteOutcome.Why;
 import dev.troupe.state.author.Author;
-import dev.troupe.state.fact.Stamp;
+import dev.troupe.state.crdt.Stamp;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,7 +37,7 @@ final class Attempt {
     RUNNING
   }
 
-  /** What {@link Admission} does when an attempt moves on. */
+  /** What {@link WriteAdmission} does when an attempt moves on. */
   interface Listener {
     /** One part of a large removal is acknowledged, and the next begins. */
     void onNextPart(Attempt attempt);
@@ -65,7 +65,7 @@ final class Attempt {
   Consumer<Boolean> onDelivered = _ -> {};
 
   private final Listener listener;
-  private final Consumer<Ending> caller;
+  private final Consumer<MutationEnding> caller;
 
   /** What a retry must submit. */
   private Mutation remaining;
@@ -78,7 +78,7 @@ final class Attempt {
       @Nullable Author author,
       long madeAt,
       Listener listener,
-      Consumer<Ending> caller) {
+      Consumer<MutationEnding> caller) {
     this.mutation = mutation;
     this.author = author;
     this.madeAt = madeAt;
@@ -119,7 +119,7 @@ final class Attempt {
 
   /** Its entity has lost its name. */
   void supersede() {
-    finish(Ending.superseded(remaining, Objects.requireNonNull(author).name()));
+    finish(MutationEnding.superseded(remaining, Objects.requireNonNull(author).name()));
   }
 
   /** A delta is on its way, so from now on only that same delta may be retried. */
@@ -137,12 +137,12 @@ final class Attempt {
 
   /** Finishes without doing any more. */
   void decline(Why why, String detail) {
-    finish(Ending.declined(remaining, why, detail));
+    finish(MutationEnding.declined(remaining, why, detail));
   }
 
   /** Tells the caller that time is up. A delta that is on its way goes on. */
   void giveUp(Why why, String detail) {
-    tell(Ending.declined(remaining, why, detail));
+    tell(MutationEnding.declined(remaining, why, detail));
   }
 
   /** Whether some of it may be on a disk, but has not been acknowledged. */
@@ -151,7 +151,7 @@ final class Attempt {
   }
 
   /** The work on it is over. */
-  void finish(Ending ending) {
+  void finish(MutationEnding ending) {
     tell(ending);
     listener.onFinished(this);
   }
@@ -160,13 +160,13 @@ final class Attempt {
   void finish(WriteOutcome outcome) {
     finish(
         switch (outcome) {
-          case WriteOutcome.Acknowledged _ -> Ending.ACKNOWLEDGED;
-          case WriteOutcome.Refused _ -> new Ending(outcome, mutation);
-          case WriteOutcome.Unknown _ -> new Ending(outcome, remaining);
+          case WriteOutcome.Acknowledged _ -> MutationEnding.ACKNOWLEDGED;
+          case WriteOutcome.Refused _ -> new MutationEnding(outcome, mutation);
+          case WriteOutcome.Unknown _ -> new MutationEnding(outcome, remaining);
         });
   }
 
-  private void tell(Ending ending) {
+  private void tell(MutationEnding ending) {
     if (!told) {
       told = true;
       caller.accept(ending);

@@ -1,9 +1,9 @@
 package dev.troupe.state.write;
 
 import dev.troupe.state.WriteOutcome;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Row;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -17,14 +17,14 @@ import java.util.function.BiConsumer;
 final class Bundler {
   private record Part(Delta delta, boolean checked, BiConsumer<WriteOutcome, Dots> done) {}
 
-  private final Writer writer;
+  private final WriteCoordinator writer;
   private final List<Part> parts = new ArrayList<>();
 
-  Bundler(Writer writer) {
+  Bundler(WriteCoordinator writer) {
     this.writer = writer;
   }
 
-  /** As {@link Writer#writeUnhurried}, but it may wait for the next {@link #flush}. */
+  /** As {@link WriteCoordinator#writeUnhurried}, but it may wait for the next {@link #flush}. */
   void add(Delta delta, boolean checked, BiConsumer<WriteOutcome, Dots> done) {
     if (!parts.isEmpty()
         && (parts.getLast().delta.shard() != delta.shard() || parts.getLast().checked != checked)) {
@@ -50,7 +50,7 @@ final class Bundler {
     writer.writeUnhurried(bundle, all.getFirst().checked, (outcome, _) -> end(all, outcome));
   }
 
-  /** What an entry has displaced needs no removal here: {@link Attendance} sees to that. */
+  /** What an entry has displaced needs no removal here: {@link LocalPresence} sees to that. */
   private void end(List<Part> all, WriteOutcome outcome) {
     var none = new Dots();
     for (Part part : all) {

@@ -4,12 +4,12 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Lineage;
-import dev.troupe.state.fact.Omissions;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Trace;
-import dev.troupe.state.message.Answer;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Lineage;
+import dev.troupe.state.crdt.Omissions;
+import dev.troupe.state.crdt.RemovalIntent;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.message.QueryAnswer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,16 +31,17 @@ record CarriedValue(List<Bytes> values, List<Row> replaced, Bytes alone) {
    *     {@code seen} says that they have been removed
    * @throws DecodeException if something would be erased
    */
-  static CarriedValue of(Mutation.Replace replace, Answer seen, List<Row> known, Noted noted) {
+  static CarriedValue of(Mutation.Replace replace, QueryAnswer seen, List<Row> known, Noted noted) {
     // A replica that lags may still show a row that a later write has replaced or cleared.
     Dots gone = Dots.decode(seen.removed());
     List<Row> shown = without(gone, seen.slice().rows());
     var rows = new ArrayList<>(shown);
     rows.addAll(without(gone, known));
     rows.removeIf(noted::removes);
-    // A trace may travel ahead of the row that replaces these, so they count if no other does.
+    // A removal intent may travel ahead of the row that replaces these, so they count if no other
+    // does.
     var removed = new Dots();
-    seen.traces().forEach(trace -> removed.addAll(Trace.dots(trace)));
+    seen.intents().forEach(intent -> removed.addAll(RemovalIntent.dots(intent)));
     List<Row> live = without(removed, rows);
     List<Row> replaced = Row.latest(live.isEmpty() ? rows : live);
     if (!(replace.codec() instanceof Codec codec)) {
@@ -75,10 +76,13 @@ record CarriedValue(List<Bytes> values, List<Row> replaced, Bytes alone) {
     }
   }
 
-  /** Whether what a noted write replaces was removed by another, before its own trace arrived. */
-  private static boolean isOvertaken(Note note, Answer seen) {
+  /**
+   * Whether what a noted write replaces was removed by another, before its own removal intent
+   * arrived.
+   */
+  private static boolean isOvertaken(Note note, QueryAnswer seen) {
     return !Dots.decode(seen.removed()).intersection(note.replaced()).isEmpty()
-        && note.written().intersection(Dots.of(seen.traces())).isEmpty();
+        && note.written().intersection(Dots.of(seen.intents())).isEmpty();
   }
 
   private static List<Bytes> distinct(Bytes one, Bytes other) {

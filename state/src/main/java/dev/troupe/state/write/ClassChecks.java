@@ -4,12 +4,12 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.WrongTypeException;
-import dev.troupe.state.fact.Omissions;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.message.Answer;
+import dev.troupe.state.crdt.Omissions;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.message.Query.Purpose;
-import dev.troupe.state.read.Reader;
+import dev.troupe.state.message.QueryAnswer;
+import dev.troupe.state.read.ReadCoordinator;
 import dev.troupe.state.read.Scan;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class ClassChecks {
   private static final int REMEMBERED = 10_000;
 
-  private final Reader reader;
+  private final ReadCoordinator reader;
   private final SequencedSet<Spot> passed = new LinkedHashSet<>();
 
-  ClassChecks(Reader reader) {
+  ClassChecks(ReadCoordinator reader) {
     this.reader = reader;
   }
 
@@ -45,7 +45,8 @@ final class ClassChecks {
             seen -> onObserved(records, attempt, seen, then));
   }
 
-  private void onObserved(Mutation.Records records, Attempt attempt, Answer seen, Runnable then) {
+  private void onObserved(
+      Mutation.Records records, Attempt attempt, QueryAnswer seen, Runnable then) {
     String key = attempt.mutation.key();
     if (seen.slice().rows().stream().anyMatch(row -> hasUnregisteredType(row, records.codec()))) {
       attempt.decline(

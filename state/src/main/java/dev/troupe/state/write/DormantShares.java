@@ -1,9 +1,9 @@
 package dev.troupe.state.write;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.ByteSink;
-import dev.troupe.state.message.Urgency;
-import dev.troupe.state.replica.Line;
+import dev.troupe.state.crdt.ByteSink;
+import dev.troupe.state.message.WriteUrgency;
+import dev.troupe.state.replica.JobQueue;
 import dev.troupe.state.store.Scratch;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 final class DormantShares {
   private static final int CLEANED_PER_JOB = 512;
 
-  private final Line line;
+  private final JobQueue line;
 
   /** The look-up that counts, for each counter that has one under way. */
   private final Map<Spot, Object> waking = new HashMap<>();
@@ -30,7 +30,7 @@ final class DormantShares {
   private boolean hasAny;
 
   /** {@code random} is a number that no earlier start has had. */
-  DormantShares(Line line, long random) {
+  DormantShares(JobQueue line, long random) {
     this.line = line;
     generation = random;
   }
@@ -64,7 +64,7 @@ final class DormantShares {
   private void change(Spot counter, Consumer<Scratch> change) {
     waking.remove(counter);
     line.change(
-        Urgency.LINGERING,
+        WriteUrgency.LINGERING,
         1,
         store -> {
           change.accept(store.scratch());

@@ -1,7 +1,7 @@
 package dev.troupe.state.write;
 
 import dev.troupe.cluster.view.Member;
-import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.StatePeers;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ final class Fallbacks {
    * The best of the members that do not count for the delivery yet: one that is not slow or
    * leaving, then one in a zone without a copy, then this node, then the group's other seats.
    */
-  static Optional<Member> next(Peers peers, Delivery delivery) {
+  static Optional<Member> next(StatePeers peers, DeltaDelivery delivery) {
     List<Member> members = peers.membersInReach();
     Member best = null;
     int bestRank = Integer.MAX_VALUE;
@@ -32,7 +32,7 @@ final class Fallbacks {
   }
 
   /** The lower, the better. Each drawback outweighs all that follow it. */
-  private static int rank(Peers peers, Delivery delivery, Member member) {
+  private static int rank(StatePeers peers, DeltaDelivery delivery, Member member) {
     return (peers.isLate(member.id()) ? 16 : 0)
         + (peers.view().leaving().contains(member.name()) ? 8 : 0)
         + (hasCopyIn(delivery, member.zone()) ? 4 : 0)
@@ -40,12 +40,12 @@ final class Fallbacks {
         + (peers.view().group(delivery.delta.shard()).seats().contains(member.name()) ? 0 : 1);
   }
 
-  private static boolean isUnused(Delivery.@Nullable Copy copy) {
+  private static boolean isUnused(DeltaDelivery.@Nullable Copy copy) {
     return copy == null || !copy.counts;
   }
 
-  private static boolean hasCopyIn(Delivery delivery, String zone) {
-    for (Delivery.Copy copy : delivery.copies) {
+  private static boolean hasCopyIn(DeltaDelivery delivery, String zone) {
+    for (DeltaDelivery.Copy copy : delivery.copies) {
       if (copy.isHopeful() && copy.node.zone().equals(zone)) {
         return true;
       }

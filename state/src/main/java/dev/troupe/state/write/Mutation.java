@@ -4,7 +4,7 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
-import dev.troupe.state.fact.Delta;
+import dev.troupe.state.crdt.Delta;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -6,22 +6,22 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.State;
 import dev.troupe.state.WriteOutcome;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Fence;
-import dev.troupe.state.fact.Mint;
-import dev.troupe.state.fact.Omissions;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Stamp;
-import dev.troupe.state.fact.Trace;
-import dev.troupe.state.message.Answer;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.DotAllocator;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Fence;
+import dev.troupe.state.crdt.Omissions;
+import dev.troupe.state.crdt.RemovalIntent;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Stamp;
 import dev.troupe.state.message.Query.Purpose;
+import dev.troupe.state.message.QueryAnswer;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.CloseShares;
-import dev.troupe.state.peer.Peers;
-import dev.troupe.state.read.Reader;
+import dev.troupe.state.peer.StatePeers;
+import dev.troupe.state.read.ReadCoordinator;
 import dev.troupe.state.read.Scan;
-import dev.troupe.state.replica.Line;
+import dev.troupe.state.replica.JobQueue;
 import dev.troupe.state.store.Slice;
 import dev.troupe.state.write.Mutation.*;
 import java.util.ArrayList;
@@ -46,8 +46,9 @@ import org.jspecify.annotations.Nullable;
  * acknowledged to this node.
  *
  * <p>Invariant: a removal names each row that the nodes observed have ever had in its scope, unless
- * that is removed on three disks already. So every delta that takes a row away has a {@link Trace},
- * except those of {@link Attendance}, which are sent until they are acknowledged.
+ * that is removed on three disks already. So every delta that takes a row away has a {@link
+ * RemovalIntent}, except those of {@link LocalPresence}, which are sent until they are
+ * acknowledged.
  *
  * <p>Invariant: the rows that an entity adds have its {@link Stamp}, and whatever it removes or
  * replaces gets a {@link Fence}. So its earlier rows are removed even if they were not observed.
@@ -61,21 +62,21 @@ public final class Mutator {
   private static final int BYTES_PER_REMOVAL = 512 << 10;
 
   private final Host<StateMessage> host;
-  private final Peers peers;
-  private final Reader reader;
-  private final Writer writer;
+  private final StatePeers peers;
+  private final ReadCoordinator reader;
+  private final WriteCoordinator writer;
   private final Bundler bundler;
-  private final Attendance attendance;
+  private final LocalPresence localPresence;
   private final Notes notes;
   private final ClassChecks classChecks;
   private final int copies;
-  private final Mint mint;
+  private final DotAllocator dotAllocator;
 
   /** For the second of two concurrent values: readers heed one row of each writer. */
-  private final Mint secondMint;
+  private final DotAllocator secondDotAllocator;
 
   private final Tallies tallies;
-  private final Traces traces;
+  private final RemovalIntents intents;
   private final OwnWrites ownWrites;
   private final OwnValues ownValues = new OwnValues();
   private long writtenBytes;
@@ -83,26 +84,26 @@ public final class Mutator {
   /** With fewer than {@code copies} members in reach, mutations are refused. */
   public Mutator(
       Host<StateMessage> host,
-      Peers peers,
-      Reader reader,
-      Writer writer,
-      Attendance attendance,
+      StatePeers peers,
+      ReadCoordinator reader,
+      WriteCoordinator writer,
+      LocalPresence localPresence,
       Notes notes,
-      Line store,
+      JobQueue store,
       int copies) {
     this.host = host;
     this.peers = peers;
     this.reader = reader;
     this.writer = writer;
     bundler = new Bundler(writer);
-    this.attendance = attendance;
+    this.localPresence = localPresence;
     this.copies = copies;
-    mint = new Mint(host.random().nextLong(), false);
-    traces = new Traces(host, writer, mint);
-    tallies = new Tallies(host, peers, mint, traces, store);
+    dotAllocator = new DotAllocator(host.random().nextLong(), false);
+    intents = new RemovalIntents(host, writer, dotAllocator);
+    tallies = new Tallies(host, peers, dotAllocator, intents, store);
     classChecks = new ClassChecks(reader);
-    ownWrites = new OwnWrites(mint);
-    secondMint = mint.second();
+    ownWrites = new OwnWrites(dotAllocator);
+    secondDotAllocator = dotAllocator.second();
     this.notes = notes;
   }
 
@@ -118,7 +119,7 @@ public final class Mutator {
 
   /** The id of its writer. */
   public long firstWriter() {
-    return mint.writer(0);
+    return dotAllocator.writer(0);
   }
 
   /** A home asks for some of this node's shares of counters to be closed. */
@@ -178,7 +179,7 @@ public final class Mutator {
     Optional<Stamp> stamp = attempt.stamp();
     var rows = new ArrayList<Row>(add.places().size());
     for (Bytes place : add.places()) {
-      Row row = mint.row(add.key(), place, mint.next(shard), Bytes.EMPTY);
+      Row row = dotAllocator.row(add.key(), place, dotAllocator.next(shard), Bytes.EMPTY);
       rows.add(stamp.isPresent() ? row.stamped(stamp.get()) : row);
     }
     Note note = null;
@@ -200,8 +201,8 @@ public final class Mutator {
         own.isPresent() ? Bytes.EMPTY : ownWrites.in(shard),
         attempt,
         seen -> {
-          if (seen.standing() == Answer.Standing.BUSY) {
-            attempt.decline(WriteOutcome.Why.UNAVAILABLE, Ending.doubt(replace, seen));
+          if (seen.standing() == QueryAnswer.Standing.BUSY) {
+            attempt.decline(WriteOutcome.Why.UNAVAILABLE, MutationEnding.doubt(replace, seen));
           } else if (!seen.caughtUp() && mustSeeEarlierRuns(replace, attempt)) {
             attempt.decline(
                 WriteOutcome.Why.UNAVAILABLE,
@@ -225,7 +226,7 @@ public final class Mutator {
                                     known,
                                     attempt)));
           } else {
-            attempt.decline(WriteOutcome.Why.UNAVAILABLE, Ending.doubt(replace, seen));
+            attempt.decline(WriteOutcome.Why.UNAVAILABLE, MutationEnding.doubt(replace, seen));
           }
         });
   }
@@ -245,7 +246,7 @@ public final class Mutator {
     return new OtherSpellings(
         mutation.key(),
         attempt,
-        mint,
+        dotAllocator,
         host::execute,
         (place, then) -> observe(mutation, scan.apply(place), List.of(), expected, attempt, then));
   }
@@ -253,12 +254,12 @@ public final class Mutator {
   private void replaceObserved(
       int shard,
       Replace replace,
-      Answer seen,
-      Map<Bytes, Answer> others,
+      QueryAnswer seen,
+      Map<Bytes, QueryAnswer> others,
       Dots own,
       List<Row> carrying,
       Attempt attempt) {
-    Answer all = others.values().stream().reduce(seen, Answer::join);
+    QueryAnswer all = others.values().stream().reduce(seen, QueryAnswer::join);
     Bytes leaf = Omissions.leafOf(replace.place());
     var observed = new TreeMap<>(others);
     observed.put(leaf, seen);
@@ -281,18 +282,19 @@ public final class Mutator {
       attempt.finish(CarriedValue.refusal(replace, wouldErase));
       return;
     }
-    long serial = mint.next(shard);
+    long serial = dotAllocator.next(shard);
     var register = new Spot(replace.key(), replace.place());
     Bytes lastPlace = ownValues.lastPlace(register);
     noted.retainAll(carried.replaced());
     Bytes place = seen.caughtUp() ? OtherSpellings.placeFor(replace, all, noted) : lastPlace;
     replacedAt.computeIfAbsent(Omissions.leafOf(lastPlace), _ -> new Dots()).addAll(own);
     Stamp by = attempt.stamp().orElse(null);
-    Row row = mint.row(replace.key(), place, serial, carried.values().getFirst());
+    Row row = dotAllocator.row(replace.key(), place, serial, carried.values().getFirst());
     var values = new ArrayList<>(List.of(by == null ? row : row.stamped(by)));
     if (carried.values().size() > 1) {
       values.add(
-          secondMint.row(row.key(), place, secondMint.next(shard), carried.values().getLast()));
+          secondDotAllocator.row(
+              row.key(), place, secondDotAllocator.next(shard), carried.values().getLast()));
     }
     var rows = new ArrayList<>(values);
     if (by != null) {
@@ -304,10 +306,10 @@ public final class Mutator {
     }
     own.addAll(Dots.of(values));
     ownValues.put(shard, register, own, values, !row.value().equals(replace.value()));
-    Delta delta = traces.completing(shard, rows, all.traces());
+    Delta delta = intents.completing(shard, rows, all.intents());
     var replaced = new Dots();
     for (var each : replacedAt.entrySet()) {
-      delta = traces.removing(delta, replace.key(), each.getKey(), each.getValue());
+      delta = intents.removing(delta, replace.key(), each.getKey(), each.getValue());
       replaced.addAll(each.getValue());
     }
     Note note = null;
@@ -351,7 +353,7 @@ public final class Mutator {
                         notes.awaitRoom(
                             attempt, () -> removeObserved(shard, remove, seen, others, attempt)));
           } else {
-            attempt.decline(WriteOutcome.Why.UNAVAILABLE, Ending.doubt(remove, seen));
+            attempt.decline(WriteOutcome.Why.UNAVAILABLE, MutationEnding.doubt(remove, seen));
           }
         });
   }
@@ -362,21 +364,21 @@ public final class Mutator {
 
   /** Only the last part has fences, which then have few rows left to look at. */
   private void removeObserved(
-      int shard, Remove remove, Answer seen, Map<Bytes, Answer> others, Attempt attempt) {
+      int shard, Remove remove, QueryAnswer seen, Map<Bytes, QueryAnswer> others, Attempt attempt) {
     var slices = new TreeMap<>(Map.of(remove.scope(), seen.slice()));
     others.forEach((other, answer) -> slices.put(other, answer.slice()));
     boolean hasMore = slices.values().stream().anyMatch(Slice::hasMore);
     Stamp by = attempt.stamp().orElse(null);
-    long serial = mint.peek(shard);
+    long serial = dotAllocator.peek(shard);
     Set<Bytes> fenced = hasMore ? Set.of() : slices.keySet();
     List<Row> fences = by == null ? List.of() : fences(shard, remove.key(), fenced, by, serial);
-    Answer all = others.values().stream().reduce(seen, Answer::join);
-    Delta delta = traces.completing(shard, fences, all.traces());
+    QueryAnswer all = others.values().stream().reduce(seen, QueryAnswer::join);
+    Delta delta = intents.completing(shard, fences, all.intents());
     var removed = new ArrayList<Row>();
     for (var each : slices.entrySet()) {
       var rows = new ArrayList<>(each.getValue().rows());
       rows.addAll(attempt.noted.within(each.getKey()));
-      delta = traces.removingObserved(delta, remove.key(), each.getKey(), rows);
+      delta = intents.removingObserved(delta, remove.key(), each.getKey(), rows);
       removed.addAll(rows);
     }
     Note note = null;
@@ -400,13 +402,15 @@ public final class Mutator {
   /** The rows of a fence over each spelling of a scope. */
   private List<Row> fences(int shard, String key, Set<Bytes> scopes, Stamp by, long serial) {
     return scopes.stream()
-        .map(scope -> new Fence(shard, key, scope, by.entity(), point(by, serial)).toRow(mint))
+        .map(
+            scope ->
+                new Fence(shard, key, scope, by.entity(), point(by, serial)).toRow(dotAllocator))
         .toList();
   }
 
   /** Where this node's {@code serial} lies in an entity's history. */
   private Fence.Point point(Stamp by, long serial) {
-    return new Fence.Point(by.token(), mint.writer(serial), Mint.counter(serial));
+    return new Fence.Point(by.token(), dotAllocator.writer(serial), DotAllocator.counter(serial));
   }
 
   /** Only an increment with no open share observes: to check the type. */
@@ -441,13 +445,13 @@ public final class Mutator {
   }
 
   private void track(int shard, Track track, Attempt attempt) {
-    Delta delta = attendance.track(shard, track);
-    write(delta, null, true, attempt, outcome -> attendance.onTracked(track, delta, outcome));
+    Delta delta = localPresence.track(shard, track);
+    write(delta, null, true, attempt, outcome -> localPresence.onTracked(track, delta, outcome));
   }
 
   private void untrack(int shard, Untrack untrack, Attempt attempt) {
-    Delta delta = attendance.untrack(shard, untrack);
-    write(delta, null, false, attempt, outcome -> attendance.onUntracked(delta, outcome));
+    Delta delta = localPresence.untrack(shard, untrack);
+    write(delta, null, false, attempt, outcome -> localPresence.onUntracked(delta, outcome));
   }
 
   /**
@@ -461,7 +465,7 @@ public final class Mutator {
       List<Row> known,
       Bytes expected,
       Attempt attempt,
-      Consumer<Answer> then) {
+      Consumer<QueryAnswer> then) {
     Dots probe = Dots.of(known);
     if (mutation instanceof Replace) {
       probe.addAll(attempt.noted.toProbeAt(scan.scope()));
@@ -480,7 +484,7 @@ public final class Mutator {
         seen -> {
           String held = seen.slice().otherType();
           if (!held.isEmpty() && scan.from().length() == 0) {
-            attempt.finish(Ending.wrongType(scan.key(), scan.scope(), held));
+            attempt.finish(MutationEnding.wrongType(scan.key(), scan.scope(), held));
           } else if (OtherSpellings.wouldRemoveAnotherValue(mutation, seen.slice().rows())) {
             attempt.decline(
                 WriteOutcome.Why.WRONG_TYPE,
@@ -544,7 +548,7 @@ public final class Mutator {
             done.accept(outcome);
           } else if (displaced.isEmpty()) {
             ownWrites.onAcknowledged(delta);
-            traces.onAcknowledged(delta);
+            intents.onAcknowledged(delta);
             done.accept(outcome);
           } else {
             var more =
@@ -566,6 +570,6 @@ public final class Mutator {
     Row row = delta.rows().getFirst();
     boolean isOnlyRow =
         delta.rows().stream().filter(each -> each.key().equals(row.key())).count() == 1;
-    return traces.removing(delta, row.key(), isOnlyRow ? row.place() : Bytes.EMPTY, displaced);
+    return intents.removing(delta, row.key(), isOnlyRow ? row.place() : Bytes.EMPTY, displaced);
   }
 }

@@ -1,7 +1,7 @@
 package dev.troupe.state.write;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.ByteSink;
+import dev.troupe.state.crdt.ByteSink;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

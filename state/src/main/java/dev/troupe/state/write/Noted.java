@@ -1,12 +1,12 @@
 package dev.troupe.state.write;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Fence.Point;
-import dev.troupe.state.fact.Mint;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Stamp;
+import dev.troupe.state.crdt.DotAllocator;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Fence.Point;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,10 +43,10 @@ record Noted(long entity, List<Note> notes) {
   }
 
   /** The places that this version may spell in another way. */
-  List<Bytes> toRespell(Mint mint) {
+  List<Bytes> toRespell(DotAllocator dotAllocator) {
     var places = new ArrayList<Bytes>(0);
     for (Note note : notes) {
-      if (!mint.isOwn(note.point().writer()) || note.fenced().size() > 1) {
+      if (!dotAllocator.isOwn(note.point().writer()) || note.fenced().size() > 1) {
         note.places().forEach(places::add);
       }
     }

@@ -8,13 +8,13 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome.Why;
 import dev.troupe.state.author.Author;
 import dev.troupe.state.author.NoteLog;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Stamp;
-import dev.troupe.state.fact.Trace;
-import dev.troupe.state.message.Answer;
-import dev.troupe.state.peer.Alarm;
-import dev.troupe.state.peer.Peers;
-import dev.troupe.state.read.Reader;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.RemovalIntent;
+import dev.troupe.state.crdt.Stamp;
+import dev.troupe.state.message.QueryAnswer;
+import dev.troupe.state.peer.OnDemandTimer;
+import dev.troupe.state.peer.StatePeers;
+import dev.troupe.state.read.ReadCoordinator;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.write.Attempt.Stage;
 import java.time.Duration;
@@ -43,9 +43,9 @@ public final class Notes {
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(5);
 
   private final Host<?> host;
-  private final Peers peers;
-  private final Reader reader;
-  private final Alarm nextSweep;
+  private final StatePeers peers;
+  private final ReadCoordinator reader;
+  private final OnDemandTimer nextSweep;
 
   /** By {@link Author#hold}, for the entities that have written lately or still have notes. */
   private final Map<Object, Open> open = new LinkedHashMap<>();
@@ -53,11 +53,11 @@ public final class Notes {
   private volatile @Nullable Function<Author, NoteLog> logs;
 
   /** It notes nothing until it has {@linkplain #keepIn a place for that}. */
-  public Notes(Host<?> host, Peers peers, Reader reader) {
+  public Notes(Host<?> host, StatePeers peers, ReadCoordinator reader) {
     this.host = host;
     this.peers = peers;
     this.reader = reader;
-    nextSweep = new Alarm(host, BETWEEN_SWEEPS, this::sweep);
+    nextSweep = new OnDemandTimer(host, BETWEEN_SWEEPS, this::sweep);
   }
 
   /** On any thread, before the first write. */
@@ -241,8 +241,8 @@ public final class Notes {
         written.addAll(note.written());
         replaced.addAll(note.replaced());
       }
-      var answers = new ArrayList<Answer>();
-      var noRows = new Scan(key, Trace.ROOT, Bytes.EMPTY, 1);
+      var answers = new ArrayList<QueryAnswer>();
+      var noRows = new Scan(key, RemovalIntent.ROOT, Bytes.EMPTY, 1);
       for (Member home : homes) {
         noRows.check(
             reader,
@@ -258,9 +258,9 @@ public final class Notes {
       }
     }
 
-    private void onAnswers(String key, List<Note> asked, List<Answer> answers) {
+    private void onAnswers(String key, List<Note> asked, List<QueryAnswer> answers) {
       Set<Note> needless = new HashSet<>(asked);
-      for (Answer answer : answers) {
+      for (QueryAnswer answer : answers) {
         Dots unseen = Dots.decode(answer.unseen());
         Dots removed = Dots.decode(answer.removed());
         needless.removeIf(

@@ -4,13 +4,13 @@ import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.WrongTypeException;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Mint;
-import dev.troupe.state.fact.Omissions;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Trace;
-import dev.troupe.state.message.Answer;
+import dev.troupe.state.crdt.DotAllocator;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Omissions;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.RemovalIntent;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.message.QueryAnswer;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -34,21 +34,21 @@ import org.jspecify.annotations.Nullable;
 record OtherSpellings(
     String key,
     Attempt attempt,
-    Mint mint,
+    DotAllocator dotAllocator,
     Executor steps,
-    BiConsumer<Bytes, Consumer<Answer>> observer) {
+    BiConsumer<Bytes, Consumer<QueryAnswer>> observer) {
   /**
    * Passes on what is at each place, unless the attempt is finished.
    *
    * @param search null if there are none, or if no home answers, so that they stay as concurrent
    */
-  void observe(@Nullable SpellingSearch search, Consumer<Map<Bytes, Answer>> then) {
+  void observe(@Nullable SpellingSearch search, Consumer<Map<Bytes, QueryAnswer>> then) {
     if (search == null) {
       then.accept(Map.of());
     } else {
       var _ =
           search
-              .places(attempt.noted.toRespell(mint))
+              .places(attempt.noted.toRespell(dotAllocator))
               .whenComplete((found, failure) -> steps.execute(() -> onFound(found, failure, then)));
     }
   }
@@ -58,12 +58,12 @@ record OtherSpellings(
    * value only ever moves to a later place, and a reader that goes through them in order finds it.
    * The key also keeps the fields that only the other version knows.
    */
-  static Bytes placeFor(Mutation.Replace replace, Answer seen, List<Row> noted) {
+  static Bytes placeFor(Mutation.Replace replace, QueryAnswer seen, List<Row> noted) {
     if (replace.others() == null) {
       return replace.place();
     }
     var removed = new Dots();
-    seen.traces().forEach(trace -> removed.addAll(Trace.dots(trace)));
+    seen.intents().forEach(intent -> removed.addAll(RemovalIntent.dots(intent)));
     return Stream.concat(seen.slice().rows().stream(), noted.stream())
         .filter(row -> !removed.contains(row.writer(), row.counter()))
         .map(row -> row.asWritten().place())
@@ -86,7 +86,7 @@ record OtherSpellings(
   private void onFound(
       @Nullable List<Bytes> places,
       @Nullable Throwable failure,
-      Consumer<Map<Bytes, Answer>> then) {
+      Consumer<Map<Bytes, QueryAnswer>> then) {
     if (failure != null && failure.getCause() instanceof WrongTypeException unregistered) {
       attempt.decline(WriteOutcome.Why.WRONG_TYPE, String.valueOf(unregistered.getMessage()));
     } else if (places == null) {
@@ -97,7 +97,9 @@ record OtherSpellings(
   }
 
   private void observeEach(
-      Iterator<Bytes> places, Map<Bytes, Answer> seen, Consumer<Map<Bytes, Answer>> then) {
+      Iterator<Bytes> places,
+      Map<Bytes, QueryAnswer> seen,
+      Consumer<Map<Bytes, QueryAnswer>> then) {
     if (!places.hasNext()) {
       then.accept(seen);
       return;

@@ -1,9 +1,9 @@
 package dev.troupe.state.write;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Stamp;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Stamp;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;

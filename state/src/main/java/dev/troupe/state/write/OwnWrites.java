@@ -1,12 +1,12 @@
 package dev.troupe.state.write;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Baseline;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Mint;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Trace;
+import dev.troupe.state.crdt.Baseline;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.DotAllocator;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.RemovalIntent;
+import dev.troupe.state.crdt.Row;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -15,16 +15,16 @@ import java.util.Map;
  * in memory, so that a removal can check its witnesses against them whatever became of any disk.
  */
 final class OwnWrites {
-  private final Mint mint;
+  private final DotAllocator dotAllocator;
   private final Map<Integer, Dots> byShard = new HashMap<>();
 
-  OwnWrites(Mint mint) {
-    this.mint = mint;
+  OwnWrites(DotAllocator dotAllocator) {
+    this.dotAllocator = dotAllocator;
   }
 
   void onAcknowledged(Delta delta) {
     for (Row row : delta.rows()) {
-      if ((Trace.is(row) || Baseline.is(row)) && !mint.isOwn(row.writer())) {
+      if ((RemovalIntent.is(row) || Baseline.is(row)) && !dotAllocator.isOwn(row.writer())) {
         continue;
       }
       Dots dots = byShard.computeIfAbsent(delta.shard(), _ -> new Dots());

@@ -1,7 +1,7 @@
 package dev.troupe.state.write;
 
 import dev.troupe.cluster.protocol.Host;
-import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.peer.OnDemandTimer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,12 +22,12 @@ final class PresenceLine {
   // A shard is in at most one of these.
   private final SequencedMap<Integer, Deque<Attempt>> gathering = new LinkedHashMap<>();
   private final SequencedMap<Integer, Deque<Attempt>> due = new LinkedHashMap<>();
-  private final Alarm gathered;
+  private final OnDemandTimer gathered;
 
   /** {@code onDue} is run when some have waited for long enough. */
   PresenceLine(Host<?> host, Runnable onDue) {
     gathered =
-        new Alarm(
+        new OnDemandTimer(
             host,
             GATHERING,
             () -> {

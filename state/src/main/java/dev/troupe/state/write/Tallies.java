@@ -4,18 +4,18 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
-import dev.troupe.state.fact.Baseline;
-import dev.troupe.state.fact.ByteSink;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Mint;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Share;
+import dev.troupe.state.crdt.Baseline;
+import dev.troupe.state.crdt.ByteSink;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.DotAllocator;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Share;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.SharesClosed;
-import dev.troupe.state.peer.Peers;
-import dev.troupe.state.replica.Line;
+import dev.troupe.state.peer.StatePeers;
+import dev.troupe.state.replica.JobQueue;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +41,10 @@ final class Tallies {
     final Share share;
     long total;
 
-    /** Rows of the share, and their traces, that are not yet known to be removed on three disks. */
+    /**
+     * Rows of the share, and their removal intents, that are not yet known to be removed on three
+     * disks.
+     */
     final Dots standing = new Dots();
 
     Tally(Share share) {
@@ -67,18 +70,23 @@ final class Tallies {
   }
 
   private final Host<StateMessage> host;
-  private final Peers peers;
-  private final Mint mint;
-  private final Traces traces;
+  private final StatePeers peers;
+  private final DotAllocator dotAllocator;
+  private final RemovalIntents intents;
   private final LinkedHashMap<Spot, Tally> open = new LinkedHashMap<>(16, 0.75f, true);
   private final DormantShares dormant;
 
-  Tallies(Host<StateMessage> host, Peers peers, Mint mint, Traces traces, Line store) {
+  Tallies(
+      Host<StateMessage> host,
+      StatePeers peers,
+      DotAllocator dotAllocator,
+      RemovalIntents intents,
+      JobQueue store) {
     this.host = host;
     this.peers = peers;
-    this.mint = mint;
-    this.traces = traces;
-    dormant = new DormantShares(store, mint.writer(0));
+    this.dotAllocator = dotAllocator;
+    this.intents = intents;
+    dormant = new DormantShares(store, dotAllocator.writer(0));
   }
 
   void start() {
@@ -112,20 +120,20 @@ final class Tallies {
 
   /** The delta that adds to this node's share. */
   Delta add(int shard, Mutation.Increment increment) {
-    long serial = mint.next(shard);
+    long serial = dotAllocator.next(shard);
     Tally tally = open.get(counter(increment));
     if (tally == null
-        || tally.share.writer() != mint.writer(serial)
+        || tally.share.writer() != dotAllocator.writer(serial)
         || !Share.hasRoom(tally.total, increment.amount())) {
       Bytes place = Places.withNumber(increment.place(), serial);
-      tally = new Tally(new Share(increment.key(), place, mint.writer(serial)));
+      tally = new Tally(new Share(increment.key(), place, dotAllocator.writer(serial)));
       remember(increment, tally);
     }
     tally.total += increment.amount();
     Bytes value = Share.value(tally.total, peers.self().name());
-    Row row = mint.row(increment.key(), tally.share.place(), serial, value);
+    Row row = dotAllocator.row(increment.key(), tally.share.place(), serial, value);
     Delta delta =
-        traces.removing(
+        intents.removing(
             new Delta(shard, List.of(row), Bytes.EMPTY),
             increment.key(),
             increment.place(),
@@ -147,7 +155,7 @@ final class Tallies {
     var unknown = new ArrayList<Share>();
     for (Row baseline : baselines) {
       Share share = Baseline.share(baseline);
-      if (mint.isOwn(share.writer())) {
+      if (dotAllocator.isOwn(share.writer())) {
         closed.add(close(share, Baseline.observed(baseline)));
       } else {
         unknown.add(share);
@@ -162,7 +170,7 @@ final class Tallies {
     open.computeIfPresent(counter, (_, tally) -> tally.share.equals(share) ? null : tally);
     dormant.drop(counter);
     int shard = peers.view().shardOf(share.key());
-    Dots later = mint.dotsFrom(shard, share.writer(), observed);
+    Dots later = dotAllocator.dotsFrom(shard, share.writer(), observed);
     return new SharesClosed.Entry(shard, share, later.encode());
   }
 

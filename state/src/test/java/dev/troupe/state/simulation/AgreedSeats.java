@@ -1,7 +1,7 @@
 package dev.troupe.state.simulation;
 
 import dev.troupe.cluster.placement.Conditions;
-import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.placement.ReplicaPlacement;
 import dev.troupe.cluster.protocol.Custody;
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.simulation.Machine;
@@ -81,7 +81,7 @@ public final class AgreedSeats implements Seats {
     return view.leaving().isEmpty()
         && view.members().size() == simulation.machines().size()
         && simulation.machines().stream().allMatch(machine -> hasSettled(machine, view))
-        && Placement.next(view, Conditions.allSettled(view, Set.of())).equals(view.groups());
+        && ReplicaPlacement.next(view, Conditions.allSettled(view, Set.of())).equals(view.groups());
   }
 
   private static boolean hasSettled(Machine machine, View view) {

@@ -16,8 +16,8 @@ import dev.troupe.state.Kind;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
-import dev.troupe.state.service.Glimpse;
 import dev.troupe.state.service.StateService;
+import dev.troupe.state.service.ValuePreview;
 import dev.troupe.state.simulation.ChangedRecords.Version1;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -462,11 +462,11 @@ class ChangedKeysTest {
     await(state().map("guests", typeOf(seat), Kind.set(String.class)).at(seat).add("ada"));
     var service = simulation.machine(0).node().part(StateService.class);
 
-    assertThat(await(service.glimpse("credit", 10)).entries())
+    assertThat(await(service.preview("credit", 10)).entries())
         .containsExactly(
-            new Glimpse.Entry("map<Seat,counter>", List.of("Seat[row=0]"), List.of("5")));
-    assertThat(await(service.glimpse("guests", 10)).entries())
-        .extracting(Glimpse.Entry::path)
+            new ValuePreview.Entry("map<Seat,counter>", List.of("Seat[row=0]"), List.of("5")));
+    assertThat(await(service.preview("guests", 10)).entries())
+        .extracting(ValuePreview.Entry::path)
         .containsExactly(List.of("Seat[row=0]", "ada"));
   }
 

@@ -147,7 +147,10 @@ class HeirsTest {
         .containsOnly(owned("last", owner));
   }
 
-  /** A node misses two sets. The second erases the first one's trace, so its old row seems live. */
+  /**
+   * A node misses two sets. The second erases the first one's removal intent, so its old row seems
+   * live.
+   */
   @Test
   void theNewestOwnerOutlastsAReplicaThatLags() {
     var cluster = new Cluster(new Simulation(0));

@@ -12,7 +12,7 @@ import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.author.Author;
-import dev.troupe.state.fact.Places;
+import dev.troupe.state.crdt.Places;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

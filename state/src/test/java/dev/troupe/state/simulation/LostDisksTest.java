@@ -142,27 +142,30 @@ class LostDisksTest {
   void whatWasPulledForADiskThatIsLostSinceDoesNotPassForAll() {
     var story = new Story(4, 4);
     List<Machine> homes = story.homes(KEY);
-    State donor = story.on(homes.get(0));
-    State puller = story.on(homes.get(2));
-    story.await(donor.set(KEY, String.class).add("old"));
+    State antiEntropyServer = story.on(homes.get(0));
+    State antiEntropyClient = story.on(homes.get(2));
+    story.await(antiEntropyServer.set(KEY, String.class).add("old"));
     var cut = story.isolate(List.of(homes.get(2)));
     story.pass(4_000);
-    story.await(donor.set(KEY, String.class).add("new"));
+    story.await(antiEntropyServer.set(KEY, String.class).add("new"));
     story.isolate(List.of(homes.get(1), story.others(KEY).getFirst()));
     story.pass(4_000);
     cut.heal();
-    long sent = donor.metrics().repairBytes();
-    story.simulation.runUntil(Duration.ofSeconds(5), () -> donor.metrics().repairBytes() > sent);
+    long sent = antiEntropyServer.metrics().repairBytes();
+    story.simulation.runUntil(
+        Duration.ofSeconds(5), () -> antiEntropyServer.metrics().repairBytes() > sent);
 
     homes.get(0).hangDisk(Duration.ofSeconds(5));
     story.pass(500);
     homes.get(0).slowDisk(Duration.ofSeconds(20));
     SimulatedStorage.of(homes.get(2)).become(Condition.DAMAGED);
-    var read = puller.replica(homes.get(2).name()).set(KEY, String.class).read();
+    var read = antiEntropyClient.replica(homes.get(2).name()).set(KEY, String.class).read();
     story.pass(4_000);
 
     assertThat(read).isNotCompleted();
-    assertThat(story.await(puller.replica(homes.get(2).name()).set(KEY, String.class).read()))
+    assertThat(
+            story.await(
+                antiEntropyClient.replica(homes.get(2).name()).set(KEY, String.class).read()))
         .containsOnly("old", "new");
   }
 

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.state.State;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.Dots;
 import dev.troupe.state.memory.Cells;
-import dev.troupe.state.store.Store;
+import dev.troupe.state.store.FactStore;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -60,7 +60,7 @@ class OldWritersTest {
   void writersThatHaveLeftNoRowArePackedAtAStart() {
     restartWithOldWriters();
 
-    assertThat(storeOf(story.homes("set").getFirst()).ledger(0).packedWriterCount())
+    assertThat(storeOf(story.homes("set").getFirst()).causalContext(0).packedWriterCount())
         .isGreaterThanOrEqualTo(WRITERS);
   }
 
@@ -71,7 +71,8 @@ class OldWritersTest {
 
     story.pass(120_000);
 
-    assertThat(storeOf(story.homes("set").getFirst()).ledger(0).writerCount()).isLessThan(WRITERS);
+    assertThat(storeOf(story.homes("set").getFirst()).causalContext(0).writerCount())
+        .isLessThan(WRITERS);
   }
 
   private void restartWithOldWriters() {
@@ -84,7 +85,7 @@ class OldWritersTest {
     List<Machine> homes = story.homes("set");
     homes.forEach(Machine::kill);
     for (Machine home : knowing) {
-      Store store = storeOf(home);
+      FactStore store = storeOf(home);
       store.merge(new Delta(0, List.of(), old.encode()));
       store.commit();
     }
@@ -92,9 +93,9 @@ class OldWritersTest {
     story.awaitRest();
   }
 
-  private static Store storeOf(Machine machine) {
+  private static FactStore storeOf(Machine machine) {
     SimulatedStorage storage = SimulatedStorage.of(machine);
-    return new Store(storage, new Cells(storage.memoryBytes()), machine.index());
+    return new FactStore(storage, new Cells(storage.memoryBytes()), machine.index());
   }
 
   private long repairBytes() {

@@ -15,8 +15,8 @@ import dev.troupe.state.State;
 import dev.troupe.state.StateMetrics;
 import dev.troupe.state.Write;
 import dev.troupe.state.disk.MemoryStorage;
-import dev.troupe.state.service.Glimpse;
 import dev.troupe.state.service.StateService;
+import dev.troupe.state.service.ValuePreview;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -59,10 +59,10 @@ class ReadsTest {
     IntStream.range(0, 40).forEach(entry -> story.await(map.at(entry).set(large)));
 
     StateService service = story.simulation.machine(0).node().part(StateService.class);
-    Glimpse glimpse = story.await(service.glimpse(KEY, 1_000));
+    ValuePreview preview = story.await(service.preview(KEY, 1_000));
 
-    assertThat(glimpse.entries().size()).isBetween(10, 20);
-    assertThat(glimpse.more()).isTrue();
+    assertThat(preview.entries().size()).isBetween(10, 20);
+    assertThat(preview.more()).isTrue();
   }
 
   /** D39. An entry that is cut short was left out, so the key seemed to hold nothing. */
@@ -78,9 +78,9 @@ class ReadsTest {
 
     StateService service = story.simulation.machine(0).node().part(StateService.class);
 
-    assertThat(story.await(service.glimpse(KEY, 100)).entries())
+    assertThat(story.await(service.preview(KEY, 100)).entries())
         .containsExactly(
-            new Glimpse.Entry("register<String>", List.of(), List.of("(too large to show)")));
+            new ValuePreview.Entry("register<String>", List.of(), List.of("(too large to show)")));
   }
 
   /** D43. The first stopped each home that was asked. All were looked for in the wrong shard. */
@@ -91,7 +91,7 @@ class ReadsTest {
     StateService service = story.simulation.machine(0).node().part(StateService.class);
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> story.await(service.glimpse(key, 100)))
+        .isThrownBy(() -> story.await(service.preview(key, 100)))
         .withMessageContaining("cannot be shown");
   }
 

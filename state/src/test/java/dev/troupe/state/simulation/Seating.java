@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.membership.Horizons;
 import dev.troupe.cluster.placement.Conditions;
-import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.placement.ReplicaPlacement;
 import dev.troupe.cluster.protocol.Custody;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedNode;
@@ -68,7 +68,7 @@ final class Seating implements Seats {
     if (view.number() > 0) {
       announce(view.groups());
     } else if (members.size() == simulation.machines().size()) {
-      announce(Placement.first(members.values(), shards).groups());
+      announce(ReplicaPlacement.first(members.values(), shards).groups());
     }
   }
 
@@ -112,12 +112,12 @@ final class Seating implements Seats {
         && simulation.machines().stream()
             .allMatch(
                 machine -> machine.isRunning() && settledView(machine.node()) == view.number())
-        && Placement.next(view, Conditions.allSettled(view, Set.of())).equals(view.groups());
+        && ReplicaPlacement.next(view, Conditions.allSettled(view, Set.of())).equals(view.groups());
   }
 
   private void step() {
     Conditions conditions = conditions();
-    List<Group> groups = Placement.next(view, conditions);
+    List<Group> groups = ReplicaPlacement.next(view, conditions);
     boolean removed = false;
     for (String name : List.copyOf(members.keySet())) {
       if (mayRemove(name, groups, conditions)) {

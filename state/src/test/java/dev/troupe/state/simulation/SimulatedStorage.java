@@ -4,8 +4,8 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedStore;
 import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.memory.Cells;
-import dev.troupe.state.store.Rows;
-import dev.troupe.state.store.Store;
+import dev.troupe.state.store.FactStore;
+import dev.troupe.state.store.RowReader;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,7 @@ public final class SimulatedStorage extends MemoryStorage implements SimulatedSt
   private static final long[] MEMORY_BYTES = {512 << 10, 8 << 10, 1 << 10};
 
   private final long memoryBytes;
-  private @Nullable Rows recovered;
+  private @Nullable RowReader recovered;
   private long recoveredAt;
 
   private SimulatedStorage(long memoryBytes) {
@@ -28,9 +28,9 @@ public final class SimulatedStorage extends MemoryStorage implements SimulatedSt
   }
 
   /** What a node would find that started from this disk now. It changes nothing. */
-  Rows recovered() {
+  RowReader recovered() {
     if (recovered == null || recoveredAt != version()) {
-      recovered = new Store(this, new Cells(memoryBytes), 0).rows();
+      recovered = new FactStore(this, new Cells(memoryBytes), 0).rows();
       recoveredAt = version();
     }
     return recovered;

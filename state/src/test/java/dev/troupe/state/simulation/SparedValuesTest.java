@@ -11,7 +11,7 @@ import dev.troupe.state.Kind;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.state.WriteOutcome;
-import dev.troupe.state.fact.Fence;
+import dev.troupe.state.crdt.Fence;
 import dev.troupe.state.simulation.ChangedRecords.Maker;
 import dev.troupe.state.simulation.HiddenWritesTest.User;
 import java.time.Duration;

@@ -6,7 +6,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.message.Opaque;
 import dev.troupe.state.author.Author;
-import dev.troupe.state.fact.Attendee;
+import dev.troupe.state.crdt.PresenceOwner;
 import dev.troupe.state.gateway.ProcessPort;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,10 +32,10 @@ final class StandIns implements ProcessPort {
   }
 
   private final class StandIn<M> implements Pid<M>, Opaque {
-    private final Attendee address;
+    private final PresenceOwner address;
 
     StandIn(NodeId at, long number) {
-      address = new Attendee(at, number);
+      address = new PresenceOwner(at, number);
     }
 
     @Override

@@ -3,14 +3,14 @@ package dev.troupe.state.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.crdt.CausalContext;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Outline;
+import dev.troupe.state.crdt.OutlineDigest;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.disk.MemoryStorage;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Digest;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Ledger;
-import dev.troupe.state.fact.Outline;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
 import dev.troupe.state.memory.Cells;
 import java.util.BitSet;
 import java.util.List;
@@ -22,13 +22,13 @@ import net.jqwik.api.Property;
 class DigestsTest {
   private static final Bytes ROOT = Places.root("set<Test>");
 
-  /** The number of buckets changes between the rounds, as it may when a ledger grows. */
+  /** The number of buckets changes between the rounds, as it may when a causal context grows. */
   @Property(tries = 300)
   void aSupplyIsCompleteOnlyWhenNothingIsMissing(@ForAll long seed) {
     var random = new Random(seed);
-    Store donor = store();
-    Store puller = store();
-    Store expected = store();
+    FactStore antiEntropyServer = store();
+    FactStore antiEntropyClient = store();
+    FactStore expected = store();
     int oneIn = 2 + random.nextInt(300);
     long[] writers = random.longs(1 + random.nextInt(100)).map(id -> id << 1).toArray();
     for (int fact = 0; fact < 400; fact++) {
@@ -36,29 +36,32 @@ class DigestsTest {
       int missing = random.nextInt(oneIn);
       expected.merge(delta);
       if (missing != 0) {
-        puller.merge(delta);
+        antiEntropyClient.merge(delta);
       }
       if (missing != 1) {
-        donor.merge(delta);
+        antiEntropyServer.merge(delta);
       }
     }
-    List.of(donor, puller, expected).forEach(Store::commit);
+    List.of(antiEntropyServer, antiEntropyClient, expected).forEach(FactStore::commit);
 
     var outlined = new BitSet();
     for (boolean complete = false; !complete; ) {
-      Ledger ledger = puller.ledger(0);
-      Digest digest = Digest.of(ledger, 8 << random.nextInt(3), outlined);
-      Outline outline = Outline.decode(ledger.only(digest::isOutlined).outline());
+      CausalContext causalContext = antiEntropyClient.causalContext(0);
+      OutlineDigest digest = OutlineDigest.of(causalContext, 8 << random.nextInt(3), outlined);
+      Outline outline = Outline.decode(causalContext.only(digest::isOutlined).outline());
       Supply supply =
-          donor.supply(0, outline, Digest.decode(digest.encode()), 1 + random.nextInt(30));
+          antiEntropyServer.supply(
+              0, outline, OutlineDigest.decode(digest.encode()), 1 + random.nextInt(30));
       outlined.or(BitSet.valueOf(supply.toOutline().toArray()));
-      puller.merge(supply.facts());
-      puller.commit();
+      antiEntropyClient.merge(supply.facts());
+      antiEntropyClient.commit();
       complete = supply.complete();
     }
 
-    assertThat(puller.ledger(0).hash()).isEqualTo(expected.ledger(0).hash());
-    assertThat(puller.ledger(0).live().encode()).isEqualTo(expected.ledger(0).live().encode());
+    assertThat(antiEntropyClient.causalContext(0).hash())
+        .isEqualTo(expected.causalContext(0).hash());
+    assertThat(antiEntropyClient.causalContext(0).live().encode())
+        .isEqualTo(expected.causalContext(0).live().encode());
   }
 
   private static Delta fact(long writer, Random random) {
@@ -70,7 +73,7 @@ class DigestsTest {
     return new Delta(0, List.of(new Row("key", place, writer, counter, Bytes.EMPTY)), Bytes.EMPTY);
   }
 
-  private static Store store() {
-    return new Store(new MemoryStorage(), new Cells(1 << 20), 1);
+  private static FactStore store() {
+    return new FactStore(new MemoryStorage(), new Cells(1 << 20), 1);
   }
 }

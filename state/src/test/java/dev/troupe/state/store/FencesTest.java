@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.DotAllocator;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Fence;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Stamp;
 import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Fence;
-import dev.troupe.state.fact.Mint;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Stamp;
 import dev.troupe.state.memory.Cells;
 import java.util.List;
 import java.util.SortedMap;
@@ -34,13 +34,13 @@ class FencesTest {
   private static final Stamp BOB = Stamp.of("bob", 1);
 
   private final MemoryStorage disk = new MemoryStorage();
-  private final Mint mint = new Mint(1, false);
+  private final DotAllocator dotAllocator = new DotAllocator(1, false);
   private int commitsLeft = Integer.MAX_VALUE;
 
   @ParameterizedTest
   @ValueSource(ints = {0, MUCH_MEMORY})
   void entitiesThatAddOneElementInTurnKeepOneRowEach(int memory) {
-    Store store = open(memory);
+    FactStore store = open(memory);
     for (int i = 0; i < 20; i++) {
       var displaced = new Dots();
       store.merge(delta(add("hall", i % 2 == 0 ? ADA : BOB)), displaced);
@@ -59,7 +59,7 @@ class FencesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCrashBetweenARowsArrivalAndItsRemovalLeavesNoCoveredRow(boolean fenceComesLast) {
-    Store store = open(0);
+    FactStore store = open(0);
     List<Row> rows = List.of(add("hall", ADA), fence(ADA));
     store.merge(delta(fenceComesLast ? rows.getFirst() : rows.getLast()));
     store.commit();
@@ -68,7 +68,7 @@ class FencesTest {
     assertThatThrownBy(store::commit).isInstanceOf(StorageException.class);
 
     commitsLeft = Integer.MAX_VALUE;
-    Store reopened = open(0);
+    FactStore reopened = open(0);
     reopened.commit();
 
     assertThat(stamps(reopened)).isEmpty();
@@ -78,7 +78,7 @@ class FencesTest {
   @ParameterizedTest
   @ValueSource(ints = {0, MUCH_MEMORY})
   void aLongSweepGoesOnAfterACrash(int memory) {
-    Store store = open(memory);
+    FactStore store = open(memory);
     List<Row> many = IntStream.range(0, 10_000).mapToObj(i -> add("room" + i, ADA)).toList();
     store.merge(new Delta(SHARD, many, Bytes.EMPTY));
     store.merge(delta(add("hall", BOB)));
@@ -86,7 +86,7 @@ class FencesTest {
     store.merge(delta(fence(ADA)));
     store.commit();
 
-    Store reopened = open(memory);
+    FactStore reopened = open(memory);
     assertThat(reopened.hasEnforcedFences(SHARD)).isFalse();
     IntStream.range(0, 3).forEach(_ -> reopened.commit());
 
@@ -95,26 +95,26 @@ class FencesTest {
 
   private Row add(String element, Stamp by) {
     Bytes place = Places.child(ROOT, element.getBytes(UTF_8));
-    return mint.row(KEY, place, mint.next(SHARD), Bytes.EMPTY).stamped(by);
+    return dotAllocator.row(KEY, place, dotAllocator.next(SHARD), Bytes.EMPTY).stamped(by);
   }
 
   /** Over all that an entity has written before it moved. */
   private Row fence(Stamp of) {
     return new Fence(SHARD, KEY, ROOT, of.entity(), new Fence.Point(of.token() + 1, 0, 0))
-        .toRow(mint);
+        .toRow(dotAllocator);
   }
 
   private static Delta delta(Row row) {
     return new Delta(SHARD, List.of(row), Bytes.EMPTY);
   }
 
-  private static List<Stamp> stamps(Store store) {
+  private static List<Stamp> stamps(FactStore store) {
     return store.rows().within(SHARD, KEY, ROOT, Bytes.EMPTY, 20_000, true).rows().stream()
         .map(Stamp::of)
         .toList();
   }
 
-  private Store open(int memory) {
+  private FactStore open(int memory) {
     Table table = disk.open();
     Table failing =
         new Table() {
@@ -139,6 +139,6 @@ class FencesTest {
             table.commit(changes);
           }
         };
-    return new Store(failing, new Cells(memory), mint.next(SHARD));
+    return new FactStore(failing, new Cells(memory), dotAllocator.next(SHARD));
   }
 }

@@ -6,15 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.process.Bytes;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.DotAllocator;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Fence;
+import dev.troupe.state.crdt.Lens;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Stamp;
 import dev.troupe.state.disk.MemoryStorage;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Fence;
-import dev.troupe.state.fact.Lens;
-import dev.troupe.state.fact.Mint;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Stamp;
 import dev.troupe.state.memory.Cells;
 import dev.troupe.state.simulation.ChangedRecords.Maker;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ class LensesTest {
 
   private final Codec oldCodec = new Codec().register(OLD.type("Desk"), OLD.type("Member"));
   private final Codec newCodec = new Codec().register(NEW.type("Desk"), NEW.type("Member"));
-  private final Mint mint = new Mint(1, false);
+  private final DotAllocator dotAllocator = new DotAllocator(1, false);
   private MemoryStorage disk = new MemoryStorage();
 
   /** An add of a member at a desk, or a remove of that or of the desk. */
@@ -51,7 +51,7 @@ class LensesTest {
 
       disk = new MemoryStorage();
       int memory = seed % 2 == 0 ? 0 : 1 << 20;
-      Store store = open(memory);
+      FactStore store = open(memory);
       for (Step step : arriving) {
         merge(store, List.of(step.row));
         if (random.nextInt(3) == 0) {
@@ -72,7 +72,7 @@ class LensesTest {
 
   @Test
   void aLargeCollectionIsReadThroughOnceUntilAnotherVersionWritesThere() {
-    Store store = open(1 << 24);
+    FactStore store = open(1 << 24);
     var first = Stamp.of("ada", 1);
     var second = Stamp.of("ada", 2);
     merge(store, IntStream.range(0, 5_000).mapToObj(n -> add(first, NEW, path(NEW, n))).toList());
@@ -91,7 +91,7 @@ class LensesTest {
     Row fence = remove(second, NEW, path(NEW, 4_999));
     merge(store, List.of(fence));
     store.commit();
-    Store reopened = open(1 << 24);
+    FactStore reopened = open(1 << 24);
     assertThat(reopened.hasLookedThroughLenses(SHARD, Dots.of(List.of(fence)))).isFalse();
     IntStream.range(0, 10).forEach(_ -> reopened.commit());
 
@@ -147,13 +147,16 @@ class LensesTest {
   }
 
   private Row add(Stamp by, Maker version, List<Object> path) {
-    return mint.row(KEY, place(version, path), mint.next(SHARD), Bytes.EMPTY).stamped(by);
+    return dotAllocator
+        .row(KEY, place(version, path), dotAllocator.next(SHARD), Bytes.EMPTY)
+        .stamped(by);
   }
 
   private Row remove(Stamp by, Maker version, List<Object> path) {
     Bytes scope = place(version, path);
-    long serial = mint.peek(SHARD);
-    var before = new Fence.Point(by.token(), mint.writer(serial), Mint.counter(serial));
+    long serial = dotAllocator.peek(SHARD);
+    var before =
+        new Fence.Point(by.token(), dotAllocator.writer(serial), DotAllocator.counter(serial));
     var segments = new ArrayList<Bytes>();
     for (int end = ROOT.length();
         end < scope.length();
@@ -161,7 +164,7 @@ class LensesTest {
       segments.add(Bytes.copyOf(Places.segment(scope, end)));
     }
     var lens = new Lens(codec(version).vocabularyOfKeys(segments), ROOT.length());
-    return new Fence(SHARD, KEY, scope, by.entity(), before, lens, null).toRow(mint);
+    return new Fence(SHARD, KEY, scope, by.entity(), before, lens, null).toRow(dotAllocator);
   }
 
   private Bytes place(Maker version, List<Object> path) {
@@ -176,17 +179,18 @@ class LensesTest {
     return version == OLD ? oldCodec : newCodec;
   }
 
-  private static void merge(Store store, List<Row> rows) {
+  private static void merge(FactStore store, List<Row> rows) {
     store.merge(new Delta(SHARD, rows, Bytes.EMPTY));
   }
 
-  private static List<Row> rows(Store store) {
+  private static List<Row> rows(FactStore store) {
     return store.rows().within(SHARD, KEY, ROOT, Bytes.EMPTY, 20_000, true).rows().stream()
         .map(Row::asWritten)
         .toList();
   }
 
-  private Store open(int memory) {
-    return new Store(disk.open(), new Cells(memory), new Random(mint.next(SHARD)).nextLong());
+  private FactStore open(int memory) {
+    return new FactStore(
+        disk.open(), new Cells(memory), new Random(dotAllocator.next(SHARD)).nextLong());
   }
 }

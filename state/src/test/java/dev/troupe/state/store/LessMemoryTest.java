@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.DotAllocator;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.disk.StorageException;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Mint;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
 import dev.troupe.state.memory.Cells;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -46,13 +46,14 @@ class LessMemoryTest {
   /** Some rows displace earlier ones at their place, and some are removed. */
   @BeforeEach
   void writeWithMuchMemory() {
-    var store = new Store(disk, new Cells(64 << 20), 1);
-    var mint = new Mint(1, false);
+    var store = new FactStore(disk, new Cells(64 << 20), 1);
+    var dotAllocator = new DotAllocator(1, false);
     var random = new Random(1);
     var made = new ArrayList<Row>();
     for (int i = 0; i < 20_000; i++) {
       Bytes place = Places.child(ROOT, ("" + random.nextInt(15_000)).getBytes());
-      made.add(mint.row(KEY, place, mint.next(SHARD), Bytes.copyOf(new byte[1_000])));
+      made.add(
+          dotAllocator.row(KEY, place, dotAllocator.next(SHARD), Bytes.copyOf(new byte[1_000])));
       Row any = made.get(random.nextInt(made.size()));
       Bytes removed = i % 5 == 0 ? Dots.of(List.of(any)).encode() : Bytes.EMPTY;
       store.merge(new Delta(SHARD, List.of(made.getLast()), removed));
@@ -61,13 +62,13 @@ class LessMemoryTest {
       }
     }
     written = rows(store);
-    hash = store.ledger(SHARD).hash();
+    hash = store.causalContext(SHARD).hash();
   }
 
   @Test
   void itKeepsLittleInMemoryAndLosesNothing() {
     var cells = new Cells(LITTLE);
-    var store = new Store(disk, cells, 2);
+    var store = new FactStore(disk, cells, 2);
 
     assertThat(cells.contentBytes()).isLessThan(6 * LITTLE);
     assertIsWhole(store);
@@ -75,35 +76,35 @@ class LessMemoryTest {
       store.commit();
     }
     store.commit();
-    assertIsWhole(new Store(disk, new Cells(LITTLE), 3));
+    assertIsWhole(new FactStore(disk, new Cells(LITTLE), 3));
   }
 
   @Test
   void norDoesItIfItIsInterrupted() {
     commitsLeft = 3;
-    assertThatThrownBy(() -> new Store(disk, new Cells(LITTLE), 2))
+    assertThatThrownBy(() -> new FactStore(disk, new Cells(LITTLE), 2))
         .isInstanceOf(StorageException.class);
 
-    assertIsWhole(new Store(disk, new Cells(64 << 20), 3));
-    assertIsWhole(new Store(disk, new Cells(LITTLE), 4));
+    assertIsWhole(new FactStore(disk, new Cells(64 << 20), 3));
+    assertIsWhole(new FactStore(disk, new Cells(LITTLE), 4));
   }
 
   @Test
   void whatIsRemovedAfterwardsStaysAway() {
-    var store = new Store(disk, new Cells(LITTLE), 2);
-    store.merge(new Delta(SHARD, List.of(), store.ledger(SHARD).live().encode()));
+    var store = new FactStore(disk, new Cells(LITTLE), 2);
+    store.merge(new Delta(SHARD, List.of(), store.causalContext(SHARD).live().encode()));
     store.commit();
 
     assertThat(rows(store)).isEmpty();
-    assertThat(rows(new Store(disk, new Cells(LITTLE), 3))).isEmpty();
+    assertThat(rows(new FactStore(disk, new Cells(LITTLE), 3))).isEmpty();
   }
 
-  private void assertIsWhole(Store store) {
-    assertThat(store.ledger(SHARD).hash()).isEqualTo(hash);
+  private void assertIsWhole(FactStore store) {
+    assertThat(store.causalContext(SHARD).hash()).isEqualTo(hash);
     assertThat(rows(store).equals(written)).as("it has the rows that were written").isTrue();
   }
 
-  private static Set<Row> rows(Store store) {
+  private static Set<Row> rows(FactStore store) {
     var rows = new HashSet<Row>();
     Bytes from = Bytes.EMPTY;
     do {

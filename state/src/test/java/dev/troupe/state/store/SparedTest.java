@@ -6,17 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.process.Bytes;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.DotAllocator;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Fence;
+import dev.troupe.state.crdt.Legacy;
+import dev.troupe.state.crdt.Lens;
+import dev.troupe.state.crdt.Lineage;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Stamp;
 import dev.troupe.state.disk.MemoryStorage;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Fence;
-import dev.troupe.state.fact.Legacy;
-import dev.troupe.state.fact.Lens;
-import dev.troupe.state.fact.Lineage;
-import dev.troupe.state.fact.Mint;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
-import dev.troupe.state.fact.Stamp;
 import dev.troupe.state.memory.Cells;
 import java.util.List;
 import java.util.Set;
@@ -32,14 +32,16 @@ class SparedTest {
   private final Codec oldCodec = new Codec().register(OLD.type("Profile"));
   private final Codec newCodec = new Codec().register(NEW.type("Profile"));
   private final Row late =
-      row(new Mint(2, false), newCodec.encode(NEW.make("Profile", "late", Set.of(), "alice")))
+      row(
+              new DotAllocator(2, false),
+              newCodec.encode(NEW.make("Profile", "late", Set.of(), "alice")))
           .stamped(Stamp.of("ada", 1));
-  private final Mint secondRun = new Mint(4, false);
+  private final DotAllocator secondRun = new DotAllocator(4, false);
   private final List<Row> rowAndFence = setByTheSecondRun();
   private final Row later = rowAndFence.getFirst();
   private final Row another =
-      row(new Mint(6, false), oldCodec.encode(OLD.make("Profile", "other", Set.of())));
-  private Store store = open(8);
+      row(new DotAllocator(6, false), oldCodec.encode(OLD.make("Profile", "other", Set.of())));
+  private FactStore store = open(8);
 
   @Test
   void itGoesWhenAnotherWriterReplacesTheLaterRowWithoutHavingSeenIt() {
@@ -118,8 +120,8 @@ class SparedTest {
     return List.of(stamped, fence.toRow(secondRun));
   }
 
-  private static Row row(Mint mint, byte[] value) {
-    return mint.row(KEY, PLACE, mint.next(SHARD), Bytes.copyOf(value));
+  private static Row row(DotAllocator dotAllocator, byte[] value) {
+    return dotAllocator.row(KEY, PLACE, dotAllocator.next(SHARD), Bytes.copyOf(value));
   }
 
   private void commit(List<Row> added, List<Row> removed) {
@@ -133,7 +135,7 @@ class SparedTest {
         .toList();
   }
 
-  private Store open(long writer) {
-    return new Store(disk.open(), new Cells(1 << 20), writer);
+  private FactStore open(long writer) {
+    return new FactStore(disk.open(), new Cells(1 << 20), writer);
   }
 }

@@ -3,13 +3,13 @@ package dev.troupe.state.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.crdt.Delta;
+import dev.troupe.state.crdt.Dots;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
 import dev.troupe.state.disk.MemoryStorage;
-import dev.troupe.state.fact.Delta;
-import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
 import dev.troupe.state.memory.Cells;
-import dev.troupe.state.store.Store;
+import dev.troupe.state.store.FactStore;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -28,16 +28,18 @@ class OldStoreTest {
   void itReadsTheFactsThatTheStoreHad() {
     for (int seed = 0; seed < 100; seed++) {
       var disk = new MemoryStorage();
-      Store original = churn(new Store(disk, new Cells(4_096), seed), new SplittableRandom(seed));
+      FactStore original =
+          churn(new FactStore(disk, new Cells(4_096), seed), new SplittableRandom(seed));
 
       var old = new OldStore(disk);
-      var copy = new Store(new MemoryStorage(), new Cells(1 << 16), seed);
+      var copy = new FactStore(new MemoryStorage(), new Cells(1 << 16), seed);
       old.forEachRow((row, shard) -> copy.merge(new Delta(shard, List.of(row), Bytes.EMPTY)));
       old.seen()
           .forEach(
               (shard, seen) ->
                   copy.merge(
-                      new Delta(shard, List.of(), copy.ledger(shard).unseenAmong(seen).encode())));
+                      new Delta(
+                          shard, List.of(), copy.causalContext(shard).unseenAmong(seen).encode())));
       copy.commit();
 
       assertThat(copy.hashes()).as("seed " + seed).isEqualTo(original.hashes());
@@ -47,7 +49,7 @@ class OldStoreTest {
     }
   }
 
-  private static Store churn(Store store, SplittableRandom random) {
+  private static FactStore churn(FactStore store, SplittableRandom random) {
     for (int steps = random.nextInt(1_000); steps > 0; steps--) {
       int shard = random.nextInt(SHARDS);
       int counter = random.nextInt(DOTS);
@@ -69,7 +71,7 @@ class OldStoreTest {
   }
 
   /** Whether a row is displaced depends on what a replica has had before, and is no fact. */
-  private static Set<Row> rowsOf(Store store, int shard) {
+  private static Set<Row> rowsOf(FactStore store, int shard) {
     var slice = store.rows().within(shard, "key" + shard, Bytes.EMPTY, Bytes.EMPTY, DOTS, true);
     return slice.rows().stream().map(Row::asWritten).collect(Collectors.toSet());
   }

@@ -16,10 +16,10 @@ public final class KeyHash {
 
   public static long of(@Nullable Key key, long seed) {
     if (key == null) {
-      return Index.NO_KEY;
+      return OffsetIndex.NO_KEY;
     }
     long hash = add(add(seed, key.publisher(), seed), key.id(), seed);
-    return hash != Index.NO_KEY ? hash : GOLDEN_RATIO;
+    return hash != OffsetIndex.NO_KEY ? hash : GOLDEN_RATIO;
   }
 
   private static long add(long start, String text, long seed) {

@@ -55,12 +55,12 @@ public final class TopicLog {
 
   private static final Enough FOR_A_COPY = new Enough(256, 32 << 10);
 
-  private static final Index EMPTY = new Index(0, 0);
+  private static final OffsetIndex EMPTY = new OffsetIndex(0, 0);
 
   private final LogStore store;
   private final long epoch;
   private final long keySeed;
-  private Index index = EMPTY;
+  private OffsetIndex index = EMPTY;
   private long head;
   private long floor;
   private long keyFloor;
@@ -94,19 +94,20 @@ public final class TopicLog {
   public TopicLog(LogStore store, LogHeader header) {
     this(store, header.head(), header.keySeed());
     long now = store.now();
-    List<Row> all = Row.allOf(header, now);
-    List<Row> rows = thoseThatFit(all.subList(all.size() - header.retained(), all.size()), now);
+    List<HeaderRow> all = HeaderRow.allOf(header, now);
+    List<HeaderRow> rows =
+        thoseThatFit(all.subList(all.size() - header.retained(), all.size()), now);
     keyFloor = head - all.size();
     floor = head - rows.size();
     lostUpTo = header.lostUpTo();
     uncopied = head;
-    index = all.isEmpty() ? EMPTY : new Index(keyFloor + 1, all.size());
-    for (Row row : all.subList(0, all.size() - rows.size())) {
+    index = all.isEmpty() ? EMPTY : new OffsetIndex(keyFloor + 1, all.size());
+    for (HeaderRow row : all.subList(0, all.size() - rows.size())) {
       index.add(LogStore.NOWHERE, row.length(), row.key(), row.expiresAt());
     }
-    retainedBytes = Row.sizeOf(rows);
+    retainedBytes = HeaderRow.sizeOf(rows);
     tier = store.tierFor(retainedBytes);
-    for (Row row : rows) {
+    for (HeaderRow row : rows) {
       index.add(
           store.reserve(row.length(), tier, row.expiresAt(), now),
           row.length(),
@@ -254,7 +255,7 @@ public final class TopicLog {
    * come in thousands, and each keeps its recent messages. To leave room for those, their older
    * ones take the place only of what is older still, or is in the second half of its time.
    */
-  private List<Row> thoseThatFit(List<Row> rows, long now) {
+  private List<HeaderRow> thoseThatFit(List<HeaderRow> rows, long now) {
     int fewestDropped = 0;
     for (int enough = rows.size(); fewestDropped < enough; ) {
       int dropped = (fewestDropped + enough) / 2;
@@ -267,8 +268,8 @@ public final class TopicLog {
     return rows.subList(fewestDropped, rows.size());
   }
 
-  private boolean fit(List<Row> rows, long now) {
-    long bytes = Row.sizeOf(rows);
+  private boolean fit(List<HeaderRow> rows, long now) {
+    long bytes = HeaderRow.sizeOf(rows);
     int itsTier = store.tierFor(bytes);
     boolean isHeavy = itsTier == LogStore.HEAVY;
     long oldestLasts = rows.getFirst().expiresAt() - now;
@@ -336,7 +337,7 @@ public final class TopicLog {
   /** Whether the key of a message is needed even if the message has gone. */
   private boolean mayBeRetried(long offset, long now) {
     long publishedAt = index.expiresAt(offset) - store.age();
-    return index.key(offset) != Index.NO_KEY
+    return index.key(offset) != OffsetIndex.NO_KEY
         && now - publishedAt < store.age()
         && (now - publishedAt < KEY_OUTLASTS_EVICTION || offset <= lostUpTo)
         && store.hasRoomForKeysSince(publishedAt);
@@ -355,11 +356,11 @@ public final class TopicLog {
   }
 
   private void reindex(int capacity) {
-    Index old = index;
+    OffsetIndex old = index;
     if (capacity == 0) {
       index = EMPTY;
     } else {
-      index = capacity == old.capacity() ? old : new Index(keyFloor + 1, capacity);
+      index = capacity == old.capacity() ? old : new OffsetIndex(keyFloor + 1, capacity);
       index.refill(old, keyFloor + 1);
     }
   }

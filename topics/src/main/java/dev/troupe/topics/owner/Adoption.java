@@ -6,10 +6,10 @@ import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.log.LogHeader;
 import dev.troupe.topics.log.TopicLog;
-import dev.troupe.topics.wire.Answer;
 import dev.troupe.topics.wire.Link;
-import dev.troupe.topics.wire.Question;
+import dev.troupe.topics.wire.TopicAnswer;
 import dev.troupe.topics.wire.TopicMessage;
+import dev.troupe.topics.wire.TopicQuestion;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -22,13 +22,13 @@ import java.util.function.Supplier;
 record Adoption(
     OwnedTopic topic, Link predecessor, OwnedKind.Parts parts, Supplier<TopicLog> newEpoch) {
   void start() {
-    ask(new Question.Adopt(topic.name()), this::onHeader);
+    ask(new TopicQuestion.Adopt(topic.name()), this::onHeader);
   }
 
-  private void onHeader(Answer answer) {
+  private void onHeader(TopicAnswer answer) {
     if (answer
         instanceof
-        Answer.Header(LogHeader header, List<Bytes> newestFirst, List<NodeId> subscribing)) {
+        TopicAnswer.Header(LogHeader header, List<Bytes> newestFirst, List<NodeId> subscribing)) {
       var log = new TopicLog(parts.store(), header);
       if (!newestFirst.isEmpty()) {
         log.addCopied(newestFirst);
@@ -48,15 +48,16 @@ record Adoption(
       return;
     }
     ask(
-        new Question.Copy(topic.name(), new Position(epoch, next)),
+        new TopicQuestion.Copy(topic.name(), new Position(epoch, next)),
         answer -> {
-          topic.addCopied(answer instanceof Answer.Messages(List<Bytes> some) ? some : List.of());
+          topic.addCopied(
+              answer instanceof TopicAnswer.Messages(List<Bytes> some) ? some : List.of());
           copyMore(epoch);
         });
   }
 
   /** Storing an answer may take long, so the network's thread leaves that to a worker. */
-  private void ask(Question question, Consumer<Answer> then) {
+  private void ask(TopicQuestion question, Consumer<TopicAnswer> then) {
     predecessor.ask(
         question, answer -> parts.engine().execute(WorkClass.LIVE, () -> then.accept(answer)));
   }

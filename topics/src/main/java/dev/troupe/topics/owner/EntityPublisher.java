@@ -4,7 +4,7 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.process.message.Trace;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.Observer;
-import dev.troupe.process.runtime.Staging;
+import dev.troupe.process.runtime.StagedEffects;
 import dev.troupe.process.schedule.Wait;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Event;
@@ -192,7 +192,7 @@ final class EntityPublisher<E> implements Publisher<E> {
 
     private void flush() {
       if (!isDone()) {
-        Staging.flush();
+        StagedEffects.flush();
       }
     }
   }

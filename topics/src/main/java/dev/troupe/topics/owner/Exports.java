@@ -9,7 +9,7 @@ import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.log.TopicLog;
-import dev.troupe.topics.wire.Entry;
+import dev.troupe.topics.wire.TopicEntry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -164,7 +164,7 @@ final class Exports {
       for (Bytes message : share.slice().messages()) {
         var position = new Position(epoch, ++offset);
         events.add(
-            new Entry(position, message.toArray()).open(id, type, parts.codec())
+            new TopicEntry(position, message.toArray()).open(id, type, parts.codec())
                     instanceof Event.Published<Object> published
                 ? published
                 : new Event.Gap<>(id, position, Event.Cause.UNREADABLE));

@@ -3,8 +3,8 @@ package dev.troupe.topics.owner;
 import dev.troupe.process.Bytes;
 import dev.troupe.topics.History;
 import dev.troupe.topics.Position;
-import dev.troupe.topics.wire.Answer;
-import dev.troupe.topics.wire.Question;
+import dev.troupe.topics.wire.TopicAnswer;
+import dev.troupe.topics.wire.TopicQuestion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,9 +17,9 @@ final class Histories {
 
   private final AtomicInteger open = new AtomicInteger();
 
-  void answer(OwnedTopic topic, Question.Earlier question, Consumer<Answer> reply) {
+  void answer(OwnedTopic topic, TopicQuestion.Earlier question, Consumer<TopicAnswer> reply) {
     if (open.get() >= MOST_OPEN || !(topic.span() instanceof OwnedTopic.Span span)) {
-      reply.accept(new Answer.Unknown());
+      reply.accept(new TopicAnswer.Unknown());
       return;
     }
     long through = span.head().offset();
@@ -37,7 +37,7 @@ final class Histories {
             .whenComplete(
                 (answer, failure) -> {
                   open.decrementAndGet();
-                  reply.accept(failure == null ? answer : new Answer.Unknown());
+                  reply.accept(failure == null ? answer : new TopicAnswer.Unknown());
                 });
   }
 
@@ -47,7 +47,7 @@ final class Histories {
      * Logs are read forwards, so if a read ends early it asks again for as many as that has got. It
      * reads one more than it needs, to see whether there are older ones.
      */
-    CompletableFuture<Answer> newest(int count) {
+    CompletableFuture<TopicAnswer> newest(int count) {
       long after = Math.max(withheld, through - count - 1);
       return topic
           .read(after, through, History.ENOUGH_BYTES)
@@ -63,7 +63,7 @@ final class Histories {
     }
 
     /** There are older ones than these. */
-    private CompletableFuture<Answer> exactly(int count) {
+    private CompletableFuture<TopicAnswer> exactly(int count) {
       return topic
           .read(through - count, through, History.ENOUGH_BYTES)
           .thenCompose(
@@ -73,10 +73,10 @@ final class Histories {
                       : page(slice.messages(), !slice.messages().isEmpty()));
     }
 
-    private CompletableFuture<Answer> page(List<Bytes> messages, boolean more) {
+    private CompletableFuture<TopicAnswer> page(List<Bytes> messages, boolean more) {
       var after = new Position(epoch, through - messages.size());
       return CompletableFuture.completedFuture(
-          new Answer.Earlier(after, List.copyOf(messages), more));
+          new TopicAnswer.Earlier(after, List.copyOf(messages), more));
     }
   }
 }

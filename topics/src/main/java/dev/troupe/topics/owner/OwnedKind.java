@@ -18,11 +18,11 @@ import dev.troupe.topics.Publisher;
 import dev.troupe.topics.log.LogStore;
 import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.submit.Submissions;
-import dev.troupe.topics.wire.Answer;
 import dev.troupe.topics.wire.Link;
-import dev.troupe.topics.wire.Links;
-import dev.troupe.topics.wire.Question;
+import dev.troupe.topics.wire.TopicAnswer;
+import dev.troupe.topics.wire.TopicLinks;
 import dev.troupe.topics.wire.TopicMessage;
+import dev.troupe.topics.wire.TopicQuestion;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -47,7 +47,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
   public record Parts(
       Engine engine,
       Codec codec,
-      Links links,
+      TopicLinks links,
       LogStore store,
       Submissions submissions,
       LongSupplier random) {}
@@ -65,7 +65,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
   private final Parts parts;
   private final Map<String, OwnedTopic> byId = new ConcurrentHashMap<>();
   private final SealedLogs sealedLogs;
-  private final Heirs heirs;
+  private final NextOwners nextOwners;
   private final Histories histories = new Histories();
   private final Exports exports;
   private final @Nullable DurableKind<?> logs;
@@ -81,7 +81,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
     this.numbering = numbering;
     this.parts = parts;
     sealedLogs = new SealedLogs(clock());
-    heirs = new Heirs(clock());
+    nextOwners = new NextOwners(clock());
     if (numbering == Numbering.FROM_TIME_OF_DAY) {
       parts.links().time().share();
     }
@@ -115,7 +115,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
       durable.open(topic, startOfAnEpoch());
     }
     byId.put(ownership.id(), topic);
-    heirs.forget(ownership.id());
+    nextOwners.forget(ownership.id());
     if (misdeclaration() instanceof String problem) {
       refuse(ownership, problem);
     } else if (durable == null) {
@@ -157,8 +157,8 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
 
   @Override
   public void onReleased(OwnedTopic topic, @Nullable TopicLog log, Release release) {
-    if (release instanceof Release.Moved(NodeId heir)) {
-      heirs.put(topic.id(), heir);
+    if (release instanceof Release.Moved(NodeId nextOwner)) {
+      nextOwners.put(topic.id(), nextOwner);
     }
     byId.remove(topic.id(), topic);
     if (logs != null) {
@@ -178,7 +178,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
     if (byId.get(id) instanceof OwnedTopic topic) {
       topic.onMessage(from, message);
     } else {
-      from.send(new TopicMessage.Ended(message.attachment(), heirs.of(id), false));
+      from.send(new TopicMessage.Ended(message.attachment(), nextOwners.of(id), false));
     }
   }
 
@@ -194,23 +194,25 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
     sealedLogs.onCopied(id, epoch);
   }
 
-  public void readHistory(Question.Earlier question, Consumer<Answer> reply) {
+  public void readHistory(TopicQuestion.Earlier question, Consumer<TopicAnswer> reply) {
     if (byId.get(question.topic().id()) instanceof OwnedTopic topic) {
       // Not on the network's thread, and behind live work.
       parts.engine().execute(WorkClass.RECOVERY, () -> histories.answer(topic, question, reply));
     } else {
-      reply.accept(new Answer.Unknown());
+      reply.accept(new TopicAnswer.Unknown());
     }
   }
 
-  public Answer attachedNodes(String id) {
-    return byId.get(id) instanceof OwnedTopic topic ? topic.attachedNodes() : new Answer.Unknown();
+  public TopicAnswer attachedNodes(String id) {
+    return byId.get(id) instanceof OwnedTopic topic
+        ? topic.attachedNodes()
+        : new TopicAnswer.Unknown();
   }
 
   /** Frees what is needed no longer, a few topics at a time. */
   public void sweep() {
     sealedLogs.dropExpired();
-    heirs.dropExpired();
+    nextOwners.dropExpired();
     sweep(byId.values().iterator());
   }
 
@@ -233,7 +235,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
   }
 
   @Override
-  public Links links() {
+  public TopicLinks links() {
     return parts.links();
   }
 

@@ -14,11 +14,11 @@ import dev.troupe.topics.Receipt;
 import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.log.TopicLog;
-import dev.troupe.topics.owner.Attachments.Attachment;
-import dev.troupe.topics.wire.Answer;
+import dev.troupe.topics.owner.RelayAttachments.Attachment;
 import dev.troupe.topics.wire.Frame;
 import dev.troupe.topics.wire.Link;
-import dev.troupe.topics.wire.Links;
+import dev.troupe.topics.wire.TopicAnswer;
+import dev.troupe.topics.wire.TopicLinks;
 import dev.troupe.topics.wire.TopicMessage;
 import dev.troupe.topics.wire.TopicName;
 import java.time.Duration;
@@ -45,7 +45,7 @@ public final class OwnedTopic implements Resource, Outlet {
 
     Clock clock();
 
-    Links links();
+    TopicLinks links();
 
     /** How long messages are retained, in nanoseconds. */
     long retention();
@@ -71,7 +71,7 @@ public final class OwnedTopic implements Resource, Outlet {
   private final Ownership ownership;
   private final String id;
   private final BriefLock lock = new BriefLock();
-  private final Attachments attachments = new Attachments();
+  private final RelayAttachments attachments = new RelayAttachments();
   private final long heldSince;
   private final @Nullable DurableLog durable;
   private @Nullable TopicLog log;
@@ -292,11 +292,11 @@ public final class OwnedTopic implements Resource, Outlet {
     return lock.get(this::attachedOrExpected);
   }
 
-  Answer.Nodes attachedNodes() {
+  TopicAnswer.Nodes attachedNodes() {
     boolean isSettled =
         surroundings.links().areSettled()
             && surroundings.clock().now() - heldSince >= SETTLES_WITHIN;
-    return lock.get(() -> new Answer.Nodes(attachedOrExpected(), isSettled && !isSealed));
+    return lock.get(() -> new TopicAnswer.Nodes(attachedOrExpected(), isSettled && !isSealed));
   }
 
   /** Forgets the nodes that have long been out of reach and the messages that have gone. */
@@ -335,7 +335,7 @@ public final class OwnedTopic implements Resource, Outlet {
 
   @Override
   public void onReleased(Release release) {
-    NodeId heir = release instanceof Release.Moved(NodeId node) ? node : null;
+    NodeId nextOwner = release instanceof Release.Moved(NodeId node) ? node : null;
     boolean lost = release instanceof Release.Lost;
     TopicLog last =
         lock.get(
@@ -348,7 +348,7 @@ public final class OwnedTopic implements Resource, Outlet {
                 durable.close(release);
               }
               for (Attachment attachment : attachments.all()) {
-                attachment.link.send(new TopicMessage.Ended(attachment.number, heir, lost));
+                attachment.link.send(new TopicMessage.Ended(attachment.number, nextOwner, lost));
               }
               attachments.removeIf(_ -> true);
               return closed;

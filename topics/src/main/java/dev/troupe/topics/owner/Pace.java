@@ -2,7 +2,7 @@ package dev.troupe.topics.owner;
 
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.admission.AdmissionWindow;
-import dev.troupe.topics.owner.Attachments.Attachment;
+import dev.troupe.topics.owner.RelayAttachments.Attachment;
 import dev.troupe.topics.wire.TopicMessage;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +35,10 @@ final class Pace {
   /** Too short to make the window shed. A node that is being paced answers far sooner. */
   private static final long STANDS_STILL = Duration.ofMillis(150).toNanos();
 
-  private final Attachments attachments;
+  private final RelayAttachments attachments;
   private final AdmissionWindow window;
 
-  Pace(Attachments attachments, long now) {
+  Pace(RelayAttachments attachments, long now) {
     this.attachments = attachments;
     window = new AdmissionWindow(LATE, WINDOWS_IN_A_CROWD, TARGET, 1, now);
   }

@@ -5,8 +5,8 @@ import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.log.TopicLog;
-import dev.troupe.topics.wire.Answer;
 import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.TopicAnswer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,10 @@ final class SealedLogs {
   /** A next owner that has been silent for so long will not come. */
   private static final long PATIENCE = Duration.ofSeconds(10).toNanos();
 
-  /** An answer may be long on its way to an heir that is in reach, and so may its next question. */
+  /**
+   * An answer may be long on its way to a next owner that is in reach, and so may its next
+   * question.
+   */
   private static final long PATIENCE_IN_REACH = Duration.ofSeconds(40).toNanos();
 
   /** Most topics have no more than this, and it spares them a round trip to go with the header. */
@@ -43,7 +46,7 @@ final class SealedLogs {
     volatile boolean isAnswerOwed;
 
     /** The link to the node that has asked for the header. */
-    volatile @Nullable Link heir;
+    volatile @Nullable Link nextOwner;
 
     Sealed(TopicLog log, List<NodeId> subscribing, boolean planned, long now) {
       this.subscribing = subscribing;
@@ -76,10 +79,10 @@ final class SealedLogs {
   void handOver(String id, Link.Reply reply) {
     Sealed kept = byId.get(id);
     if (kept == null || kept.handedOver.getAndSet(true)) {
-      reply.accept(new Answer.Unknown());
+      reply.accept(new TopicAnswer.Unknown());
       return;
     }
-    kept.heir = reply.link();
+    kept.nextOwner = reply.link();
     TopicLog log = kept.log;
     new Owed(
             kept,
@@ -93,7 +96,7 @@ final class SealedLogs {
   void readBackFrom(String id, Position newest, Link.Reply reply) {
     Sealed kept = handedOver(id, newest.epoch());
     if (kept == null) {
-      reply.accept(new Answer.Unknown());
+      reply.accept(new TopicAnswer.Unknown());
       return;
     }
     TopicLog log = kept.log;
@@ -103,7 +106,7 @@ final class SealedLogs {
             Link.Line.COPIES,
             reply,
             () -> log.bytesBackFrom(offset),
-            () -> new Answer.Messages(log.readBackFrom(offset)))
+            () -> new TopicAnswer.Messages(log.readBackFrom(offset)))
         .enqueue();
   }
 
@@ -132,13 +135,13 @@ final class SealedLogs {
   }
 
   private boolean hasExpired(Sealed kept) {
-    boolean isInReach = kept.heir instanceof Link heir && heir.isOpen();
+    boolean isInReach = kept.nextOwner instanceof Link nextOwner && nextOwner.isOpen();
     return !kept.isAnswerOwed
         && clock.now() - kept.lastAsked > (isInReach ? PATIENCE_IN_REACH : PATIENCE);
   }
 
-  private static Answer headerOf(TopicLog log, List<NodeId> subscribing) {
-    return new Answer.Header(
+  private static TopicAnswer headerOf(TopicLog log, List<NodeId> subscribing) {
+    return new TopicAnswer.Header(
         log.header(),
         bytesWithHeader(log) > 0 ? log.readBackFrom(log.head().offset()) : List.of(),
         subscribing);
@@ -155,10 +158,14 @@ final class SealedLogs {
     private final Link.Line line;
     private final Link.Reply reply;
     private final IntSupplier measure;
-    private final Supplier<Answer> make;
+    private final Supplier<TopicAnswer> make;
 
     Owed(
-        Sealed kept, Link.Line line, Link.Reply reply, IntSupplier measure, Supplier<Answer> make) {
+        Sealed kept,
+        Link.Line line,
+        Link.Reply reply,
+        IntSupplier measure,
+        Supplier<TopicAnswer> make) {
       this.kept = kept;
       this.line = line;
       this.reply = reply;

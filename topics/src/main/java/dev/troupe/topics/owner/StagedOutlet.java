@@ -2,7 +2,7 @@ package dev.troupe.topics.owner;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.Staging;
+import dev.troupe.process.runtime.StagedEffects;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.TopicUnavailableException;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Holds back what a handler publishes until it returns, so that this shares one commit with what it
  * saves. It belongs to one run of an entity.
  */
-final class StagedOutlet extends Staging implements Outlet {
+final class StagedOutlet extends StagedEffects implements Outlet {
   private record Message(@Nullable Key key, Frame frame) {}
 
   private final OwnedTopic topic;

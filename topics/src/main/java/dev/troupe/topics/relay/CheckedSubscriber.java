@@ -1,16 +1,16 @@
 package dev.troupe.topics.relay;
 
 import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Rows;
+import dev.troupe.process.runtime.ReceiverRows;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.reader.Cursor;
-import dev.troupe.topics.wire.Entry;
+import dev.troupe.topics.wire.TopicEntry;
 import java.util.function.Function;
 
 /** A plain subscriber. Its cursor is kept here, so its mailbox gets only finished events. */
-final class CheckedSubscriber extends Subscriber implements PageWaiter {
+final class CheckedSubscriber extends RelaySubscriber implements PageWaiter {
   private final Cursor cursor;
   private final Function<Event<Object>, ?> toMessage;
 
@@ -22,11 +22,11 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
 
   @Override
   int readAhead() {
-    return Rows.readAhead(process) + cursor.generation();
+    return ReceiverRows.readAhead(process) + cursor.generation();
   }
 
   @Override
-  void onEntry(Entry entry, Delivery delivery) {
+  void onEntry(TopicEntry entry, RelayDelivery delivery) {
     if (hasRoom()) {
       cursor.onMessage(entry.position());
       tellEvents(delivery);
@@ -36,7 +36,7 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
   }
 
   @Override
-  void onHead(Update.Head<Object> head, Delivery delivery) {
+  void onHead(Update.Head<Object> head, RelayDelivery delivery) {
     if (hasRoom()) {
       cursor.onHead(head.position(), head.succession());
       tellEvents(delivery);
@@ -46,18 +46,18 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
 
   /** The silence before such a head is of its own making. */
   @Override
-  void onOwnHead(Update.Head<Object> head, Delivery delivery) {
+  void onOwnHead(Update.Head<Object> head, RelayDelivery delivery) {
     onHead(new Update.Head<>(head.topic(), head.position(), head.succession()), delivery);
   }
 
   /** It has as much mail as it can take, so it is not waiting for any. */
   @Override
-  void onStillLagging(long nanos, Delivery delivery) {
+  void onStillLagging(long nanos, RelayDelivery delivery) {
     cursor.dropDeadline();
   }
 
   @Override
-  void suspend(Event.Suspended<Object> suspension, Delivery delivery) {
+  void suspend(Event.Suspended<Object> suspension, RelayDelivery delivery) {
     if (cursor.onSuspended()) {
       delivery.send(process, suspension, toMessage);
       keepDeadline(0);
@@ -65,12 +65,12 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
   }
 
   @Override
-  public void onPage(FetchedPage page, Delivery delivery) {
+  public void onPage(FetchedPage page, RelayDelivery delivery) {
     if (hasLeft() || !cursor.onPage(page.asked(), page.after(), page.head())) {
       return;
     }
     tellEvents(delivery);
-    for (Entry entry : page.entries()) {
+    for (TopicEntry entry : page.entries()) {
       sendIfNext(entry, delivery);
     }
     cursor.onPageEnd(page.head());
@@ -79,7 +79,7 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
   }
 
   @Override
-  public void onDelayed(Update.Delayed<Object> delayed, Delivery delivery) {
+  public void onDelayed(Update.Delayed<Object> delayed, RelayDelivery delivery) {
     if (!hasLeft()) {
       cursor.onDelayed();
       tellEvents(delivery);
@@ -92,13 +92,13 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
     return hasLeft();
   }
 
-  private void tellEvents(Delivery delivery) {
+  private void tellEvents(RelayDelivery delivery) {
     for (Event<Object> event; hasRoom() && (event = cursor.nextEvent()) != null; ) {
       delivery.send(process, event, toMessage);
     }
   }
 
-  private void sendIfNext(Entry entry, Delivery delivery) {
+  private void sendIfNext(TopicEntry entry, RelayDelivery delivery) {
     if (!cursor.isNext(entry.position())) {
       return;
     }
@@ -112,7 +112,7 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
     }
   }
 
-  private void send(Entry entry, Delivery delivery) {
+  private void send(TopicEntry entry, RelayDelivery delivery) {
     cursor.advanceTo(entry.position());
     delivery.of(relay(), entry, toMessage, true).to(process);
   }
@@ -123,7 +123,8 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
 
   private void onDeadline() {
     Relay relay = relay();
-    relay.execute(() -> onDelayed(new Update.Delayed<>(relay.id), new Delivery(relay.kind.engine)));
+    relay.execute(
+        () -> onDelayed(new Update.Delayed<>(relay.id), new RelayDelivery(relay.kind.engine)));
   }
 
   private void fetchIfBehind(long silentMillis) {

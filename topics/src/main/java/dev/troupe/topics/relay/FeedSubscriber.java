@@ -5,11 +5,11 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.FanOut;
-import dev.troupe.process.runtime.Rows;
+import dev.troupe.process.runtime.ReceiverRows;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Feed;
 import dev.troupe.topics.Update;
-import dev.troupe.topics.wire.Entry;
+import dev.troupe.topics.wire.TopicEntry;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a message goes straight to the readers that it has lent only at a moment when the
  * forwarder could have taken it and sent it on. So no reader can tell the two ways apart.
  */
-final class FeedSubscriber extends Subscriber implements Feed {
+final class FeedSubscriber extends RelaySubscriber implements Feed {
   private final Function<Update<Object>, ?> toMessage;
 
   /** The forwarder's turns write these two, and whoever stands in for it may rely on them. */
@@ -52,27 +52,27 @@ final class FeedSubscriber extends Subscriber implements Feed {
           "Only a handler of %s can lend to its feed".formatted(process));
     }
     toReaders = Objects.requireNonNull(toMessage, "toMessage");
-    rows = Rows.of(process, readers);
+    rows = ReceiverRows.of(process, readers);
   }
 
   @Override
   int readAhead() {
-    return Rows.readAhead(process) + (rows instanceof Object[] lent ? lent.length : 0);
+    return ReceiverRows.readAhead(process) + (rows instanceof Object[] lent ? lent.length : 0);
   }
 
   @Override
   int readRowsAhead(boolean whole) {
     int sum = 0;
     if (rows instanceof Object[] lent) {
-      for (int row = 0; row < lent.length; row += Rows.WIDTH) {
-        sum += Rows.readAhead(lent[row]) + (whole ? Opening.readRestOfRow(lent, row) : 0);
+      for (int row = 0; row < lent.length; row += ReceiverRows.WIDTH) {
+        sum += ReceiverRows.readAhead(lent[row]) + (whole ? Opening.readRestOfRow(lent, row) : 0);
       }
     }
     return sum;
   }
 
   @Override
-  void onEntry(Entry entry, Delivery delivery) {
+  void onEntry(TopicEntry entry, RelayDelivery delivery) {
     if (passesBy(entry, delivery)) {
       return;
     }
@@ -87,7 +87,7 @@ final class FeedSubscriber extends Subscriber implements Feed {
   }
 
   @Override
-  void onHead(Update.Head<Object> head, Delivery delivery) {
+  void onHead(Update.Head<Object> head, RelayDelivery delivery) {
     if (hasRoom()) {
       suspended = false;
       delivery.send(process, head, toMessage);
@@ -95,11 +95,11 @@ final class FeedSubscriber extends Subscriber implements Feed {
   }
 
   @Override
-  void onOwnHead(Update.Head<Object> head, Delivery delivery) {
+  void onOwnHead(Update.Head<Object> head, RelayDelivery delivery) {
     if (hasRoom()) {
       suspended = false;
       hasUnreadHead = true;
-      delivery.send(process, head, Delivery.NOTICE_BYTES, () -> read(head), toMessage);
+      delivery.send(process, head, RelayDelivery.NOTICE_BYTES, () -> read(head), toMessage);
     }
   }
 
@@ -109,7 +109,7 @@ final class FeedSubscriber extends Subscriber implements Feed {
   }
 
   @Override
-  void suspend(Event.Suspended<Object> suspension, Delivery delivery) {
+  void suspend(Event.Suspended<Object> suspension, RelayDelivery delivery) {
     if (!suspended) {
       suspended = true;
       delivery.send(process, suspension, toMessage);
@@ -118,7 +118,7 @@ final class FeedSubscriber extends Subscriber implements Feed {
 
   /** Its readers cannot know that it is behind. */
   @Override
-  void onStillLagging(long nanos, Delivery delivery) {
+  void onStillLagging(long nanos, RelayDelivery delivery) {
     if (nanos >= Upstream.SUSPEND_AFTER) {
       onSuspended(new Event.Suspended<>(relay().id, Reason.TIMEOUT), delivery);
     }
@@ -129,7 +129,7 @@ final class FeedSubscriber extends Subscriber implements Feed {
     suspended = false;
   }
 
-  private boolean passesBy(Entry entry, Delivery delivery) {
+  private boolean passesBy(TopicEntry entry, RelayDelivery delivery) {
     if (rows == null || isLagging() || !FanOut.beginStandIn(process)) {
       return false;
     }

@@ -4,7 +4,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
-import dev.troupe.topics.wire.Entry;
+import dev.troupe.topics.wire.TopicEntry;
 import dev.troupe.topics.wire.TopicMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,7 @@ final class FetchedPage {
   private final Position asked;
   private final Position after;
   private final long head;
-  private final List<Entry> entries;
+  private final List<TopicEntry> entries;
   private final int weight;
 
   FetchedPage(RelayKind kind, String topic, NodeId owner, Position asked, TopicMessage.Page page) {
@@ -31,17 +31,17 @@ final class FetchedPage {
     after = page.after();
     head = page.head();
     entries = new ArrayList<>(page.messages().size());
-    int bytes = Delivery.NOTICE_BYTES;
+    int bytes = RelayDelivery.NOTICE_BYTES;
     for (Bytes message : page.messages()) {
       var position = new Position(after.epoch(), after.offset() + 1 + entries.size());
-      entries.add(new Entry(position, message.toArray()));
+      entries.add(new TopicEntry(position, message.toArray()));
       bytes += entries.getLast().weight();
     }
     weight = bytes;
   }
 
   private FetchedPage(
-      FetchedPage page, Position asked, long head, List<Entry> entries, int weight) {
+      FetchedPage page, Position asked, long head, List<TopicEntry> entries, int weight) {
     kind = page.kind;
     topic = page.topic;
     owner = page.owner;
@@ -74,9 +74,9 @@ final class FetchedPage {
   }
 
   /** The same answer with other messages, or none. */
-  FetchedPage with(List<Entry> others) {
-    int bytes = others.stream().mapToInt(Entry::weight).sum();
-    return new FetchedPage(this, asked, head, others, Delivery.NOTICE_BYTES + bytes);
+  FetchedPage with(List<TopicEntry> others) {
+    int bytes = others.stream().mapToInt(TopicEntry::weight).sum();
+    return new FetchedPage(this, asked, head, others, RelayDelivery.NOTICE_BYTES + bytes);
   }
 
   /** For a reader whose mailbox is too small for the first message. */
@@ -100,7 +100,7 @@ final class FetchedPage {
     return head;
   }
 
-  List<Entry> entries() {
+  List<TopicEntry> entries() {
     return entries;
   }
 
@@ -111,7 +111,7 @@ final class FetchedPage {
   /** If it has a message to decode, for a reader's turn only: that runs the application's code. */
   Update<Object> open(int generation) {
     var messages = new ArrayList<Update<Object>>(entries.size());
-    for (Entry entry : entries) {
+    for (TopicEntry entry : entries) {
       messages.add(kind.open(topic, entry));
     }
     return new Update.Page<>(topic, asked, generation, after, head, List.copyOf(messages), weight);

@@ -41,7 +41,7 @@ public final class HeadRequest implements PageWaiter {
   }
 
   @Override
-  public void onPage(FetchedPage page, Delivery delivery) {
+  public void onPage(FetchedPage page, RelayDelivery delivery) {
     answer(new Reply(new Position(page.after().epoch(), page.head()), page.owner()));
   }
 
@@ -51,7 +51,7 @@ public final class HeadRequest implements PageWaiter {
   }
 
   @Override
-  public void onDelayed(Update.Delayed<Object> delayed, Delivery delivery) {}
+  public void onDelayed(Update.Delayed<Object> delayed, RelayDelivery delivery) {}
 
   @Override
   public boolean isGone() {

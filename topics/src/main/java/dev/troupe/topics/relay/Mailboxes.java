@@ -1,7 +1,7 @@
 package dev.troupe.topics.relay;
 
 import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Fit;
+import dev.troupe.process.runtime.MailboxFit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -14,16 +14,18 @@ final class Mailboxes {
 
   private final AtomicLong underWay = new AtomicLong();
 
-  /** If the answer is {@link Fit#NOW}, send the message and then call {@link #release}. */
-  Fit claim(AnyPid<?> process, int bytes) {
+  /** If the answer is {@link MailboxFit#NOW}, send the message and then call {@link #release}. */
+  MailboxFit claim(AnyPid<?> process, int bytes) {
     if (bytes < HEAVY_BYTES) {
-      return Fit.of(process, bytes);
+      return MailboxFit.of(process, bytes);
     }
-    Fit fit = Fit.of(process, underWay.addAndGet(bytes));
-    if (fit != Fit.NOW) {
+    MailboxFit fit = MailboxFit.of(process, underWay.addAndGet(bytes));
+    if (fit != MailboxFit.NOW) {
       release(bytes);
     }
-    return fit == Fit.NEVER && Fit.of(process, bytes) != Fit.NEVER ? Fit.LATER : fit;
+    return fit == MailboxFit.NEVER && MailboxFit.of(process, bytes) != MailboxFit.NEVER
+        ? MailboxFit.LATER
+        : fit;
   }
 
   void release(int bytes) {

@@ -1,12 +1,12 @@
 package dev.troupe.topics.relay;
 
 import dev.troupe.process.Behavior;
-import dev.troupe.process.runtime.Rows;
+import dev.troupe.process.runtime.ReceiverRows;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Sink;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.reader.Cursor;
-import dev.troupe.topics.wire.Entry;
+import dev.troupe.topics.wire.TopicEntry;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param asEvent whether that function is for events, and not for updates
  */
-record Opening(RelayKind kind, String topic, Entry entry, Function<?, ?> toMessage, boolean asEvent)
-    implements Supplier<Object>, Rows.Shortcut {
+record Opening(
+    RelayKind kind, String topic, TopicEntry entry, Function<?, ?> toMessage, boolean asEvent)
+    implements Supplier<Object>, ReceiverRows.Shortcut {
   private static final int CURSOR = 1;
   private static final int SINK = 2;
   private static final int HINTS = 3;
@@ -58,8 +59,8 @@ record Opening(RelayKind kind, String topic, Entry entry, Function<?, ?> toMessa
 
   static int readRestOfRow(@Nullable Object[] rows, int row) {
     int sum = rows[row + CURSOR] instanceof Cursor cursor && cursor.isLive() ? 1 : 0;
-    for (int slot = SINK; slot < Rows.WIDTH; slot++) {
-      sum += Rows.touch(rows[row + slot]);
+    for (int slot = SINK; slot < ReceiverRows.WIDTH; slot++) {
+      sum += ReceiverRows.touch(rows[row + slot]);
     }
     return sum;
   }
@@ -71,7 +72,7 @@ record Opening(RelayKind kind, String topic, Entry entry, Function<?, ?> toMessa
     }
     if (rows[row + SINK] != sink) {
       List<?> hints = sink.readAhead();
-      for (int hint = 0; hint < Rows.WIDTH - HINTS; hint++) {
+      for (int hint = 0; hint < ReceiverRows.WIDTH - HINTS; hint++) {
         rows[row + HINTS + hint] = hint < hints.size() ? hints.get(hint) : null;
       }
       rows[row + SINK] = sink;

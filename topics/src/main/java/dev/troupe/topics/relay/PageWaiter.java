@@ -4,10 +4,10 @@ import dev.troupe.topics.Update;
 
 /** Somebody for whom a relay fetches. It is called in the relay's steps. */
 interface PageWaiter {
-  void onPage(FetchedPage page, Delivery delivery);
+  void onPage(FetchedPage page, RelayDelivery delivery);
 
   /** The owner is out of reach, or the page is slow to come. It comes later. */
-  void onDelayed(Update.Delayed<Object> delayed, Delivery delivery);
+  void onDelayed(Update.Delayed<Object> delayed, RelayDelivery delivery);
 
   /** Whether it wants no page any more. */
   boolean isGone();

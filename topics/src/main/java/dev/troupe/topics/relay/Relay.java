@@ -6,11 +6,11 @@ import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
-import dev.troupe.topics.wire.Answer;
-import dev.troupe.topics.wire.Entry;
 import dev.troupe.topics.wire.Link;
-import dev.troupe.topics.wire.Question;
+import dev.troupe.topics.wire.TopicAnswer;
+import dev.troupe.topics.wire.TopicEntry;
 import dev.troupe.topics.wire.TopicMessage;
+import dev.troupe.topics.wire.TopicQuestion;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,11 +52,11 @@ final class Relay extends Upstream {
   private static final int MESSAGES_A_SLICE = 16 * SLICE;
 
   private static final int MOST_ABSENTEES_LISTED = 10_000;
-  private static final Subscriber[] NOBODY = {};
+  private static final RelaySubscriber[] NOBODY = {};
   private static final AtomicLongFieldUpdater<Relay> QUEUED =
       AtomicLongFieldUpdater.newUpdater(Relay.class, "queued");
 
-  private Subscriber[] subscribers = NOBODY;
+  private RelaySubscriber[] subscribers = NOBODY;
   private int size;
 
   /** Where the last frame or head whose fan-out has begun stands. */
@@ -75,7 +75,7 @@ final class Relay extends Upstream {
   private @Nullable Absentees absentees;
 
   /** The subscribers that get nothing until their mailboxes have room. Null if there are none. */
-  private @Nullable Queue<Subscriber> laggards;
+  private @Nullable Queue<RelaySubscriber> laggards;
 
   /** For each reader whose fetch waits for its turn, whether it still does. Null if none does. */
   private @Nullable List<BooleanSupplier> comingFetches;
@@ -84,7 +84,7 @@ final class Relay extends Upstream {
     super(kind, id, slot);
   }
 
-  void add(Subscriber subscriber) {
+  void add(RelaySubscriber subscriber) {
     if (subscriber.join(this, size)) {
       if (size == subscribers.length) {
         subscribers = Arrays.copyOf(subscribers, size + 1 + size / 2);
@@ -99,7 +99,7 @@ final class Relay extends Upstream {
   /**
    * The last takes its place. No step runs in the middle of a fan-out, so nobody is passed over.
    */
-  void remove(Subscriber subscriber, int index) {
+  void remove(RelaySubscriber subscriber, int index) {
     assert subscribers[index] == subscriber;
     subscribers[index] = subscribers[--size];
     subscribers[index].setIndex(index);
@@ -112,8 +112,8 @@ final class Relay extends Upstream {
   }
 
   /** The subscriber has been passed over for {@code silentFor} nanoseconds. */
-  void tellWhereItStands(Subscriber subscriber, long silentFor) {
-    var delivery = new Delivery(kind.engine);
+  void tellWhereItStands(RelaySubscriber subscriber, long silentFor) {
+    var delivery = new RelayDelivery(kind.engine);
     if (suspension() instanceof Reason reason) {
       subscriber.onSuspended(new Event.Suspended<>(id, reason), delivery);
     } else if (isAttached()) {
@@ -131,7 +131,7 @@ final class Relay extends Upstream {
     }
     fetches.add(after, waiter, WorkClass.current() == WorkClass.LIVE, needsNews);
     if (suspension() != null) {
-      waiter.onDelayed(new Update.Delayed<>(id), new Delivery(kind.engine));
+      waiter.onDelayed(new Update.Delayed<>(id), new RelayDelivery(kind.engine));
     }
     sendFetch();
   }
@@ -145,7 +145,7 @@ final class Relay extends Upstream {
     comingFetches.add(isStillComing);
   }
 
-  void onLagging(Subscriber subscriber) {
+  void onLagging(RelaySubscriber subscriber) {
     if (laggards == null) {
       laggards = new ArrayDeque<>();
       after(BETWEEN_LOOKS_AT_LAGGARDS, this::lookAtLaggards);
@@ -161,16 +161,16 @@ final class Relay extends Upstream {
     absentees.add(name, kind.engine.nanoTime());
   }
 
-  Answer.Listed listSubscribers(Question.ListSubscribers question) {
+  TopicAnswer.Listed listSubscribers(TopicQuestion.ListSubscribers question) {
     Stream<String> names =
-        Arrays.stream(subscribers, 0, size).map(Subscriber::name).filter(Objects::nonNull);
+        Arrays.stream(subscribers, 0, size).map(RelaySubscriber::name).filter(Objects::nonNull);
     if (question.sought().isEmpty()) {
       names = names.limit(question.limit());
     }
     List<String> read = names.toList();
     Absentees away =
         absentees != null && absentees.expire(kind.engine.nanoTime()) ? absentees : null;
-    return new Answer.Listed(
+    return new TopicAnswer.Listed(
         size,
         read.stream().limit(question.limit()).toList(),
         read.stream().filter(question.sought()::contains).toList(),
@@ -183,7 +183,7 @@ final class Relay extends Upstream {
    * From the thread that has the frame. If too many are queued, it asks the owner to leave some
    * out.
    */
-  void onFrame(long number, Entry entry) {
+  void onFrame(long number, TopicEntry entry) {
     long cost = isIdle() ? 0 : COST_OF_A_FRAME + size + entry.weight() / BYTES_A_DELIVERY;
     boolean full = cost > 0 && QUEUED.addAndGet(this, cost) > MOST_QUEUED;
     execute(new FrameStep(number, entry, cost));
@@ -352,9 +352,9 @@ final class Relay extends Upstream {
   }
 
   private void lookAtLaggards() {
-    Queue<Subscriber> earlier = Objects.requireNonNull(laggards);
+    Queue<RelaySubscriber> earlier = Objects.requireNonNull(laggards);
     laggards = null;
-    inSlices(List.copyOf(earlier), Subscriber::lookForRoom);
+    inSlices(List.copyOf(earlier), RelaySubscriber::lookForRoom);
   }
 
   private void lookAtComingFetches() {
@@ -400,17 +400,17 @@ final class Relay extends Upstream {
     }
   }
 
-  private List<Subscriber> subscriberList() {
+  private List<RelaySubscriber> subscriberList() {
     return Arrays.asList(subscribers).subList(0, size);
   }
 
   /** Acts on each of a list, before any other step runs. */
-  private <T> void inSlices(List<T> all, BiConsumer<T, Delivery> action) {
+  private <T> void inSlices(List<T> all, BiConsumer<T, RelayDelivery> action) {
     inSlices(all, SLICE, action);
   }
 
-  private <T> void inSlices(List<T> all, int slice, BiConsumer<T, Delivery> action) {
-    var delivery = new Delivery(kind.engine);
+  private <T> void inSlices(List<T> all, int slice, BiConsumer<T, RelayDelivery> action) {
+    var delivery = new RelayDelivery(kind.engine);
     Iterator<T> rest = all.iterator();
     boolean isLive = WorkClass.current() == WorkClass.LIVE;
     var step =
@@ -437,15 +437,15 @@ final class Relay extends Upstream {
   /** The fan-out of one frame. It is the hot path, and so does without {@link #inSlices}. */
   private final class FrameStep extends Step {
     private final long number;
-    private final Entry entry;
+    private final TopicEntry entry;
     private final long cost;
-    private final Delivery delivery = new Delivery(kind.engine);
+    private final RelayDelivery delivery = new RelayDelivery(kind.engine);
     private int done;
 
     @SuppressWarnings("UnusedVariable") // It keeps the reads from being compiled away.
     private int read;
 
-    FrameStep(long number, Entry entry, long cost) {
+    FrameStep(long number, TopicEntry entry, long cost) {
       this.number = number;
       this.entry = entry;
       this.cost = cost;

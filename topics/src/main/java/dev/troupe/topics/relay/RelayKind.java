@@ -15,12 +15,12 @@ import dev.troupe.topics.Reader;
 import dev.troupe.topics.Subscription;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.reader.Cursor;
-import dev.troupe.topics.wire.Answer;
-import dev.troupe.topics.wire.Entry;
-import dev.troupe.topics.wire.Links;
-import dev.troupe.topics.wire.Question;
+import dev.troupe.topics.wire.TopicAnswer;
+import dev.troupe.topics.wire.TopicEntry;
+import dev.troupe.topics.wire.TopicLinks;
 import dev.troupe.topics.wire.TopicMessage;
 import dev.troupe.topics.wire.TopicName;
+import dev.troupe.topics.wire.TopicQuestion;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,7 +33,7 @@ import java.util.function.Function;
 public final class RelayKind {
   final String name;
   final Engine engine;
-  final Links links;
+  final TopicLinks links;
   final Resources names;
   final RelayTable table;
   private final Class<?> type;
@@ -45,7 +45,7 @@ public final class RelayKind {
       Class<?> type,
       Codec codec,
       Engine engine,
-      Links links,
+      TopicLinks links,
       Resources names,
       RelayTable table) {
     this.name = name;
@@ -82,11 +82,11 @@ public final class RelayKind {
   }
 
   /** Tells {@code then}, on any thread, who subscribes on this node. */
-  public void listSubscribers(Question.ListSubscribers question, Consumer<Answer> then) {
+  public void listSubscribers(TopicQuestion.ListSubscribers question, Consumer<TopicAnswer> then) {
     if (byId.get(question.topic().id()) instanceof Relay relay) {
       relay.execute(() -> then.accept(relay.listSubscribers(question)));
     } else {
-      then.accept(Answer.Listed.nobody(links.areSettled()));
+      then.accept(TopicAnswer.Listed.nobody(links.areSettled()));
     }
   }
 
@@ -114,7 +114,7 @@ public final class RelayKind {
     return engine.clock().after(Math.max(0, left), () -> engine.execute(WorkClass.SIGNAL, task));
   }
 
-  Update<Object> open(String id, Entry entry) {
+  Update<Object> open(String id, TopicEntry entry) {
     return entry.open(id, type, codec);
   }
 
@@ -134,7 +134,7 @@ public final class RelayKind {
     return (AnyPid<Object>) process;
   }
 
-  private <S extends Subscriber> S add(String id, S subscriber) {
+  private <S extends RelaySubscriber> S add(String id, S subscriber) {
     withRelay(id, relay -> relay.add(subscriber));
     return subscriber;
   }

@@ -3,8 +3,8 @@ package dev.troupe.topics.relay;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.BriefLock;
-import dev.troupe.topics.wire.Entry;
 import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.TopicEntry;
 import dev.troupe.topics.wire.TopicMessage;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -52,7 +52,7 @@ public final class RelayTable {
     pagesOfTheProven = new PageBudget(engine, 64);
   }
 
-  public void onFrame(long attachment, Entry entry) {
+  public void onFrame(long attachment, TopicEntry entry) {
     if (find(attachment) instanceof Relay relay) {
       relay.onFrame(attachment, entry);
     }

@@ -28,8 +28,8 @@ import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.relay.HeadRequest;
 import dev.troupe.topics.relay.RelayKind;
 import dev.troupe.topics.submit.Submissions;
-import dev.troupe.topics.wire.Question;
 import dev.troupe.topics.wire.TopicName;
+import dev.troupe.topics.wire.TopicQuestion;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -103,7 +103,7 @@ record DeclaredTopics<M, E>(
       var name = new TopicName(kind.entities.kind(), id());
       var request =
           new HistoryRequest(
-              kind.parts, kind.type, new Question.Earlier(name, before, count, joinedAt));
+              kind.parts, kind.type, new TopicQuestion.Earlier(name, before, count, joinedAt));
       return kind.requests.add(
           kind.relays
               .head(id())
@@ -114,7 +114,7 @@ record DeclaredTopics<M, E>(
     @Override
     public CompletableFuture<Subscribers> subscribers(int limit) {
       var survey =
-          new Survey(
+          new SubscriberSurvey(
               kind.parts.engine(),
               kind.parts.links(),
               new TopicName(kind.entities.kind(), id()),

@@ -1,14 +1,14 @@
 package dev.troupe.topics.runtime;
 
-import dev.troupe.topics.admission.Door;
+import dev.troupe.topics.admission.NodeAdmission;
 import dev.troupe.topics.relay.RelayTable;
 import dev.troupe.topics.submit.Submissions;
-import dev.troupe.topics.wire.Answer;
-import dev.troupe.topics.wire.Entry;
 import dev.troupe.topics.wire.Link;
-import dev.troupe.topics.wire.Links;
-import dev.troupe.topics.wire.Question;
+import dev.troupe.topics.wire.TopicAnswer;
+import dev.troupe.topics.wire.TopicEntry;
+import dev.troupe.topics.wire.TopicLinks;
 import dev.troupe.topics.wire.TopicMessage;
+import dev.troupe.topics.wire.TopicQuestion;
 import java.util.Map;
 
 /** Passes what the links bring to the part that it is for. A kind may not be declared here yet. */
@@ -16,12 +16,12 @@ record Dispatcher(
     Map<String, LocalKind> kinds,
     RelayTable relays,
     Submissions submissions,
-    Door door,
-    Links links,
+    NodeAdmission door,
+    TopicLinks links,
     OwedLists lists)
     implements Link.Listener {
   @Override
-  public void onFrame(long attachment, Entry entry) {
+  public void onFrame(long attachment, TopicEntry entry) {
     relays.onFrame(attachment, entry);
   }
 
@@ -57,21 +57,22 @@ record Dispatcher(
   }
 
   @Override
-  public void onQuestion(Question question, Link.Reply reply) {
+  public void onQuestion(TopicQuestion question, Link.Reply reply) {
     LocalKind kind = kinds.get(question.topic().kind());
     String id = question.topic().id();
     if (kind == null) {
-      boolean counts = question instanceof Question.ListSubscribers;
-      reply.accept(counts ? Answer.Listed.nobody(links.areSettled()) : new Answer.Unknown());
+      boolean counts = question instanceof TopicQuestion.ListSubscribers;
+      reply.accept(
+          counts ? TopicAnswer.Listed.nobody(links.areSettled()) : new TopicAnswer.Unknown());
       return;
     }
     switch (question) {
-      case Question.Adopt _ -> kind.owned().handOver(id, reply);
-      case Question.Copy copy -> kind.owned().readBackFrom(id, copy.newest(), reply);
-      case Question.Earlier earlier ->
+      case TopicQuestion.Adopt _ -> kind.owned().handOver(id, reply);
+      case TopicQuestion.Copy copy -> kind.owned().readBackFrom(id, copy.newest(), reply);
+      case TopicQuestion.Earlier earlier ->
           kind.owned().readHistory(earlier, answer -> lists.send(reply, answer));
-      case Question.ListNodes _ -> lists.send(reply, kind.owned().attachedNodes(id));
-      case Question.ListSubscribers list ->
+      case TopicQuestion.ListNodes _ -> lists.send(reply, kind.owned().attachedNodes(id));
+      case TopicQuestion.ListSubscribers list ->
           kind.relays().listSubscribers(list, answer -> lists.send(reply, answer));
     }
   }

@@ -7,15 +7,15 @@ import dev.troupe.topics.History;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.owner.OwnedKind;
-import dev.troupe.topics.wire.Answer;
-import dev.troupe.topics.wire.Entry;
 import dev.troupe.topics.wire.Link;
-import dev.troupe.topics.wire.Question;
+import dev.troupe.topics.wire.TopicAnswer;
+import dev.troupe.topics.wire.TopicEntry;
+import dev.troupe.topics.wire.TopicQuestion;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks a topic's owner for one page of its history, and decodes it. */
-record HistoryRequest(OwnedKind.Parts parts, Class<?> type, Question.Earlier question) {
+record HistoryRequest(OwnedKind.Parts parts, Class<?> type, TopicQuestion.Earlier question) {
   HistoryRequest {
     if (question.count() < 1 || question.count() > History.MAX_MESSAGES) {
       throw new IllegalArgumentException(
@@ -24,24 +24,24 @@ record HistoryRequest(OwnedKind.Parts parts, Class<?> type, Question.Earlier que
   }
 
   CompletableFuture<History<Object>> ask(NodeId owner) {
-    var answer = new CompletableFuture<Answer>();
+    var answer = new CompletableFuture<TopicAnswer>();
     if (parts.links().to(owner) instanceof Link link) {
       link.ask(question, answer::complete);
     } else {
-      answer.complete(new Answer.Unknown());
+      answer.complete(new TopicAnswer.Unknown());
     }
     return answer.thenComposeAsync(given -> decode(given, owner), parts.engine());
   }
 
-  private CompletableFuture<History<Object>> decode(Answer answer, NodeId owner) {
-    if (!(answer instanceof Answer.Earlier(Position after, var encoded, boolean more))) {
+  private CompletableFuture<History<Object>> decode(TopicAnswer answer, NodeId owner) {
+    if (!(answer instanceof TopicAnswer.Earlier(Position after, var encoded, boolean more))) {
       throw new TopicUnavailableException(
           "The history of topic %s cannot be read just now; try again".formatted(question.topic()));
     }
     var messages = new ArrayList<Event.Published<Object>>(encoded.size());
     long offset = after.offset();
     for (Bytes message : encoded) {
-      var entry = new Entry(new Position(after.epoch(), ++offset), message.toArray());
+      var entry = new TopicEntry(new Position(after.epoch(), ++offset), message.toArray());
       if (entry.open(question.topic().id(), type, parts.codec())
           instanceof Event.Published<Object> published) {
         messages.add(published);
@@ -49,7 +49,8 @@ record HistoryRequest(OwnedKind.Parts parts, Class<?> type, Question.Earlier que
     }
     if (messages.isEmpty() && more) { // The caller would have no position to go on from.
       var first = new Position(after.epoch(), after.offset() + 1);
-      var older = new Question.Earlier(question.topic(), first, question.count(), question.limit());
+      var older =
+          new TopicQuestion.Earlier(question.topic(), first, question.count(), question.limit());
       return new HistoryRequest(parts, type, older).ask(owner);
     }
     return CompletableFuture.completedFuture(new History<>(messages, more));

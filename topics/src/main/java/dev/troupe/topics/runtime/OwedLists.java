@@ -2,16 +2,16 @@ package dev.troupe.topics.runtime;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.process.runtime.Engine;
-import dev.troupe.topics.wire.Answer;
 import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.TopicAnswer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
- * Sends pages of history and the answers to {@linkplain Survey surveys} as fast as their links take
- * them. If too many wait, an answer is {@link Answer.Unknown}, which costs the asker its list and
- * not its stream. Thread-safe.
+ * Sends pages of history and the answers to {@linkplain SubscriberSurvey surveys} as fast as their
+ * links take them. If too many wait, an answer is {@link TopicAnswer.Unknown}, which costs the
+ * asker its list and not its stream. Thread-safe.
  *
  * <p>Unlike a page, an answer is made before it waits. A survey counts on its nodes looking at
  * about the same time, or it could miss a subscriber that moves between them.
@@ -31,7 +31,7 @@ final class OwedLists {
     this.engine = engine;
   }
 
-  void send(Link.Reply reply, Answer answer) {
+  void send(Link.Reply reply, TopicAnswer answer) {
     Link link = reply.link();
     int bytes = bytesOf(answer);
     Runnable send = () -> reply.accept(answer);
@@ -42,22 +42,22 @@ final class OwedLists {
         link.enqueue(Link.Line.LISTS, new Owed(link, bytes, send));
       } else {
         waitingBytes.addAndGet(-bytes);
-        reply.accept(new Answer.Unknown());
+        reply.accept(new TopicAnswer.Unknown());
       }
     }
   }
 
   /** About its size on the wire. */
-  private static int bytesOf(Answer answer) {
+  private static int bytesOf(TopicAnswer answer) {
     return switch (answer) {
-      case Answer.Listed listed ->
+      case TopicAnswer.Listed listed ->
           Stream.of(listed.names(), listed.found(), listed.absent(), listed.overdue())
               .flatMap(List::stream)
               .mapToInt(name -> 1 + name.length())
               .sum();
-      case Answer.Nodes(var nodes, _) ->
+      case TopicAnswer.Nodes(var nodes, _) ->
           nodes.stream().mapToInt(node -> BYTES_OF_A_NODE + node.name().length()).sum();
-      case Answer.Earlier page -> page.messages().stream().mapToInt(Bytes::length).sum();
+      case TopicAnswer.Earlier page -> page.messages().stream().mapToInt(Bytes::length).sum();
       default -> 0;
     };
   }

@@ -27,7 +27,7 @@ final class SharedSurveys {
   private final Engine engine;
 
   /** For each survey that is under way, the requests that wait for the next. */
-  private final Map<Survey, List<CompletableFuture<Subscribers>>> waiting =
+  private final Map<SubscriberSurvey, List<CompletableFuture<Subscribers>>> waiting =
       new ConcurrentHashMap<>();
 
   SharedSurveys(Engine engine) {
@@ -36,7 +36,7 @@ final class SharedSurveys {
 
   /** {@code run} carries out the survey, now or later, unless that of an equal request does. */
   CompletableFuture<Subscribers> request(
-      Survey survey, Supplier<CompletableFuture<Subscribers>> run) {
+      SubscriberSurvey survey, Supplier<CompletableFuture<Subscribers>> run) {
     var request = new CompletableFuture<Subscribers>();
     var isFirst = new AtomicBoolean();
     waiting.compute(
@@ -56,7 +56,7 @@ final class SharedSurveys {
   }
 
   private void begin(
-      Survey survey,
+      SubscriberSurvey survey,
       Supplier<CompletableFuture<Subscribers>> run,
       List<CompletableFuture<Subscribers>> requests) {
     var hasGivenWay = new AtomicBoolean();
@@ -82,7 +82,7 @@ final class SharedSurveys {
                 });
   }
 
-  private void beginNext(Survey survey, Supplier<CompletableFuture<Subscribers>> run) {
+  private void beginNext(SubscriberSurvey survey, Supplier<CompletableFuture<Subscribers>> run) {
     var requests = new ArrayList<CompletableFuture<Subscribers>>();
     waiting.computeIfPresent(
         survey, (_, gathered) -> requests.addAll(gathered) ? new ArrayList<>(0) : null);

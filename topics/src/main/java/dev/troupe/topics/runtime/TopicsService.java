@@ -21,14 +21,14 @@ import dev.troupe.topics.PubSub;
 import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Retention;
 import dev.troupe.topics.Topics;
-import dev.troupe.topics.admission.Door;
+import dev.troupe.topics.admission.NodeAdmission;
 import dev.troupe.topics.log.LogStore;
 import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.owner.OwnedTopic;
 import dev.troupe.topics.relay.RelayKind;
 import dev.troupe.topics.relay.RelayTable;
 import dev.troupe.topics.submit.Submissions;
-import dev.troupe.topics.wire.Links;
+import dev.troupe.topics.wire.TopicLinks;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -73,7 +73,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
   private final Supplier<LogService> logs;
   private final RelayTable relays;
   private final SharedSurveys surveys;
-  private final Door door;
+  private final NodeAdmission door;
   private final OpenRequests requests = new OpenRequests();
   private final Map<String, LocalKind> kinds = new ConcurrentHashMap<>();
 
@@ -97,7 +97,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
     this.names = names;
     this.logs = logs;
     var links =
-        new Links(
+        new TopicLinks(
             engine,
             codec.register(PlainEntity.Publish.class),
             view,
@@ -109,7 +109,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
             engine, codec, links, new LogStore(retention, engine.clock()), submissions, random);
     relays = new RelayTable(engine);
     surveys = new SharedSurveys(engine);
-    door = new Door(engine, links);
+    door = new NodeAdmission(engine, links);
     links.serve(
         streams, new Dispatcher(kinds, relays, submissions, door, links, new OwedLists(engine)));
     names.onReviving(links.searches()::onReviving);
@@ -271,7 +271,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
           "To export the kind '%s', declare it with durableTopics".formatted(owned.kind()));
     }
     owned.export(type, exporter);
-    new ExportPatrol(owned.kind(), stored, names, parts.engine())
+    new ExportScanner(owned.kind(), stored, names, parts.engine())
         .visit((int) parts.random().getAsLong());
   }
 

@@ -9,7 +9,7 @@ import dev.troupe.topics.Key;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Ticket;
 import dev.troupe.topics.wire.Link;
-import dev.troupe.topics.wire.Links;
+import dev.troupe.topics.wire.TopicLinks;
 import dev.troupe.topics.wire.TopicMessage;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,12 +39,12 @@ public final class Submissions {
   private static final long BETWEEN_SWEEPS = Duration.ofMillis(100).toNanos();
 
   private final Engine engine;
-  private final Links links;
+  private final TopicLinks links;
   private final OpenTickets open = new OpenTickets(PLACES);
   private final AtomicBoolean sweepIsDue = new AtomicBoolean();
   private final LongAdder refused = new LongAdder();
 
-  public Submissions(Engine engine, Links links) {
+  public Submissions(Engine engine, TopicLinks links) {
     this.engine = engine;
     this.links = links;
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * the log and to every node. For one thread at a time.
  *
  * <p>On the wire it is the byte {@link #TAG}, then attachment, epoch and offset in 8 bytes each,
- * and then the {@link Entry}. A {@link Trace} may follow, which no log retains.
+ * and then the {@link TopicEntry}. A {@link Trace} may follow, which no log retains.
  */
 public final class Frame {
   /**
@@ -46,7 +46,7 @@ public final class Frame {
   private final int messageStart;
   private final int messageEnd;
   private @Nullable Trace trace;
-  private @Nullable Entry entry;
+  private @Nullable TopicEntry entry;
 
   /**
    * Checks and encodes a message.
@@ -61,7 +61,7 @@ public final class Frame {
     weight = Messages.weigh(this.message);
     out = isKept || weight > HEAVIEST_IN_A_KEPT_BUFFER ? new Output() : BUFFER.get().clear();
     out.writeByte(TAG).writeLong(0).writeLong(0).writeLong(0);
-    Entry.encodeKey(key, codec, out);
+    TopicEntry.encodeKey(key, codec, out);
     messageStart = out.size();
     if (message instanceof Verbatim verbatim) {
       out.write(verbatim.encoded());
@@ -97,12 +97,12 @@ public final class Frame {
 
   /** Says where it has been published. It can be sent after that. */
   public void setPosition(String topic, Position position) {
-    entry = new Entry(new Event.Published<>(topic, position, key, message), weight, trace);
+    entry = new TopicEntry(new Event.Published<>(topic, position, key, message), weight, trace);
     overwrite(1, position.epoch());
     overwrite(2, position.offset());
   }
 
-  Entry entry() {
+  TopicEntry entry() {
     return Objects.requireNonNull(entry);
   }
 

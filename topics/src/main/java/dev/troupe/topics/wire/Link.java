@@ -16,7 +16,7 @@ public interface Link {
    */
   long TO_RECOVER = Duration.ofSeconds(10).toNanos();
 
-  /** A question is given up after so many nanoseconds, unless it is an heir's. */
+  /** A question is given up after so many nanoseconds, unless it is a next owner's. */
   long PATIENCE = Duration.ofMillis(4500).toNanos();
 
   /** So many bytes may be sent without a look at the node's budget, and on any thread. */
@@ -44,21 +44,21 @@ public interface Link {
   }
 
   /** The way back for the answer to one question. Use it once, on any thread. */
-  interface Reply extends Consumer<Answer> {
+  interface Reply extends Consumer<TopicAnswer> {
     /** The link to the node that has asked. */
     Link link();
 
-    void send(Lane lane, Answer answer);
+    void send(Lane lane, TopicAnswer answer);
 
     @Override
-    default void accept(Answer answer) {
+    default void accept(TopicAnswer answer) {
       send(Lane.LIVE, answer);
     }
   }
 
   /** Takes what links bring. It may be called on the network's thread, so it must be brief. */
   interface Listener {
-    void onFrame(long attachment, Entry entry);
+    void onFrame(long attachment, TopicEntry entry);
 
     void onToRelay(TopicMessage.ToRelay message);
 
@@ -70,7 +70,7 @@ public interface Link {
 
     void onCopied(TopicMessage.Copied copied);
 
-    void onQuestion(Question question, Reply reply);
+    void onQuestion(TopicQuestion question, Reply reply);
 
     /** A link to another node has opened. */
     void onOpened(Link link);
@@ -94,9 +94,9 @@ public interface Link {
 
   /**
    * {@code then} runs once, on any thread, and must be brief. That is within 5 s, but a {@link
-   * Question.OfAnHeir} waits for as long as the answers to those before it keep coming.
+   * TopicQuestion.OfAnHeir} waits for as long as the answers to those before it keep coming.
    */
-  void ask(Question question, Consumer<Answer> then);
+  void ask(TopicQuestion question, Consumer<TopicAnswer> then);
 
   boolean isOpen();
 

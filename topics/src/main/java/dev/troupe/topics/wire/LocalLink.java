@@ -12,9 +12,9 @@ import java.util.function.Consumer;
  * under that owner's lock.
  */
 final class LocalLink implements Link {
-  private record LocalReply(Link link, Consumer<Answer> then) implements Reply {
+  private record LocalReply(Link link, Consumer<TopicAnswer> then) implements Reply {
     @Override
-    public void send(Lane lane, Answer answer) {
+    public void send(Lane lane, TopicAnswer answer) {
       then.accept(answer);
     }
   }
@@ -62,7 +62,7 @@ final class LocalLink implements Link {
   }
 
   @Override
-  public void ask(Question question, Consumer<Answer> then) {
+  public void ask(TopicQuestion question, Consumer<TopicAnswer> then) {
     later.add(() -> listener.onQuestion(question, new LocalReply(this, then)));
   }
 

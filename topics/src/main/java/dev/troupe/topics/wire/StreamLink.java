@@ -5,9 +5,9 @@ import dev.troupe.cluster.codec.Input;
 import dev.troupe.cluster.codec.Output;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.stream.Channel;
-import dev.troupe.cluster.stream.Ending;
 import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.stream.Stream;
+import dev.troupe.cluster.stream.StreamEnding;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.time.Alarm;
@@ -34,16 +34,18 @@ final class StreamLink implements Link, Receiver {
   private static final int ACCEPTED_BYTES = 1 + 3 * Long.BYTES;
   private static final int MOST_OPEN_QUESTIONS = 65_536;
 
-  /** An heir gives up once the previous owner has answered none of its questions for so long. */
-  private static final long PATIENCE_OF_AN_HEIR = Duration.ofSeconds(30).toNanos();
+  /**
+   * A next owner gives up once the previous owner has answered none of its questions for so long.
+   */
+  private static final long PATIENCE_OF_A_NEXT_OWNER = Duration.ofSeconds(30).toNanos();
 
   private static final long BETWEEN_LOOKS_FOR_ROOM = Duration.ofMillis(20).toNanos();
 
-  private record Open(Consumer<Answer> then, Alarm timeout, boolean isOfAnHeir) {}
+  private record Open(Consumer<TopicAnswer> then, Alarm timeout, boolean isOfANextOwner) {}
 
   private record StreamReply(Link link, long number) implements Reply {
     @Override
-    public void send(Lane lane, Answer answer) {
+    public void send(Lane lane, TopicAnswer answer) {
       link.send(lane, new TopicMessage.Answered(number, answer));
     }
   }
@@ -57,13 +59,13 @@ final class StreamLink implements Link, Receiver {
   private final Input in = new Input();
   private final AtomicLong questions = new AtomicLong();
   private final Map<Long, Open> open = new ConcurrentHashMap<>();
-  private final AtomicInteger openOfHeirs = new AtomicInteger();
-  private final Map<Line, Turns> lines = new EnumMap<>(Line.class);
+  private final AtomicInteger openOfNextOwners = new AtomicInteger();
+  private final Map<Line, AnswerTurns> lines = new EnumMap<>(Line.class);
 
   /** What all links of this node are about to queue, so that they cannot count on the same room. */
   private final AtomicLong bytesPromised;
 
-  private volatile long heirAnsweredAt;
+  private volatile long nextOwnerAnsweredAt;
   private volatile @Nullable Long endedAt;
   private volatile boolean peerIsDraining;
   private volatile boolean peerHasHeardOfDrain;
@@ -84,9 +86,9 @@ final class StreamLink implements Link, Receiver {
     this.bytesPromised = bytesPromised;
     this.time = time;
     this.onEnd = onEnd;
-    heirAnsweredAt = engine.nanoTime();
+    nextOwnerAnsweredAt = engine.nanoTime();
     for (Line line : Line.values()) {
-      lines.put(line, new Turns(stream, line.lane, engine));
+      lines.put(line, new AnswerTurns(stream, line.lane, engine));
     }
   }
 
@@ -125,15 +127,15 @@ final class StreamLink implements Link, Receiver {
   }
 
   @Override
-  public void ask(Question question, Consumer<Answer> then) {
+  public void ask(TopicQuestion question, Consumer<TopicAnswer> then) {
     long number = questions.incrementAndGet();
-    boolean isOfAnHeir = question instanceof Question.OfAnHeir;
-    long patience = isOfAnHeir ? PATIENCE_OF_AN_HEIR : PATIENCE;
-    int ofHeirs = openOfHeirs.addAndGet(isOfAnHeir ? 1 : 0);
-    open.put(number, new Open(then, timeOut(number, patience), isOfAnHeir));
-    boolean isOneTooMany = !isOfAnHeir && open.size() - ofHeirs > MOST_OPEN_QUESTIONS;
+    boolean isOfANextOwner = question instanceof TopicQuestion.OfAnHeir;
+    long patience = isOfANextOwner ? PATIENCE_OF_A_NEXT_OWNER : PATIENCE;
+    int ofNextOwners = openOfNextOwners.addAndGet(isOfANextOwner ? 1 : 0);
+    open.put(number, new Open(then, timeOut(number, patience), isOfANextOwner));
+    boolean isOneTooMany = !isOfANextOwner && open.size() - ofNextOwners > MOST_OPEN_QUESTIONS;
     if (isOneTooMany || !send(new TopicMessage.Asked(number, question))) {
-      engine.execute(() -> onAnswer(number, new Answer.Unknown()));
+      engine.execute(() -> onAnswer(number, new TopicAnswer.Unknown()));
     }
   }
 
@@ -193,7 +195,7 @@ final class StreamLink implements Link, Receiver {
           long attachment = in.readLong();
           var position = new Position(in.readLong(), in.readLong());
           byte[] entry = Arrays.copyOfRange(bytes, offset + Frame.HEADER_BYTES, offset + length);
-          listener.onFrame(attachment, new Entry(position, entry));
+          listener.onFrame(attachment, new TopicEntry(position, entry));
         }
         case ACCEPTED_TAG -> {
           long ticket = in.readLong();
@@ -208,11 +210,12 @@ final class StreamLink implements Link, Receiver {
   }
 
   @Override
-  public void onEnded(Ending ending) {
+  public void onEnded(StreamEnding ending) {
     endedAt = engine.nanoTime();
     onEnd.accept(this);
     listener.onEnded(this);
-    open.keySet().forEach(number -> engine.execute(() -> onAnswer(number, new Answer.Unknown())));
+    open.keySet()
+        .forEach(number -> engine.execute(() -> onAnswer(number, new TopicAnswer.Unknown())));
   }
 
   boolean peerHasHeardOfDrain() {
@@ -240,11 +243,11 @@ final class StreamLink implements Link, Receiver {
       case TopicMessage.Ping(long round) -> send(new TopicMessage.Pong(round));
       case TopicMessage.Pong(long round) -> listener.onPong(this, round);
       case TopicMessage.Time(long micros) -> time.onHeard(micros);
-      case TopicMessage.Asked(long number, Question question) ->
+      case TopicMessage.Asked(long number, TopicQuestion question) ->
           listener.onQuestion(question, new StreamReply(this, number));
-      case TopicMessage.Answered(long number, Answer answer) -> {
-        if (open.get(number) instanceof Open asked && asked.isOfAnHeir()) {
-          heirAnsweredAt = engine.nanoTime();
+      case TopicMessage.Answered(long number, TopicAnswer answer) -> {
+        if (open.get(number) instanceof Open asked && asked.isOfANextOwner()) {
+          nextOwnerAnsweredAt = engine.nanoTime();
         }
         onAnswer(number, answer);
       }
@@ -256,18 +259,18 @@ final class StreamLink implements Link, Receiver {
   }
 
   private void onTimeout(long number) {
-    long left = heirAnsweredAt + PATIENCE_OF_AN_HEIR - engine.nanoTime();
-    if (left > 0 && open.get(number) instanceof Open asked && asked.isOfAnHeir()) {
+    long left = nextOwnerAnsweredAt + PATIENCE_OF_A_NEXT_OWNER - engine.nanoTime();
+    if (left > 0 && open.get(number) instanceof Open asked && asked.isOfANextOwner()) {
       open.replace(number, new Open(asked.then(), timeOut(number, left), true));
     } else {
-      onAnswer(number, new Answer.Unknown());
+      onAnswer(number, new TopicAnswer.Unknown());
     }
   }
 
-  private void onAnswer(long number, Answer answer) {
+  private void onAnswer(long number, TopicAnswer answer) {
     Open asked = open.remove(number);
     if (asked != null) {
-      openOfHeirs.addAndGet(asked.isOfAnHeir() ? -1 : 0);
+      openOfNextOwners.addAndGet(asked.isOfANextOwner() ? -1 : 0);
       asked.timeout().cancel();
       asked.then().accept(answer);
     }

@@ -78,10 +78,10 @@ public sealed interface TopicMessage {
   /**
    * The sender does not own the topic, or does so no longer.
    *
-   * @param heir who is likely to own it next
+   * @param nextOwner who is likely to own it next
    * @param lost whether it gave the topic up against its will
    */
-  record Ended(long attachment, @Nullable NodeId heir, boolean lost) implements ToRelay {}
+  record Ended(long attachment, @Nullable NodeId nextOwner, boolean lost) implements ToRelay {}
 
   /** How the request with this ticket's number has ended. */
   record Outcome(long ticket, Receipt receipt) implements TopicMessage {}
@@ -95,7 +95,7 @@ public sealed interface TopicMessage {
   /** Answers {@link Draining}. */
   record DrainHeard(boolean isDraining) implements TopicMessage {}
 
-  /** Whether the sender has relays that are not attached. See {@link Searches}. */
+  /** Whether the sender has relays that are not attached. See {@link OwnerSearches}. */
   record Searching(boolean isSearching) implements TopicMessage {}
 
   /** Asks for a {@link Pong} at once, to time the live lane's queues. */
@@ -107,7 +107,7 @@ public sealed interface TopicMessage {
   record Time(long micros) implements TopicMessage {}
 
   /** See {@link Link#ask}. */
-  record Asked(long number, Question question) implements TopicMessage {}
+  record Asked(long number, TopicQuestion question) implements TopicMessage {}
 
-  record Answered(long number, Answer answer) implements TopicMessage {}
+  record Answered(long number, TopicAnswer answer) implements TopicMessage {}
 }

@@ -8,7 +8,7 @@ class KeyLookupTest {
   @Test
   void keysThatDifferInOneBitAreToldApart() {
     long key = 0x9E3779B97F4A7C15L;
-    var index = new Index(100, Long.SIZE + 1);
+    var index = new OffsetIndex(100, Long.SIZE + 1);
     for (int bit = 0; bit < Long.SIZE; bit++) {
       assertThat(index.find(key ^ (1L << bit))).isZero();
       index.add(0, 0, key ^ (1L << bit), 0);

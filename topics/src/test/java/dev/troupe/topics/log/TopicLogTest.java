@@ -249,15 +249,15 @@ class TopicLogTest {
 
   @Test
   void aFullLogThatArrivesLeavesTheRecentMessagesOfABusyTopicThatIsThere() {
-    LogStore heir = newStore();
-    var resident = new TopicLog(heir, START, 1);
+    LogStore nextOwner = newStore();
+    var resident = new TopicLog(nextOwner, START, 1);
     for (int second = 0; second < 50; second++) {
       pass(ofSeconds(1));
       append(log, 20, 1_000);
       append(resident, 20, 1_000);
     }
 
-    var next = new TopicLog(heir, log.header());
+    var next = new TopicLog(nextOwner, log.header());
     copy(next);
 
     assertThat(readAfter(resident, START)).hasSizeGreaterThanOrEqualTo(200);
@@ -267,11 +267,11 @@ class TopicLogTest {
   /** T19. Each node has 50 topics, which have filled its budget in 50 s. */
   @Test
   void manyMediumLogsThatArriveLeaveTheRecentMessagesOfThoseThatAreThere() {
-    LogStore heir = newStore();
+    LogStore nextOwner = newStore();
     var residents = new ArrayList<TopicLog>();
     var leavers = new ArrayList<TopicLog>();
     for (int i = 0; i < 50; i++) {
-      residents.add(new TopicLog(heir, START, 1));
+      residents.add(new TopicLog(nextOwner, START, 1));
       leavers.add(new TopicLog(store, START, 1));
     }
     for (int second = 0; second < 50; second++) {
@@ -281,7 +281,7 @@ class TopicLogTest {
     }
 
     for (TopicLog leaver : leavers) {
-      var next = new TopicLog(heir, leaver.header());
+      var next = new TopicLog(nextOwner, leaver.header());
       while (next.nextToCopy() > 0) {
         next.addCopied(leaver.readBackFrom(next.nextToCopy()));
       }
@@ -294,8 +294,9 @@ class TopicLogTest {
   /** T19. The last 10 s of all logs would fit, but the first to arrive bring older messages too. */
   @Test
   void soDoLogsWhoseLastTenSecondsTakeHalfOfTheBudget() {
-    LogStore heir = newStore();
-    var residents = IntStream.range(0, 50).mapToObj(_ -> new TopicLog(heir, START, 1)).toList();
+    LogStore nextOwner = newStore();
+    var residents =
+        IntStream.range(0, 50).mapToObj(_ -> new TopicLog(nextOwner, START, 1)).toList();
     var leavers = IntStream.range(0, 140).mapToObj(_ -> new TopicLog(store, START, 1)).toList();
     for (int second = 0; second < 50; second++) {
       pass(ofSeconds(1));
@@ -305,7 +306,7 @@ class TopicLogTest {
     }
 
     for (TopicLog leaver : leavers) {
-      var next = new TopicLog(heir, leaver.header());
+      var next = new TopicLog(nextOwner, leaver.header());
       while (next.nextToCopy() > 0) {
         next.addCopied(leaver.readBackFrom(next.nextToCopy()));
       }
@@ -317,8 +318,9 @@ class TopicLogTest {
   /** T19. The last 10 s of all topics take five sixths of the budget, and they go on publishing. */
   @Test
   void whatHasArrivedMakesWayForNewerMessagesAsItGrowsOld() {
-    LogStore heir = newStore();
-    var residents = IntStream.range(0, 50).mapToObj(_ -> new TopicLog(heir, START, 1)).toList();
+    LogStore nextOwner = newStore();
+    var residents =
+        IntStream.range(0, 50).mapToObj(_ -> new TopicLog(nextOwner, START, 1)).toList();
     var leavers = IntStream.range(0, 170).mapToObj(_ -> new TopicLog(store, START, 1)).toList();
     for (int second = 0; second < 50; second++) {
       pass(ofSeconds(1));
@@ -327,7 +329,7 @@ class TopicLogTest {
     }
     var all = new ArrayList<>(residents);
     for (TopicLog leaver : leavers) {
-      var next = new TopicLog(heir, leaver.header());
+      var next = new TopicLog(nextOwner, leaver.header());
       while (next.nextToCopy() > 0) {
         next.addCopied(leaver.readBackFrom(next.nextToCopy()));
       }

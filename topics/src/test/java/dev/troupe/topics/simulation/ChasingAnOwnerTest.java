@@ -54,10 +54,10 @@ class ChasingAnOwnerTest {
     searchTakes = SLOW_SEARCH;
 
     for (int move = 0; move < 10; move++) {
-      int heir = 2 + move % 4;
-      assertThat(cluster.nodes.await(cluster.startMove("lobby", heir))).isTrue();
+      int nextOwner = 2 + move % 4;
+      assertThat(cluster.nodes.await(cluster.startMove("lobby", nextOwner))).isTrue();
       if (move == 1) {
-        var _ = cluster.topic(heir, "lobby").publish("hello");
+        var _ = cluster.topic(nextOwner, "lobby").publish("hello");
       }
       cluster.runFor(stay);
     }

@@ -11,7 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** T38. A drain finds another heir for an idle topic, if the first goes before it has the name. */
+/**
+ * T38. A drain finds another next owner for an idle topic, if the first goes before it has the
+ * name.
+ */
 class LostHeirTest {
   private static final int OWNER = 1;
 

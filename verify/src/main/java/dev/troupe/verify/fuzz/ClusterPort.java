@@ -9,8 +9,8 @@ import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.remote.RemoteProcesses;
 import dev.troupe.cluster.security.CertificateAuthority;
 import dev.troupe.cluster.stream.Connection;
+import dev.troupe.cluster.stream.StreamManager;
 import dev.troupe.cluster.stream.StreamSettings;
-import dev.troupe.cluster.stream.Switchboard;
 import dev.troupe.cluster.transport.Transport;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
@@ -72,8 +72,9 @@ final class ClusterPort implements Port {
     final ManualClock clock = new ManualClock();
     final Engine engine = Engine.start(EngineSettings.of(SELF.id()).withWorkers(1), clock);
     final MemoryNetwork network = new MemoryNetwork();
-    final Switchboard switchboard = new Switchboard(StreamSettings.of("cluster", SELF), network);
-    final RemoteProcesses remote = new RemoteProcesses(engine, switchboard, () -> null);
+    final StreamManager streamManager =
+        new StreamManager(StreamSettings.of("cluster", SELF), network);
+    final RemoteProcesses remote = new RemoteProcesses(engine, streamManager, () -> null);
     final AtomicLong handled = new AtomicLong();
     final Pid<Object> process = engine.spawn((_, _) -> handled.incrementAndGet());
     int inputs;
@@ -81,12 +82,12 @@ final class ClusterPort implements Port {
     Node() {
       remote.register(Samples.Plain.class, Samples.Checked.class);
       remote.register(MembershipMessage.class, StateMessage.class, NamesMessage.class);
-      switchboard.start();
+      streamManager.start();
     }
 
     /** The bytes come in two pieces. Afterwards every deadline passes, so nothing may be left. */
     void connect(byte[] bytes) {
-      Connection.Listener listener = switchboard.accept(network);
+      Connection.Listener listener = streamManager.accept(network);
       listener.onConnected();
       int cut = bytes.length == 0 ? 0 : (bytes[bytes.length - 1] & 0xFF) * bytes.length / 256;
       listener.onBytes(bytes, 0, cut);

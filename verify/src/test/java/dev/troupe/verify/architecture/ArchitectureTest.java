@@ -58,7 +58,7 @@ class ArchitectureTest {
     "dev.troupe.names.lock",
     "dev.troupe.names.protocol",
     "dev.troupe.names.wire",
-    "dev.troupe.state.fact",
+    "dev.troupe.state.crdt",
     "dev.troupe.state.gateway",
     "dev.troupe.state.message",
     "dev.troupe.state.peer",
@@ -104,7 +104,7 @@ class ArchitectureTest {
    */
   private static final Pattern NEVER_SIMULATED =
       Pattern.compile(
-          ".*\\.(EngineSettings|Patience|Engine\\.awaitInRealTime|FullHeap|Escalation)\\b.*");
+          ".*\\.(EngineSettings|WaitDeadline|Engine\\.awaitInRealTime|FullHeap|SupervisorEscalation)\\b.*");
 
   private static final Pattern CANNOT_BE_REPLAYED =
       Pattern.compile(

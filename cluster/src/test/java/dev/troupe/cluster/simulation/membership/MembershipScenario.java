@@ -8,7 +8,7 @@ import dev.troupe.cluster.membership.MembershipMessage;
 import dev.troupe.cluster.membership.MembershipSettings;
 import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.placement.Conditions;
-import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.placement.ReplicaPlacement;
 import dev.troupe.cluster.protocol.Custody;
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.simulation.Fault;
@@ -288,7 +288,7 @@ public final class MembershipScenario implements Scenario {
     check(view.unconfirmed().isEmpty(), "some members do not count yet in %s", view);
     check(view.members().size() == machines.size(), "the dead are still in %s", view);
     check(
-        Placement.next(view, Conditions.allSettled(view, Set.of())).equals(view.groups()),
+        ReplicaPlacement.next(view, Conditions.allSettled(view, Set.of())).equals(view.groups()),
         "seats have yet to move in %s",
         view);
   }

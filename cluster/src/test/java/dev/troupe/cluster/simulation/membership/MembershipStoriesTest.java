@@ -152,12 +152,12 @@ class MembershipStoriesTest {
     form(9);
     Machine leader = leader();
     Machine other = voters().stream().filter(voter -> voter != leader).findFirst().orElseThrow();
-    Machine witness = bystanders().getFirst();
+    Machine acceptor = bystanders().getFirst();
     leader.crash();
     other.crash();
 
     simulation.runUntilPasses(
-        ofSeconds(12), () -> assertThat(voters(witness)).hasSize(5).doesNotContain(leader, other));
+        ofSeconds(12), () -> assertThat(voters(acceptor)).hasSize(5).doesNotContain(leader, other));
   }
 
   @Test

@@ -3,8 +3,8 @@ package dev.troupe.cluster.simulation.membership;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.membership.FolderPulse;
 import dev.troupe.cluster.membership.Membership;
-import dev.troupe.cluster.membership.Pulse;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
@@ -30,7 +30,7 @@ class UnreadablePulseTest {
   @Test
   void aFolderWhosePulseCannotBeReadCountsAsAnotherDisk() throws IOException {
     Disk disk = crashAll();
-    new Pulse(7, 0).writeTo(disk);
+    new FolderPulse(7, 0).writeTo(disk);
     disk.write("pulse", new byte[0]);
 
     assertThat(startsOnAnOldFolder()).isTrue();
@@ -38,7 +38,7 @@ class UnreadablePulseTest {
 
   @Test
   void control_soDoesOneWithANewLineage() throws IOException {
-    new Pulse(7, 0).writeTo(crashAll());
+    new FolderPulse(7, 0).writeTo(crashAll());
 
     assertThat(startsOnAnOldFolder()).isTrue();
   }

@@ -27,7 +27,7 @@ class DroppedSendsTest {
 
   @BeforeEach
   void register() {
-    cluster.await(desk(1).register(holder));
+    cluster.await(client(1).register(holder));
   }
 
   @Test
@@ -35,8 +35,8 @@ class DroppedSendsTest {
     cluster.run(
         0,
         self -> {
-          self.monitor(desk(0));
-          List.of(1, new Unregistered(), 3).forEach(desk(0)::send);
+          self.monitor(client(0));
+          List.of(1, new Unregistered(), 3).forEach(client(0)::send);
 
           assertThat(self.receiveSignal(_ -> true, ofSeconds(1))).isPresent();
         });
@@ -47,9 +47,9 @@ class DroppedSendsTest {
     cluster.run(
         0,
         self -> {
-          cluster.join(self, desk(0).whereIs()).orElseThrow().send(self.pid());
+          cluster.join(self, client(0).whereIs()).orElseThrow().send(self.pid());
           self.processes().sleep(ofSeconds(1));
-          List.of(1, new Unregistered(), 3).forEach(desk(0)::send);
+          List.of(1, new Unregistered(), 3).forEach(client(0)::send);
           self.processes().sleep(ofSeconds(1));
 
           assertThat(heard).containsExactly(1, Reason.NO_CONNECTION, 3);
@@ -58,21 +58,21 @@ class DroppedSendsTest {
 
   @Test
   void aThreadsFiresTheMonitorsOfTheNameOnItsNodeAndNoOthers() {
-    CompletableFuture<Reason> elsewhere = cluster.node(2).processes().whenDown(desk(2));
+    CompletableFuture<Reason> elsewhere = cluster.node(2).processes().whenDown(client(2));
     CompletableFuture<Reason> ofThePid =
-        cluster.node(0).processes().whenDown(cluster.await(desk(0).whereIs()).orElseThrow());
+        cluster.node(0).processes().whenDown(cluster.await(client(0).whereIs()).orElseThrow());
     CompletableFuture<?> watcher =
         cluster.spawn(
             0,
             self -> {
-              self.monitor(desk(0));
+              self.monitor(client(0));
               var down = (Down) self.receiveSignal(_ -> true, ofSeconds(10)).orElseThrow();
               assertThat(down.reason()).isEqualTo(Reason.NO_PROCESS);
             });
     cluster.simulation().runFor(ofSeconds(1));
-    cluster.await(desk(1).unregister(holder));
+    cluster.await(client(1).unregister(holder));
 
-    desk(0).send("for nobody");
+    client(0).send("for nobody");
 
     cluster.await(watcher);
     cluster.simulation().runFor(ofSeconds(1));
@@ -82,15 +82,15 @@ class DroppedSendsTest {
 
   @Test
   void aProcessesFiresItsOwnMonitorOfTheNameAndNoOthers() {
-    CompletableFuture<Reason> ofAnother = cluster.node(0).processes().whenDown(desk(0));
+    CompletableFuture<Reason> ofAnother = cluster.node(0).processes().whenDown(client(0));
 
     cluster.run(
         0,
         self -> {
-          self.monitor(desk(0));
+          self.monitor(client(0));
           self.processes().sleep(ofSeconds(1));
-          cluster.join(self, desk(1).unregister(holder));
-          desk(0).send("for nobody");
+          cluster.join(self, client(1).unregister(holder));
+          client(0).send("for nobody");
 
           assertThat(self.receiveSignal(_ -> true, ofSeconds(1))).isPresent();
         });
@@ -113,7 +113,7 @@ class DroppedSendsTest {
         });
   }
 
-  private Name<Object> desk(int node) {
+  private Name<Object> client(int node) {
     return cluster.node(node).names().name("desk", Object.class);
   }
 

@@ -22,7 +22,7 @@ import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.WriteOutcome.Refused;
-import dev.troupe.state.fact.Fence;
+import dev.troupe.state.crdt.Fence;
 import dev.troupe.state.simulation.SimulatedStorage;
 import java.time.Duration;
 import java.util.ArrayList;

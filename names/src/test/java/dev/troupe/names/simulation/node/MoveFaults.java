@@ -17,10 +17,10 @@ final class MoveFaults {
   }
 
   /** Strikes at some time in the next two seconds, and repairs that a few seconds later. */
-  void aimAt(Machine origin, Machine heir) {
-    if (!isBusy && origin != heir) {
+  void aimAt(Machine origin, Machine nextOwner) {
+    if (!isBusy && origin != nextOwner) {
       isBusy = true;
-      simulation.after(upTo(2_000), () -> strike(origin, heir));
+      simulation.after(upTo(2_000), () -> strike(origin, nextOwner));
     }
   }
 
@@ -30,15 +30,15 @@ final class MoveFaults {
     repair();
   }
 
-  private void strike(Machine origin, Machine heir) {
+  private void strike(Machine origin, Machine nextOwner) {
     if (ended) {
       return;
     }
     var network = simulation.network();
-    Machine victim = simulation.random().nextBoolean() ? heir : origin;
-    simulation.count(victim == heir ? "faults of an heir" : "faults of a mover's node");
+    Machine victim = simulation.random().nextBoolean() ? nextOwner : origin;
+    simulation.count(victim == nextOwner ? "faults of an heir" : "faults of a mover's node");
     switch (simulation.random().nextInt(4)) {
-      case 0 -> repair = network.cut(List.of(List.of(origin), List.of(heir)))::heal;
+      case 0 -> repair = network.cut(List.of(List.of(origin), List.of(nextOwner)))::heal;
       case 1 -> repair = network.isolate(victim)::heal;
       case 2 -> {
         if (victim.isRunning() && !victim.node().isPaused()) {

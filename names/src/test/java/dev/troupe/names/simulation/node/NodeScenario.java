@@ -15,7 +15,7 @@ import dev.troupe.cluster.simulation.processes.World;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Named;
 import dev.troupe.names.route.Route;
-import dev.troupe.names.site.Timeouts;
+import dev.troupe.names.rpc.Timeouts;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
@@ -329,14 +329,14 @@ public final class NodeScenario implements Scenario, World {
   }
 
   private void move(WholeNode from, String name) {
-    Machine heir = simulation.pick(simulation.machines());
+    Machine nextOwner = simulation.pick(simulation.machines());
     if (moveFaults != null
         && simulation.random().nextInt(10) == 0
         && history.holder(name) instanceof Participant holder
         && slowCode.orderSlowHook(name)) {
-      moveFaults.aimAt(holder.node().machine(), heir);
+      moveFaults.aimAt(holder.node().machine(), nextOwner);
     }
-    var _ = from.kept(Keys.kind(name), Keys.id(name)).moveTo(heir.name());
+    var _ = from.kept(Keys.kind(name), Keys.id(name)).moveTo(nextOwner.name());
   }
 
   /** The invariant of addressing: no application code keeps a pid from being found. */

@@ -41,8 +41,8 @@ class PreviousHolderTest {
   @Test
   void whenANameIsMovedAgainAndAgain() {
     begin(5);
-    for (int heir : List.of(1, 2, 3, 2, 3, 0)) {
-      forAll(RUNNING, id -> room(4, id).moveTo("n" + heir));
+    for (int nextOwner : List.of(1, 2, 3, 2, 3, 0)) {
+      forAll(RUNNING, id -> room(4, id).moveTo("n" + nextOwner));
     }
     assertKnownAfterEveryMove(5 * RUNNING.size());
   }
@@ -51,8 +51,8 @@ class PreviousHolderTest {
   void whenOtherNodesRaceTheHeirForTheName() {
     begin(5);
     simulation.every(ofMillis(1), this::locateAnyOnAnyNode);
-    for (int heir : List.of(1, 2)) {
-      forAll(RUNNING, id -> room(4, id).moveTo("n" + heir));
+    for (int nextOwner : List.of(1, 2)) {
+      forAll(RUNNING, id -> room(4, id).moveTo("n" + nextOwner));
     }
     cluster.machine(3).node().pause(ofMillis(500));
     forAll(RUNNING, id -> room(4, id).moveTo("n3"));

@@ -30,7 +30,7 @@ class ResourcesTest {
   private static final int NODES = 5;
   private static final Duration PATIENCE = ofSeconds(30);
 
-  /** Longer than wardens, reviews and the ledger take to act on anything. */
+  /** Longer than failovers, reviews and the ledger take to act on anything. */
   private static final Duration LONG_ENOUGH = ofSeconds(20);
 
   private final List<Probe> probes = new ArrayList<>();

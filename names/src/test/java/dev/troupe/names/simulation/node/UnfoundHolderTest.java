@@ -53,14 +53,14 @@ class UnfoundHolderTest {
           });
   private final Listener holder = new Listener();
   private final Listener bystander = new Listener();
-  private final String desk = nameWithoutReplicasOn("n0", "n1");
+  private final String client = nameWithoutReplicasOn("n0", "n1");
   private Pid<Object> holderPid;
   private Pid<Object> bystanderPid;
 
   @BeforeEach
   void register() {
     Pid<Object> pid = cluster.node(1).processes().spawn(holder);
-    cluster.await(name(1, desk).register(pid));
+    cluster.await(name(1, client).register(pid));
     cluster.await(name(1, "holder").register(pid));
     cluster.await(name(1, "bystander").register(cluster.node(1).processes().spawn(bystander)));
     holderPid = cluster.await(name(0, "holder").whereIs()).orElseThrow();
@@ -85,7 +85,7 @@ class UnfoundHolderTest {
           holderPid.send(new Watch(tie, self.pid()));
           bystanderPid.send(new Watch(tie, self.pid()));
           self.processes().sleep(ofSeconds(1));
-          name(0, desk).send("dropped");
+          name(0, client).send("dropped");
           holderPid.send("next");
           bystanderPid.send("aside");
           self.processes().sleep(ofSeconds(6));
@@ -103,13 +103,13 @@ class UnfoundHolderTest {
         self -> {
           holderPid.send(new Watch(Tie.MONITOR, self.pid()));
           self.processes().sleep(ofSeconds(1));
-          name(0, desk).send("dropped");
+          name(0, client).send("dropped");
           self.processes().sleep(ofSeconds(6));
           assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
 
           cut.heal();
           self.processes().sleep(ofSeconds(8));
-          name(0, desk).send("next");
+          name(0, client).send("next");
           self.processes().sleep(ofSeconds(1));
           assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION, "next");
         });
@@ -124,7 +124,7 @@ class UnfoundHolderTest {
         self -> {
           Monitor ofHolder = self.monitor(holderPid);
           self.monitor(bystanderPid);
-          name(0, desk).send("dropped");
+          name(0, client).send("dropped");
           self.processes().sleep(ofSeconds(1));
 
           assertThat(self.receiveSignal(_ -> true, Duration.ZERO))
@@ -230,7 +230,7 @@ class UnfoundHolderTest {
               bystanderPid.send(new Watch(tie, self.pid()));
               self.processes().sleep(ofSeconds(1));
               holdUpTheSendersNames(ofMillis(4400));
-              name(0, desk).send("last words");
+              name(0, client).send("last words");
               bystanderPid.send("aside");
             });
 
@@ -371,7 +371,7 @@ class UnfoundHolderTest {
         self -> {
           beforehand.accept(self.pid());
           self.processes().sleep(ofSeconds(1));
-          name(0, desk).send("last words");
+          name(0, client).send("last words");
         };
     Pid<Object> sender = cluster.node(0).processes().spawn(script);
     cluster.simulation().runFor(ofMillis(1100));

@@ -4,7 +4,7 @@ import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.names.keeping.Ledger;
+import dev.troupe.names.keeping.EntityLedger;
 import dev.troupe.names.lock.Fencing;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.lock.Memory;
@@ -12,7 +12,7 @@ import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.simulation.FlakyLedger;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.NamesMessage;
-import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.wire.NamesQuestion.Parting;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.HashSet;
@@ -37,7 +37,7 @@ final class Claimants {
 
   /** Gives a booting node the lock, and no processes. */
   NamesProtocol install(SimulatedNode node) {
-    Ledger unused = new FlakyLedger(simulation);
+    EntityLedger unused = new FlakyLedger(simulation);
     return node.install(
         NamesProtocol.NAME,
         NamesMessage.class,
@@ -48,7 +48,7 @@ final class Claimants {
   void claimOn(SimulatedNode node, int tokens) {
     if (claiming.add(node)) {
       var claimant = new Claimant(node, tokens);
-      claimant.protocol.site.soon(claimant::claim);
+      claimant.protocol.rpc.soon(claimant::claim);
     }
   }
 
@@ -82,11 +82,11 @@ final class Claimants {
     void claim() {
       hold = protocol.holder.claim(this);
       if (hold == null && tries++ < MOST_TRIES) {
-        protocol.site.after(Duration.ofMillis(10), this::claim);
+        protocol.rpc.after(Duration.ofMillis(10), this::claim);
       } else if (hold == null) {
         claiming.remove(node);
       } else {
-        protocol.site.after(Duration.ofSeconds(5), this::letGo);
+        protocol.rpc.after(Duration.ofSeconds(5), this::letGo);
       }
     }
 
@@ -116,7 +116,7 @@ final class Claimants {
         return;
       }
       Fencing.draw(
-          protocol.site,
+          protocol.rpc,
           hold,
           token -> {
             if (token.isPresent() && hold != null && protocol.holder.isValid(hold)) {

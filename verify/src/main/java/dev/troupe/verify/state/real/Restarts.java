@@ -4,7 +4,7 @@ import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.state.disk.RocksStorage;
 import dev.troupe.state.memory.Cells;
-import dev.troupe.state.store.Store;
+import dev.troupe.state.store.FactStore;
 import dev.troupe.testkit.cluster.LocalNode.Disk;
 import dev.troupe.verify.nodes.RealNode;
 import java.io.IOException;
@@ -70,9 +70,11 @@ record Restarts(Path folder, int count) {
         Files.copy(file, copy.resolve(file.getFileName()));
       }
       var storage = new RocksStorage(copy);
-      var store = new Store(storage.open(), new Cells(1 << 20), 0);
+      var store = new FactStore(storage.open(), new Cells(1 << 20), 0);
       long writers =
-          store.hashes().keySet().stream().mapToLong(it -> store.ledger(it).writerCount()).sum();
+          store.hashes().keySet().stream()
+              .mapToLong(it -> store.causalContext(it).writerCount())
+              .sum();
       storage.close();
       CheckState.delete(copy);
       return writers;

@@ -1,0 +1,140 @@
+package dev.troupe.cluster.placement;
+
+import dev.troupe.cluster.view.Group;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group during a round, and the steps that it can take. Seats past the wanted size are on their
+ * way out, and count towards nobody's load.
+ */
+final class GroupSeats {
+  private final int shard;
+  private final int wanted;
+  private final List<Seatholder> seats;
+  private boolean changed;
+
+  GroupSeats(int shard, int wanted, List<Seatholder> seats) {
+    this.shard = shard;
+    this.wanted = wanted;
+    this.seats = new ArrayList<>(seats);
+    count(1);
+  }
+
+  int size() {
+    return seats.size();
+  }
+
+  Seatholder at(int position) {
+    return seats.get(position);
+  }
+
+  boolean isChanged() {
+    return changed;
+  }
+
+  List<String> names() {
+    return seats.stream().map(node -> node.name).toList();
+  }
+
+  /** The best of {@code nodes} to take a position, be it occupied or the first free one. */
+  @Nullable Seatholder bestFor(int position, List<Seatholder> nodes) {
+    Seatholder best = null;
+    long least = Long.MAX_VALUE;
+    for (Seatholder node : nodes) {
+      int held = seats.indexOf(node);
+      boolean isPromotion = position < Group.HOMES && held >= Group.HOMES;
+      long cost = held < 0 || isPromotion ? cost(node, position) : Long.MAX_VALUE;
+      if (cost < least) {
+        least = cost;
+        best = node;
+      }
+    }
+    return best;
+  }
+
+  /** How many seats that matter to this position share the node's zone. Homes heed only homes. */
+  int crowding(Seatholder node, int position) {
+    return sharingZone(node, position, position < Group.HOMES ? Group.HOMES : wanted);
+  }
+
+  /** Gives a position to a node. Whoever had it stays in the group, further back. */
+  void give(int position, Seatholder node) {
+    change(
+        () -> {
+          if (!seats.contains(node)) {
+            seats.add(node);
+          }
+          Collections.swap(seats, position, seats.indexOf(node));
+        });
+  }
+
+  /**
+   * Drops the seat that is missed least. A home first changes places with another seat, and is
+   * dropped in a later step: until its heir has caught up, it may have the last of the three
+   * copies.
+   */
+  void shrink() {
+    int worst = seats.size() - 1;
+    for (int position = worst - 1; position >= 0; position--) {
+      if (unfitness(position) > unfitness(worst)) {
+        worst = position;
+      }
+    }
+    int position = worst;
+    Seatholder leaver = seats.get(position);
+    Seatholder heir = position < Group.HOMES ? bestFor(position, List.copyOf(seats)) : null;
+    if (heir != null) {
+      give(position, heir);
+    }
+    if (heir == null || leaver.declared) {
+      change(() -> seats.remove(leaver));
+    }
+  }
+
+  /** A silent home comes before any seat that may hold a copy, since it cannot have settled. */
+  private int unfitness(int position) {
+    Seatholder node = seats.get(position);
+    if (node.declared) {
+      return 5;
+    }
+    if (node.live) {
+      return node.staying ? 0 : 1;
+    }
+    return position < Group.HOMES ? 4 : node.staying ? 2 : 3;
+  }
+
+  /** Orders candidates by fitness, zone, load, the zones of the other seats, and then luck. */
+  private long cost(Seatholder node, int position) {
+    long cost = node.live ? node.staying ? 0 : 1 : 2;
+    cost = cost << 3 | crowding(node, position);
+    cost = cost << 20 | node.load(position);
+    cost = cost << 3 | sharingZone(node, position, wanted);
+    return cost << 24 | node.luck(shard);
+  }
+
+  private int sharingZone(Seatholder node, int position, int limit) {
+    int sharing = 0;
+    for (int other = 0; other < Math.min(limit, seats.size()); other++) {
+      if (other != position && seats.get(other).zone == node.zone) {
+        sharing++;
+      }
+    }
+    return sharing;
+  }
+
+  private void change(Runnable step) {
+    count(-1);
+    step.run();
+    count(1);
+    changed = true;
+  }
+
+  private void count(int amount) {
+    for (int position = 0; position < Math.min(wanted, seats.size()); position++) {
+      seats.get(position).addLoad(position, amount);
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package dev.troupe.cluster.placement;
+
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * At most one step for each group. Repairs come first. Balancing waits until there are none and all
+ * groups have settled, or it would make up for differences that are about to vanish.
+ *
+ * <p>Rounds come to rest, since each balancing step lowers, in this order of weight: the pairs of
+ * homes in one zone, the sum of squared home counts, and the same two for the other seats.
+ */
+final class PlacementRound {
+  private record Seat(GroupSeats group, int position) {}
+
+  private final View view;
+  private final Conditions conditions;
+  private final long number;
+  private final int wanted;
+  private final List<Seatholder> candidates = new ArrayList<>();
+  private final List<GroupSeats> groups = new ArrayList<>();
+
+  PlacementRound(View view, Conditions conditions, long number) {
+    this.view = view;
+    this.conditions = conditions;
+    this.number = number;
+    this.wanted = conditions.teamSize(view);
+    Map<String, Integer> zones = new HashMap<>();
+    Map<String, Seatholder> nodes = new HashMap<>();
+    for (Member member : view.members().values()) {
+      String name = member.name();
+      int zone = zones.computeIfAbsent(member.zone(), _ -> zones.size());
+      Seatholder node = new Seatholder(name, zone, view, conditions);
+      nodes.put(name, node);
+      // A seat raises the majority at once, so it must not go to a node that cannot serve yet.
+      if (node.staying && conditions.hasSettled(name, 1) && !view.unconfirmed().containsKey(name)) {
+        candidates.add(node);
+      }
+    }
+    for (Group group : view.groups()) {
+      groups.add(
+          new GroupSeats(groups.size(), wanted, group.seats().stream().map(nodes::get).toList()));
+    }
+  }
+
+  List<Group> play() {
+    if (candidates.isEmpty()) {
+      return view.groups();
+    }
+    boolean atRest = true;
+    for (int shard = 0; shard < groups.size(); shard++) {
+      GroupSeats group = groups.get(shard);
+      boolean settled = isSettled(view.group(shard));
+      if (settled) {
+        repair(group);
+      }
+      atRest &= settled && !group.isChanged() && group.size() == wanted;
+    }
+    if (atRest) {
+      balance(0, Math.min(Group.HOMES, wanted));
+      if (groups.stream().noneMatch(GroupSeats::isChanged)) {
+        balance(Group.HOMES, wanted);
+      }
+    }
+    List<Group> next = new ArrayList<>();
+    for (GroupSeats group : groups) {
+      Group last = view.group(next.size());
+      next.add(group.isChanged() ? last.step(group.names(), number) : last);
+    }
+    return next;
+  }
+
+  private boolean isSettled(Group group) {
+    for (String home : group.homes()) {
+      if (!conditions.hasSettled(home, group.since()) && !conditions.isGone(home)) {
+        return false;
+      }
+    }
+    // With no home left to copy from, a new one could not settle.
+    boolean stateIsAccountedFor =
+        group.homes().stream().anyMatch(home -> conditions.hasSettled(home, group.since()))
+            || conditions.declared().containsAll(group.homes());
+    return group.seats().isEmpty()
+        || (conditions.majorityHasSettled(view, group, group.since()) && stateIsAccountedFor);
+  }
+
+  private void repair(GroupSeats group) {
+    if (group.size() > wanted) {
+      group.shrink();
+      return;
+    }
+    for (int position = 0; position < wanted; position++) {
+      boolean isFree = position == group.size();
+      if (isFree || !group.at(position).staying) {
+        Seatholder heir = group.bestFor(position, candidates);
+        if (heir != null) {
+          group.give(position, heir);
+        }
+        if (heir != null || isFree) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** Takes seats from the busiest node first, so that a seat seldom has to move twice. */
+  private void balance(int from, int to) {
+    Map<Seatholder, List<Seat>> untried = new LinkedHashMap<>();
+    for (GroupSeats group : groups) {
+      for (int position = from; position < to; position++) {
+        if (group.at(position).live) {
+          untried
+              .computeIfAbsent(group.at(position), _ -> new ArrayList<>())
+              .add(new Seat(group, position));
+        }
+      }
+    }
+    Comparator<Seatholder> byLoad = Comparator.comparingInt(node -> node.load(from));
+    while (!untried.isEmpty()) {
+      Seatholder busiest = untried.keySet().stream().max(byLoad).orElseThrow();
+      List<Seat> seats = untried.getOrDefault(busiest, List.of());
+      improve(seats.removeLast());
+      if (seats.isEmpty()) {
+        untried.remove(busiest);
+      }
+    }
+  }
+
+  private void improve(Seat seat) {
+    GroupSeats group = seat.group();
+    int position = seat.position();
+    Seatholder rival = group.isChanged() ? null : group.bestFor(position, candidates);
+    if (rival == null) {
+      return;
+    }
+    Seatholder holder = group.at(position);
+    int spread = group.crowding(holder, position) - group.crowding(rival, position);
+    if (spread > 0 || (spread == 0 && holder.load(position) - rival.load(position) >= 2)) {
+      group.give(position, rival);
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package dev.troupe.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.Shards;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicaPlacementTest {
+  private int homesMoved;
+  private int steps;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6, 9, 30, 120, 999})
+  void theFirstViewIsBalancedWithEachHomeInItsOwnZone(int nodes) {
+    View view = cluster(nodes);
+
+    assertThat(view.groups()).allMatch(group -> group.seats().size() == (nodes < 5 ? 3 : 5));
+    assertThat(view.groups()).allMatch(group -> zonesOfHomes(view, group) == 3);
+    IntSummaryStatistics homes =
+        view.members().keySet().stream().mapToInt(name -> homes(view, name)).summaryStatistics();
+    assertThat(homes.getMax() - homes.getMin()).isLessThanOrEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 9, 30, 120})
+  void aJoinMovesLittleMoreThanTheNewcomersShare(int nodes) {
+    View view = rest(with(cluster(nodes), member(nodes)), Set.of());
+
+    int share = homes(view, "n" + nodes);
+    System.out.printf("join %d: share %d, moved %d, steps %d%n", nodes, share, homesMoved, steps);
+    assertThat(share).isGreaterThanOrEqualTo(Shards.DEFAULT_COUNT / (nodes / 3 + 1));
+    assertThat(homesMoved).isLessThanOrEqualTo(share + share / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6, 9, 30, 120})
+  void aLossMovesLittleMoreThanTheLostNodesShare(int nodes) {
+    View before = cluster(nodes);
+    View view = rest(before, Set.of("n0"));
+
+    int share = homes(before, "n0");
+    System.out.printf("loss %d: share %d, moved %d, steps %d%n", nodes, share, homesMoved, steps);
+    assertThat(view.groups()).noneMatch(group -> group.seats().contains("n0"));
+    assertThat(homesMoved).isLessThanOrEqualTo(share + share / 10);
+  }
+
+  @Test
+  void groupsGrowFromOneNodeAndShrinkBackToThreeOneSeatAtATime() {
+    View view = cluster(1);
+    for (int node = 1; node < 7; node++) {
+      view = rest(with(view, member(node)), Set.of());
+    }
+    assertThat(view.groups()).allMatch(group -> group.seats().size() == 5);
+
+    Set<String> leaving = Set.of("n0", "n1", "n2", "n3", "n4", "n5");
+    view = rest(new View(view.number(), view.members(), leaving, view.groups()), Set.of());
+    assertThat(view.groups())
+        .as("those who leave keep the copies that nobody can take over")
+        .allMatch(group -> group.seats().size() == 3 && group.seats().contains("n6"));
+  }
+
+  @Test
+  void aSilentNodeKeepsItsSeatsWhenNobodyCanTakeThem() {
+    View view = cluster(3);
+
+    assertThat(rest(view, Set.of("n0"))).isEqualTo(view);
+  }
+
+  @Test
+  void aGroupWaitsUntilItsHomesHaveSettled() {
+    View view = with(cluster(3), member(3));
+    Map<String, Long> settled = Map.of("n0", 1L, "n1", 1L, "n2", 0L, "n3", 1L);
+
+    assertThat(ReplicaPlacement.next(view, new Conditions(settled, Set.of(), Set.of())))
+        .isEqualTo(view.groups());
+  }
+
+  @Test
+  void aGroupWithoutItsMajorityWaitsForAnOperator() {
+    View view = cluster(5);
+    Set<String> lost = Set.of("n0", "n1", "n2");
+    Map<String, Long> settled = Conditions.allSettled(view, lost).settled();
+
+    assertThat(rest(view, lost)).isEqualTo(view);
+    assertThat(ReplicaPlacement.next(view, new Conditions(settled, lost, lost)))
+        .allMatch(group -> group.since() == 2);
+
+    // One declaration restores every majority, but frees no group whose homes are all silent.
+    List<Group> next = ReplicaPlacement.next(view, new Conditions(settled, lost, Set.of("n0")));
+    for (int shard = 0; shard < next.size(); shard++) {
+      boolean hasLiveHome = !lost.containsAll(view.group(shard).homes());
+      assertThat(next.get(shard).since()).isEqualTo(hasLiveHome ? 2 : 1);
+    }
+    assertThat(next).anyMatch(group -> group.since() == 1);
+  }
+
+  @Test
+  void aSilentHomeKeepsASeatUntilItsHeirHasSettled() {
+    View view = withGroup(cluster(5), "n0", "n1", "n2", "n3", "n4");
+    Conditions before = Conditions.allSettled(view, Set.of("n0"));
+
+    View demoted = new View(2, view.members(), Set.of(), ReplicaPlacement.next(view, before));
+
+    assertThat(demoted.group(0).homes()).doesNotContain("n0");
+    assertThat(demoted.group(0).seats()).contains("n0");
+    assertThat(ReplicaPlacement.next(demoted, before)).isEqualTo(demoted.groups());
+    assertThat(rest(demoted, Set.of("n0")).group(0).seats()).doesNotContain("n0");
+  }
+
+  @Test
+  void aFormerHomeKeepsASeatWhenItsHeirFallsSilentToo() {
+    View view = withGroup(cluster(8), "n5", "n1", "n2", "n3", "n4", "n0");
+
+    Group next =
+        ReplicaPlacement.next(view, Conditions.allSettled(view, Set.of("n0", "n5"))).getFirst();
+
+    assertThat(next.homes()).doesNotContain("n0", "n5");
+    assertThat(next.seats()).contains("n0");
+  }
+
+  @Test
+  void keysKeepTheirShardsAndAreSpreadEvenly() {
+    int[] keys = new int[512];
+    IntStream.range(0, 512_000).forEach(key -> keys[Shards.of("room/" + key, 512)]++);
+
+    assertThat(IntStream.of(keys)).allMatch(count -> count > 850 && count < 1150);
+    assertThat(Shards.of("lobby", 512)).isEqualTo(143);
+  }
+
+  /** Takes steps until there are none, and checks each. */
+  private View rest(View view, Set<String> lost) {
+    for (steps = 0; steps < 100; steps++) {
+      List<Group> groups = ReplicaPlacement.next(view, Conditions.allSettled(view, lost));
+      if (groups.equals(view.groups())) {
+        return view;
+      }
+      for (int shard = 0; shard < groups.size(); shard++) {
+        Group before = view.group(shard);
+        Group after = groups.get(shard);
+        int seats =
+            added(before.seats(), after.seats()).size()
+                + added(after.seats(), before.seats()).size();
+        assertThat(seats).isLessThanOrEqualTo(1);
+        assertThat(added(before.homes(), after.homes())).hasSizeLessThan(2);
+        homesMoved += added(before.homes(), after.homes()).size();
+      }
+      view = new View(view.number() + 1, view.members(), view.leaving(), groups);
+    }
+    throw new AssertionError("placement does not come to rest");
+  }
+
+  private static Set<String> added(List<String> before, List<String> after) {
+    Set<String> added = new HashSet<>(after);
+    before.forEach(added::remove);
+    return added;
+  }
+
+  private static int homes(View view, String name) {
+    return (int) view.groups().stream().filter(group -> group.homes().contains(name)).count();
+  }
+
+  private static long zonesOfHomes(View view, Group group) {
+    return group.homes().stream().map(view.members()::get).map(Member::zone).distinct().count();
+  }
+
+  private static View with(View view, Member member) {
+    Map<String, Member> members = new HashMap<>(view.members());
+    members.put(member.name(), member);
+    return new View(view.number() + 1, members, view.leaving(), view.groups());
+  }
+
+  private static View withGroup(View view, String... seats) {
+    return new View(1, view.members(), Set.of(), List.of(new Group(List.of(seats), 1)));
+  }
+
+  private static View cluster(int nodes) {
+    return ReplicaPlacement.first(
+        IntStream.range(0, nodes).mapToObj(ReplicaPlacementTest::member).toList(),
+        Shards.DEFAULT_COUNT);
+  }
+
+  private static Member member(int node) {
+    return new Member(new NodeId("n" + node, 1), new Address("host" + node, 1), "z" + node % 3);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.troupe.log.blocks;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Roster;
+import dev.troupe.log.wire.LogQuestion;
+import dev.troupe.log.wire.LogReply;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts one question to a shard's seats, one after another and the homes first, until their replies
+ * are enough. A seat that is slow is passed over, and its reply still counts.
+ */
+public final class QuorumRead<R extends LogReply> {
+  private static final Duration PATIENCE = Duration.ofMillis(250);
+
+  private final Host<?> host;
+  private final Questions questions;
+  private final int shard;
+  private final Roster roster;
+  private final LogQuestion question;
+  private final Class<R> type;
+  private final Goal<R> goal;
+  private final Deque<NodeId> unasked = new ArrayDeque<>();
+  private final Map<NodeId, R> replies = new LinkedHashMap<>();
+  private Host.@Nullable Scheduled timer;
+  private int awaited;
+  private boolean isOver;
+
+  /**
+   * When to end, and what to do with the replies then.
+   *
+   * @param isMet no other seat need be asked
+   * @param willDo no slow seat need be waited for
+   */
+  public record Goal<R>(
+      Predicate<Map<NodeId, R>> isMet,
+      Predicate<Map<NodeId, R>> willDo,
+      Consumer<Map<NodeId, R>> then) {}
+
+  public QuorumRead(
+      Host<?> host,
+      Questions questions,
+      int shard,
+      Roster roster,
+      LogQuestion question,
+      Class<R> type,
+      Goal<R> goal) {
+    this.host = host;
+    this.questions = questions;
+    this.shard = shard;
+    this.roster = roster;
+    this.question = question;
+    this.type = type;
+    this.goal = goal;
+    for (Roster.Seat seat : roster.seats()) {
+      if (seat.node().equals(host.self().id()) && roster.homes().contains(seat)) {
+        unasked.addFirst(seat.node());
+      } else {
+        unasked.addLast(seat.node());
+      }
+    }
+  }
+
+  public void start() {
+    goOn();
+  }
+
+  /** One seat's clock may be wrong, so its word alone is no reason to pass over a slow seat. */
+  static boolean isSurelyGone(Map<NodeId, LogReply.Fetched> replies, LogQuestion.Fetch fetch) {
+    return replies.values().stream().filter(it -> it.goneThrough() > fetch.after()).count() > 1;
+  }
+
+  private void goOn() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    if (goal.isMet().test(replies)
+        || (unasked.isEmpty() && (awaited == 0 || goal.willDo().test(replies)))) {
+      isOver = true;
+      goal.then().accept(replies);
+    } else if (unasked.poll() instanceof NodeId next) {
+      awaited++;
+      questions.ask(next, shard, roster.number(), question, reply -> onReply(next, reply));
+      timer = host.schedule(PATIENCE, this::goOn);
+    }
+  }
+
+  private void onReply(NodeId from, LogReply reply) {
+    awaited--;
+    if (!isOver) {
+      if (type.isInstance(reply)) {
+        replies.put(from, type.cast(reply));
+      }
+      goOn();
+    }
+  }
+}

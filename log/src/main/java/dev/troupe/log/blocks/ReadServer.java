@@ -1,0 +1,128 @@
+package dev.troupe.log.blocks;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.log.seat.LogSeats;
+import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.StorePipeline;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.LogMessage;
+import dev.troupe.log.wire.LogMessage.Asked;
+import dev.troupe.log.wire.LogMessage.Replied;
+import dev.troupe.log.wire.LogQuestion;
+import dev.troupe.log.wire.LogReply;
+import dev.troupe.log.wire.SeatEntry;
+import dev.troupe.log.wire.Version;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/** Answers the {@linkplain LogQuestion questions} that this node's seats are asked. */
+public final class ReadServer {
+  private static final int NAMES_A_PAGE = 1024;
+  private static final int BYTES_A_PAGE = 1 << 20;
+
+  /** A small question can have a large answer, so the asker's bounds do not bound these. */
+  private static final long MOST_UNSENT_BYTES = 32 << 20;
+
+  private final Host<LogMessage> host;
+  private final LogSeats seats;
+  private final StorePipeline store;
+  private final Repairs repairs;
+  private final LongSupplier wallMillis;
+
+  public ReadServer(
+      Host<LogMessage> host,
+      LogSeats seats,
+      StorePipeline store,
+      Repairs repairs,
+      LongSupplier wallMillis) {
+    this.host = host;
+    this.seats = seats;
+    this.store = store;
+    this.repairs = repairs;
+    this.wallMillis = wallMillis;
+  }
+
+  public void onAsked(NodeId from, Asked asked) {
+    int shard = asked.shard();
+    boolean serves = seats.serves(shard, asked.roster());
+    long now = wallMillis.getAsLong();
+    switch (asked.question()) {
+      case LogQuestion.Fetch fetch when host.backlog(from, Lane.BULK) < MOST_UNSENT_BYTES ->
+          answer(from, asked, entries -> entries.blocks().read(shard, fetch, now, serves));
+      case LogQuestion.Offer(SeatEntry entry) when serves -> onOffer(from, asked, entry);
+      case LogQuestion.Names names when serves && seats.votes(shard) ->
+          answer(from, asked, entries -> list(entries, shard, names));
+      case LogQuestion.Newer(Bytes name, Version than) when serves ->
+          answer(
+              from,
+              asked,
+              entries ->
+                  new LogReply.Latest(
+                      Optional.of(entries.get(shard, name))
+                          .filter(it -> it.head().version().isAbove(than))));
+      default -> reply(from, asked, Questions.NONE);
+    }
+  }
+
+  private void onOffer(NodeId from, Asked asked, SeatEntry offered) {
+    int shard = asked.shard();
+    Chain chain = Objects.requireNonNull(offered.head().chain());
+    store.submitUnhurried(
+        entries -> {
+          entries.merge(shard, offered);
+          return entries.blocks().wholeThrough(shard, offered.name(), chain);
+        },
+        whole -> {
+          reply(from, asked, new LogReply.Whole(whole));
+          if (whole < chain.newest().after()) {
+            repairs.lookAt(shard, offered.name());
+          }
+        },
+        () -> reply(from, asked, Questions.NONE));
+  }
+
+  private static LogReply list(Entries entries, int shard, LogQuestion.Names names) {
+    List<SeatEntry> found = new ArrayList<>();
+    var progress =
+        new Object() {
+          int count;
+          long bytes;
+          Optional<Bytes> through = Optional.empty();
+        };
+    entries.scan(
+        shard,
+        names.after(),
+        entry -> {
+          if (!entry.name().startsWith(names.prefix())) {
+            return false;
+          }
+          if (entry.head().chain() instanceof Chain chain) {
+            Chain bare = chain.with(chain.newest().withRecords(Bytes.EMPTY));
+            Head head = Head.NONE.with(entry.head().version()).with(bare);
+            found.add(new SeatEntry(entry.name(), entry.promise(), head));
+          }
+          progress.bytes += entry.weight();
+          if (++progress.count >= NAMES_A_PAGE || progress.bytes >= BYTES_A_PAGE) {
+            progress.through = Optional.of(entry.name());
+          }
+          return progress.through.isEmpty();
+        });
+    return new LogReply.Named(found, progress.through);
+  }
+
+  private void answer(NodeId to, Asked asked, Function<Entries, LogReply> work) {
+    store.submitUnhurried(work, it -> reply(to, asked, it), () -> reply(to, asked, Questions.NONE));
+  }
+
+  private void reply(NodeId to, Asked asked, LogReply reply) {
+    host.send(to, Lane.BULK, new Replied(asked.id(), reply));
+  }
+}

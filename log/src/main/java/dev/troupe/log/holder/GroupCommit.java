@@ -1,0 +1,69 @@
+package dev.troupe.log.holder;
+
+import dev.troupe.cluster.protocol.Host;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Begins the commits of a busy node in batches, so that they share a wake-up, a message to each
+ * seat and a sync there. It is a token bucket: what was sent earns a pause. A quiet node never
+ * waits, and one with many peers waits longer, which bounds its packets.
+ */
+final class GroupCommit {
+  private static final long NANOS_A_MESSAGE = 200_000;
+  private static final long NANOS_A_REQUEST = 5_000;
+  private static final long MOST_CREDIT_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(5).toNanos();
+  private static final int STEPS_AT_ONCE = 512;
+
+  private final Host<?> host;
+
+  /** Each log has one step here at most. */
+  private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
+
+  private final AtomicBoolean isDue = new AtomicBoolean();
+  private long pausedUntil;
+
+  GroupCommit(Host<?> host) {
+    this.host = host;
+    pausedUntil = host.nanoTime();
+  }
+
+  /** Thread-safe. */
+  void add(Runnable step) {
+    waiting.add(step);
+    if (!isDue.get() && isDue.compareAndSet(false, true)) {
+      host.execute(this::awaitPause);
+    }
+  }
+
+  /** A message with so many requests has left. */
+  void onSent(int requests) {
+    long now = host.nanoTime();
+    long left = Math.max(pausedUntil - now, -MOST_CREDIT_NANOS);
+    pausedUntil =
+        now + Math.min(left + NANOS_A_MESSAGE + requests * NANOS_A_REQUEST, LONGEST_PAUSE_NANOS);
+  }
+
+  private void awaitPause() {
+    long left = pausedUntil - host.nanoTime();
+    if (left > 0) {
+      host.schedule(Duration.ofNanos(left), this::begin);
+    } else {
+      begin();
+    }
+  }
+
+  private void begin() {
+    isDue.set(false);
+    for (int i = 0; i < STEPS_AT_ONCE; i++) {
+      if (!(waiting.poll() instanceof Runnable step)) {
+        return;
+      }
+      step.run();
+    }
+    host.execute(this::begin);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.troupe.log.holder;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Roster;
+import dev.troupe.cluster.view.Shards;
+import dev.troupe.log.seat.LogSeats;
+import dev.troupe.log.store.CommitEncoder;
+import dev.troupe.log.wire.Ballot;
+import dev.troupe.log.wire.LogMessage;
+import dev.troupe.log.wire.LogMessage.Answers;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@linkplain OpenLog open logs} of one node share: ballots, links and one timer. */
+public final class LogHolder {
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(5);
+  private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long MOST_PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
+
+  final SeatLinks links;
+  final Openings openings;
+  final CommitEncoder encoder = new CommitEncoder();
+  final int copies;
+  final long clusterHash;
+  private final Host<LogMessage> host;
+  private final LogSeats seats;
+  private final LongSupplier wallMillis;
+  private final long proposer;
+  private final GroupCommit groupCommit;
+
+  /** The rounds that have begun since the last look. Most are over by the next. */
+  private final List<QuorumRound> recent = new ArrayList<>();
+
+  private final PriorityQueue<QuorumRound> rounds =
+      new PriorityQueue<>((one, other) -> Long.signum(one.lookAt - other.lookAt));
+  private long lastRound;
+  private long usualNanos;
+  private boolean isLookDue;
+
+  /** A save is acknowledged only on at least so many {@code copies}. */
+  public LogHolder(
+      Host<LogMessage> host, LogSeats seats, int copies, String cluster, LongSupplier wallMillis) {
+    clusterHash = UUID.nameUUIDFromBytes(cluster.getBytes(UTF_8)).getMostSignificantBits();
+    this.host = host;
+    this.seats = seats;
+    this.copies = copies;
+    this.wallMillis = wallMillis;
+    groupCommit = new GroupCommit(host);
+    openings = new Openings(host);
+    links = new SeatLinks(host, groupCommit);
+    proposer = host.random().nextLong() | 1;
+  }
+
+  public void onView() {
+    rounds.forEach(QuorumRound::drive);
+    recent.forEach(QuorumRound::drive);
+  }
+
+  public void onPeerUp(NodeId peer) {
+    links.onPeerUp(peer);
+  }
+
+  public void onPeerDown(NodeId peer) {
+    links.onPeerDown(peer);
+  }
+
+  public void onAnswers(NodeId from, Answers answers) {
+    links.onAnswers(from, answers);
+  }
+
+  /** Runs a step that begins a commit, together with others. Thread-safe. */
+  public void gather(Runnable step) {
+    groupCommit.add(step);
+  }
+
+  /** Records are acknowledged on a majority, and on at least so many disks. Thread-safe. */
+  public int copiesOfRecords() {
+    return Math.min(copies, 2);
+  }
+
+  public long wallMillis() {
+    return wallMillis.getAsLong();
+  }
+
+  public RandomGenerator random() {
+    return host.random();
+  }
+
+  public Host.Scheduled schedule(Duration delay, Runnable step) {
+    return host.schedule(delay, step);
+  }
+
+  long now() {
+    return host.nanoTime();
+  }
+
+  /** Negative until the cluster uses logs. */
+  int shardOf(String name) {
+    return seats.shards() == 0 ? -1 : Shards.of(name, seats.shards());
+  }
+
+  @Nullable Roster rosterOf(int shard) {
+    return shard < 0 ? null : seats.roster(shard);
+  }
+
+  Ballot nextBallot() {
+    lastRound = Math.max(lastRound + 1, wallMillis.getAsLong() * 1000);
+    return new Ballot(lastRound, proposer);
+  }
+
+  void onSeen(Ballot promised) {
+    lastRound = Math.max(lastRound, promised.round());
+  }
+
+  /** Patience follows the usual time, or a busy cluster would ask all seats for everything. */
+  void start(QuorumRound round) {
+    round.lookAt =
+        round.began + Math.min(LEAST_PATIENCE_NANOS + 2 * usualNanos, MOST_PATIENCE_NANOS);
+    recent.add(round);
+    round.drive();
+    lookLater();
+  }
+
+  void onAgreed(QuorumRound round) {
+    usualNanos += (Math.min(now() - round.began, MOST_PATIENCE_NANOS) - usualNanos) / 16;
+  }
+
+  private void lookLater() {
+    if (!isLookDue && !(rounds.isEmpty() && recent.isEmpty())) {
+      isLookDue = true;
+      host.schedule(BETWEEN_LOOKS, this::look);
+    }
+  }
+
+  private void look() {
+    long now = now();
+    recent.removeIf(QuorumRound::isOver);
+    rounds.addAll(recent);
+    recent.clear();
+    while (rounds.peek() instanceof QuorumRound round
+        && (round.isOver() || now - round.lookAt >= 0)) {
+      rounds.remove();
+      if (!round.isOver()) {
+        round.giveUpIfOverdue(now);
+      }
+      if (!round.isOver()) {
+        round.onLate(now);
+        rounds.add(round);
+      }
+    }
+    isLookDue = false;
+    lookLater();
+  }
+}

@@ -1,0 +1,163 @@
+package dev.troupe.log.holder;
+
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Roster;
+import dev.troupe.log.holder.SeatLinks.Link;
+import dev.troupe.log.holder.SeatLinks.Ticket;
+import dev.troupe.log.wire.Ballot;
+import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.LogOperation;
+import dev.troupe.log.wire.Verdict;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has one operation agreed to by a majority of a name's seats. It asks as few as will do, the homes
+ * first, and the others only if one of those refuses or is late.
+ *
+ * <p><b>Invariant:</b> it counts the answers under one roster only, and begins anew under another.
+ */
+final class QuorumRound {
+  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
+
+  final LogOperation operation;
+  final int weight;
+  final long began;
+
+  /** When it is to be looked at next. */
+  long lookAt;
+
+  private final LogHolder holder;
+  private final OpenLog log;
+  private final int disks;
+  private @Nullable Roster roster;
+
+  /** A bit for each seat, by its position. */
+  private int asked;
+
+  private int agreed;
+  private int outbid;
+  private int declined;
+
+  private Head highest = Head.NONE;
+  private boolean headsDiffer;
+  private boolean hasRival;
+  private boolean asksAll;
+  private boolean isOver;
+
+  /** It needs at least so many {@code disks}, even where fewer are a majority. */
+  QuorumRound(LogHolder holder, OpenLog log, LogOperation operation, int disks) {
+    this.holder = holder;
+    this.log = log;
+    this.operation = operation;
+    this.disks = disks;
+    weight = operation.weight();
+    began = holder.now();
+  }
+
+  int shard() {
+    return log.shard();
+  }
+
+  boolean isOver() {
+    return isOver;
+  }
+
+  void cancel() {
+    isOver = true;
+  }
+
+  boolean wants(Ticket ticket) {
+    return !isOver && roster != null && roster.number() == ticket.roster();
+  }
+
+  /** Asks whoever should be asked by now, under the newest roster. */
+  void drive() {
+    Roster newest = holder.rosterOf(shard());
+    if (isOver || newest == null) {
+      return;
+    }
+    if (roster == null || roster.number() != newest.number()) {
+      roster = newest;
+      asked = agreed = outbid = declined = 0;
+      highest = Head.NONE;
+      headsDiffer = false;
+    }
+    int wanted = asksAll ? newest.seats().size() : Math.max(needed(newest), Group.HOMES);
+    int missing = wanted - Integer.bitCount(asked & ~declined & ~outbid);
+    missing = ask(newest, missing, false);
+    ask(newest, missing, true);
+  }
+
+  /** It has taken longer than rounds do. */
+  void onLate(long now) {
+    for (int position = 0; roster != null && position < roster.seats().size(); position++) {
+      boolean isSilent = ((asked & ~agreed & ~outbid & ~declined) >> position & 1) != 0;
+      if (isSilent && holder.links.to(roster.seats().get(position).node()) instanceof Link link) {
+        link.onLate();
+      }
+    }
+    asked &= ~declined;
+    declined = 0;
+    asksAll = true;
+    lookAt = now + Math.min(now - began, LONGEST_PAUSE_NANOS);
+    drive();
+  }
+
+  void onVerdict(Ticket ticket, Verdict verdict) {
+    if (roster == null || !wants(ticket)) {
+      return;
+    }
+    int seat = 1 << ticket.position();
+    switch (verdict) {
+      case Verdict.Stored _ -> agreed |= seat;
+      case Verdict.Promised(Head head) -> {
+        headsDiffer |= agreed != 0 && !head.version().equals(highest.version());
+        agreed |= seat;
+        highest = highest.max(head);
+      }
+      case Verdict.Outbid(Ballot promise) -> {
+        outbid |= seat;
+        hasRival |= !promise.isOfSweep();
+        holder.onSeen(promise);
+      }
+      case Verdict.NotNow _ -> declined |= seat;
+    }
+    // A few seats may have promised an opening that failed. That need not depose a holder.
+    int spare =
+        operation instanceof LogOperation.Commit ? roster.seats().size() - needed(roster) : 0;
+    if (Integer.bitCount(agreed) >= needed(roster)) {
+      isOver = true;
+      holder.onAgreed(this);
+      log.onAgreed(operation, highest, headsDiffer);
+    } else if (Integer.bitCount(outbid) > Math.max(0, spare) || (outbid != 0 && !hasRival)) {
+      isOver = true;
+      log.onOutbid(operation, hasRival);
+    } else if ((agreed & seat) == 0) {
+      drive();
+    }
+  }
+
+  void giveUpIfOverdue(long now) {
+    log.giveUpIfOverdue(now);
+  }
+
+  private int needed(Roster under) {
+    return Math.max(under.majority(), disks);
+  }
+
+  /** Returns how many are still missing. */
+  private int ask(Roster under, int wanted, boolean evenIfLate) {
+    int missing = wanted;
+    for (int position = 0; position < under.seats().size() && missing > 0; position++) {
+      if ((asked >> position & 1) == 0
+          && holder.links.to(under.seats().get(position).node()) instanceof Link link
+          && (evenIfLate || !link.isLate())) {
+        asked |= 1 << position;
+        missing--;
+        link.ask(new Ticket(this, under.number(), position));
+      }
+    }
+    return missing;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.troupe.log.runtime;
+
+import dev.troupe.log.protocol.LogProtocol;
+import dev.troupe.log.protocol.LogSettings;
+import dev.troupe.process.runtime.Engine;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What all logs on one node share. Thread-safe. */
+final class LogContext {
+  private static final Logger LOG = LoggerFactory.getLogger(LogService.class);
+  private static final long BETWEEN_WARNINGS = Duration.ofSeconds(10).toNanos();
+
+  final Engine engine;
+  final LogProtocol protocol;
+  final int copies;
+  final Duration abandonedAfter;
+  final LongAdder saves = new LongAdder();
+  final LongAdder failures = new LongAdder();
+  private final Set<CompletableFuture<?>> open = ConcurrentHashMap.newKeySet();
+  private volatile boolean isClosed;
+  private long nextWarning;
+
+  LogContext(Engine engine, LogProtocol protocol, LogSettings settings) {
+    copies = settings.copies();
+    abandonedAfter = settings.abandonedAfter();
+    this.engine = engine;
+    this.protocol = protocol;
+    nextWarning = engine.nanoTime();
+  }
+
+  /** Runs a step of the protocol. Each log has at most a few waiting. */
+  void post(Runnable step) {
+    protocol.intake.add(step);
+  }
+
+  /** A future that fails if the node is closed first. */
+  <T> CompletableFuture<T> newFuture() {
+    var future = new CompletableFuture<T>();
+    open.add(future);
+    var _ = future.whenComplete((_, _) -> open.remove(future));
+    if (isClosed) {
+      close();
+    }
+    return future;
+  }
+
+  void close() {
+    isClosed = true;
+    var closed = new IllegalStateException("The node has been closed");
+    open.forEach(future -> future.completeExceptionally(closed));
+  }
+
+  /** In a step of the protocol. Logs fail in crowds, so few are told of. */
+  void onFailure(String name, String why) {
+    failures.increment();
+    long now = engine.nanoTime();
+    if (now - nextWarning >= 0) {
+      nextWarning = now + BETWEEN_WARNINGS;
+      LOG.warn(
+          "Gave up '{}', since its saved state cannot be loaded or written: {}. It will be started again. That has happened {} times on this node",
+          name,
+          why,
+          failures.sum());
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package dev.troupe.log.seat;
+
+import dev.troupe.cluster.view.Roster;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which shards this node sits in, and in which of them it may vote.
+ *
+ * <p><b>Invariant:</b> a seat votes only once it has merged since this start and this store took
+ * it, or if it took it before anything could be committed. No disk is trusted alone, so a rollback
+ * need not be noticed.
+ *
+ * <p><b>Invariant:</b> a seat serves only the roster of its newest view. So once it has answered a
+ * merge, nothing more is counted together with the answers of the start that the merger replaces.
+ */
+public final class LogSeats {
+  private final NodeId self;
+  private final Runnable renew;
+  private @Nullable View view;
+  private List<Roster> rosters = List.of();
+
+  /** For each shard, the view in which this start took its seat, or 0 if it has none. */
+  private long[] taken = {};
+
+  /** For each shard, the roster under which it has last merged. */
+  private long[] merged = {};
+
+  private final BitSet homes = new BitSet();
+
+  /** The shards that it has merged, and whose blocks it may still lack. */
+  private final BitSet lacking = new BitSet();
+
+  private IntConsumer fetchBlocks = _ -> {};
+
+  /** Seats that were taken in this view or earlier were those of a store that is lost. */
+  private long lostIn;
+
+  /** {@code renew} asks the cluster to let this start take all its seats anew. */
+  public LogSeats(NodeId self, Runnable renew) {
+    this.self = self;
+    this.renew = renew;
+  }
+
+  public void onView(View next) {
+    int shards = next.groups().size();
+    view = next;
+    if (next.logs().since() == 0) {
+      return;
+    }
+    rosters = IntStream.range(0, shards).mapToObj(next::roster).toList();
+    taken = Arrays.copyOf(taken, shards);
+    merged = Arrays.copyOf(merged, shards);
+    for (int shard = 0; shard < shards; shard++) {
+      taken[shard] = rosters.get(shard).seatOf(self).map(Roster.Seat::since).orElse(0L);
+      merged[shard] = Math.max(merged[shard], next.logs().since());
+      lacking.set(shard, lacking.get(shard) && sitsIn(shard));
+      homes.set(shard, rosters.get(shard).homes().stream().anyMatch(it -> it.node().equals(self)));
+    }
+  }
+
+  /** {@code task} is given each shard that has merged, and must lead to {@link #onWhole}. */
+  public void afterEachMerge(IntConsumer task) {
+    fetchBlocks = task;
+  }
+
+  /** It has the blocks that it should have. Returns whether that now holds of all its seats. */
+  public boolean onWhole(int shard) {
+    lacking.clear(shard);
+    return lacking.isEmpty();
+  }
+
+  /** How many of its seats vote, and are homes that still lack blocks. */
+  public int fetching() {
+    return (int) lacking.stream().filter(shard -> votes(shard) && isHome(shard)).count();
+  }
+
+  public boolean isHome(int shard) {
+    return homes.get(shard);
+  }
+
+  /** It has answered under no later roster than its view's, so a renewal fences off all of them. */
+  public void onStoreLost() {
+    lostIn = view == null ? 0 : view.number();
+    renew.run();
+  }
+
+  /** None until the cluster uses logs. */
+  public int shards() {
+    return rosters.size();
+  }
+
+  public Roster roster(int shard) {
+    return rosters.get(shard);
+  }
+
+  public boolean sitsIn(int shard) {
+    return taken[shard] > 0;
+  }
+
+  boolean hasUnacceptedLoss(int shard) {
+    return view != null && view.logs().lostIn(shard) > view.logs().acceptedThrough();
+  }
+
+  /** Whether it has a seat in this very roster, with the store that took that seat. */
+  public boolean serves(int shard, long roster) {
+    return shard < shards() && taken[shard] > lostIn && rosters.get(shard).number() == roster;
+  }
+
+  public boolean votes(int shard) {
+    return taken[shard] > lostIn && merged[shard] >= taken[shard];
+  }
+
+  /** Whether it has yet to merge, for its own vote or after a step of the group. */
+  boolean owesMerge(int shard) {
+    return sitsIn(shard) && (!votes(shard) || merged[shard] < lastStep(shard));
+  }
+
+  void onMerged(int shard, long roster) {
+    if (owesMerge(shard)) {
+      lacking.set(shard);
+    }
+    merged[shard] = Math.max(merged[shard], roster);
+    fetchBlocks.accept(shard);
+  }
+
+  /** The newest view after which any of its groups may take another step. */
+  public long settledView() {
+    long settled = view == null ? 0 : view.number();
+    for (int shard = 0; shard < shards(); shard++) {
+      if (owesMerge(shard) || (lacking.get(shard) && isHome(shard))) {
+        settled = Math.min(settled, lastStep(shard) - 1);
+      }
+    }
+    return settled;
+  }
+
+  private long lastStep(int shard) {
+    return Objects.requireNonNull(view).group(shard).since();
+  }
+}

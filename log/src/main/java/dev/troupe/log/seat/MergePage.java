@@ -1,0 +1,110 @@
+package dev.troupe.log.seat;
+
+import dev.troupe.log.store.Entries;
+import dev.troupe.log.wire.Ballot;
+import dev.troupe.log.wire.EntryDigest;
+import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.LogMessage.Compare;
+import dev.troupe.log.wire.SeatEntry;
+import dev.troupe.log.wire.Version;
+import dev.troupe.process.Bytes;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Some of a shard's entries, which took a bounded effort to read.
+ *
+ * @param through the last name that was looked at, or none if the shard has no more
+ */
+record MergePage<T>(List<T> items, Optional<Bytes> through) {
+  private static final int MOST_ENTRIES = 1024;
+  private static final int MOST_BYTES = 512 << 10;
+
+  /** What this disk has above a name. */
+  static MergePage<EntryDigest> ofDigests(Entries entries, int shard, Bytes after) {
+    List<EntryDigest> digests = new ArrayList<>();
+    var through = scan(entries, shard, after, Optional.empty(), it -> digests.add(it.digest()));
+    return new MergePage<>(digests, through);
+  }
+
+  /** What this disk has and the asker lacks. */
+  static MergePage<SeatEntry> ofNewer(Entries entries, Compare request) {
+    Map<Bytes, EntryDigest> known = new LinkedHashMap<>();
+    request.known().forEach(digest -> known.put(digest.name(), digest));
+    List<SeatEntry> newer = new ArrayList<>();
+    Consumer<SeatEntry> visitor =
+        entry -> {
+          EntryDigest theirs = known.get(entry.name());
+          if (theirs == null || entry.digest().addsTo(theirs)) {
+            newer.add(entry);
+          }
+          if (!entry.head().version().equals(Version.NONE)) {
+            known.remove(entry.name());
+          }
+        };
+    var through = scan(entries, request.shard(), request.after(), request.through(), visitor);
+    Head swept = entries.floor(request.shard()).complete(Head.NONE);
+    for (EntryDigest theirs : known.values()) {
+      if (!theirs.version().equals(Version.NONE)
+          && swept.version().isAbove(theirs.version())
+          && (through.isEmpty() || theirs.name().compareTo(through.get()) <= 0)) {
+        newer.add(new SeatEntry(theirs.name(), swept.version().ballot(), swept));
+      }
+    }
+    return new MergePage<>(newer, through);
+  }
+
+  /**
+   * Deletes some of the entries that the floor stands for, and of those that were spent long ago.
+   * Returns how far it has got.
+   */
+  static Optional<Bytes> deleteSwept(Entries entries, int shard, Bytes after, long longAgoMillis) {
+    Ballot swept = entries.floor(shard).swept();
+    List<Bytes> names = new ArrayList<>();
+    Consumer<SeatEntry> visitor =
+        entry -> {
+          if (entry.head().isSpentAt(longAgoMillis) && !entry.promise().isAbove(swept)) {
+            names.add(entry.name());
+          }
+        };
+    var through = scan(entries, shard, after, Optional.empty(), visitor);
+    names.forEach(name -> entries.delete(shard, name));
+    return through;
+  }
+
+  private static Optional<Bytes> scan(
+      Entries entries,
+      int shard,
+      Bytes after,
+      Optional<Bytes> through,
+      Consumer<SeatEntry> visitor) {
+    var progress =
+        new Object() {
+          Bytes last = after;
+          int count;
+          long bytes;
+          boolean isCut;
+        };
+    entries.scan(
+        shard,
+        after,
+        entry -> {
+          if (through.isPresent() && entry.name().compareTo(through.get()) > 0) {
+            return false;
+          }
+          progress.isCut = progress.count >= MOST_ENTRIES || progress.bytes >= MOST_BYTES;
+          if (!progress.isCut) {
+            visitor.accept(entry);
+            progress.last = entry.name();
+            progress.count++;
+            progress.bytes += entry.weight();
+          }
+          return !progress.isCut;
+        });
+    return progress.isCut ? Optional.of(progress.last) : through;
+  }
+}

@@ -1,0 +1,196 @@
+package dev.troupe.log.store;
+
+import dev.troupe.log.wire.Ballot;
+import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Epoch;
+import dev.troupe.log.wire.Floor;
+import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.Mark;
+import dev.troupe.log.wire.Reminder;
+import dev.troupe.log.wire.SeatEntry;
+import dev.troupe.log.wire.Version;
+import dev.troupe.process.Bytes;
+import dev.troupe.state.disk.StorageException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The layout on disk. A key's first byte tells the kind of row.
+ *
+ * <pre>
+ * 'b' shard name last          a run: consecutive blocks that are known to be in the log
+ * 'e' time shard name          some of the name's blocks have expired by then
+ * 'f' shard                    its {@link Floor}
+ * 'h' shard name               a format byte, a {@link LogSlot}'s figures, and its entry
+ * 'p' number                   a format byte and a page of the {@link Journal}
+ * 'r' time shard name          the name's first reminder is due then
+ * 's' shard name last author   a stray: a block that may or may not be in the log
+ * 'u'                          how many bytes all runs take
+ * </pre>
+ */
+final class LogLayout {
+  static final byte FORMAT = 2;
+  static final byte PAGES = 'p';
+  static final int HEAD_PREFIX_BYTES = 1 + Short.BYTES;
+  static final int EXPIRY_PREFIX_BYTES = 1 + Long.BYTES;
+
+  static final int ENTRY_BYTES = 5 * Long.BYTES + Integer.BYTES + Short.BYTES + 1;
+  static final int CHAIN_BYTES = 7 * Long.BYTES + Integer.BYTES;
+
+  private LogLayout() {}
+
+  static byte[] headKey(int shard, Bytes name) {
+    var key = ByteBuffer.allocate(HEAD_PREFIX_BYTES + name.length());
+    return key.put((byte) 'h').putShort((short) shard).put(name.asBuffer()).array();
+  }
+
+  static byte[] runKey(int shard, Bytes name, long last) {
+    return prefix('b', shard, name, Long.BYTES).putLong(last).array();
+  }
+
+  static byte[] strayKey(int shard, Bytes name, Mark end) {
+    ByteBuffer key = prefix('s', shard, name, 2 * Long.BYTES);
+    return key.putLong(end.offset()).putLong(end.author()).array();
+  }
+
+  static byte[] expiryKey(long millis, int shard, Bytes name) {
+    return timedKey('e', millis, shard, name);
+  }
+
+  static byte[] reminderKey(long millis, int shard, Bytes name) {
+    return timedKey('r', millis, shard, name);
+  }
+
+  private static byte[] timedKey(char kind, long millis, int shard, Bytes name) {
+    var key = ByteBuffer.allocate(EXPIRY_PREFIX_BYTES + Short.BYTES + sizeOf(name));
+    return put(key.put((byte) kind).putLong(millis).putShort((short) shard), name).array();
+  }
+
+  static byte[] floorKey(int shard) {
+    return ByteBuffer.allocate(1 + Short.BYTES).put((byte) 'f').putShort((short) shard).array();
+  }
+
+  static byte[] rowOf(Floor floor) {
+    var row = ByteBuffer.allocate(4 * Long.BYTES);
+    row.putLong(floor.promise().round()).putLong(floor.promise().proposer());
+    return row.putLong(floor.swept().round()).putLong(floor.swept().proposer()).array();
+  }
+
+  static Floor floor(byte @Nullable [] row) {
+    if (row == null) {
+      return Floor.NONE;
+    }
+    var in = ByteBuffer.wrap(row);
+    return new Floor(
+        new Ballot(in.getLong(), in.getLong()), new Ballot(in.getLong(), in.getLong()));
+  }
+
+  static byte[] usageKey() {
+    return new byte[] {'u'};
+  }
+
+  static byte[] pageKey(long number) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put(PAGES).putLong(number).array();
+  }
+
+  private static ByteBuffer prefix(char kind, int shard, Bytes name, int more) {
+    var key = ByteBuffer.allocate(1 + Short.BYTES + sizeOf(name) + more);
+    return put(key.put((byte) kind).putShort((short) shard), name);
+  }
+
+  /** What follows the format byte. */
+  static ByteBuffer open(byte[] row) {
+    var in = ByteBuffer.wrap(row);
+    if (in.get() != FORMAT) {
+      throw new StorageException("a row of the logs is in the format " + row[0], false, null);
+    }
+    return in;
+  }
+
+  /** Without its name. */
+  static int sizeOf(SeatEntry entry) {
+    Head head = entry.head();
+    return ENTRY_BYTES + head.weight() + (head.chain() == null ? 0 : CHAIN_BYTES);
+  }
+
+  static int sizeOf(Bytes bytes) {
+    return Integer.BYTES + bytes.length();
+  }
+
+  static void put(ByteBuffer out, SeatEntry entry) {
+    Head head = entry.head();
+    Version version = head.version();
+    out.putLong(entry.promise().round()).putLong(entry.promise().proposer());
+    out.putLong(version.ballot().round()).putLong(version.ballot().proposer());
+    put(out.putLong(version.number()), head.state());
+    out.putShort((short) head.reminders().size());
+    for (Reminder reminder : head.reminders()) {
+      put(out, reminder.name()).putLong(reminder.dueMillis()).putLong(reminder.periodMillis());
+      put(out, reminder.message());
+    }
+    out.put((byte) (head.chain() == null ? 0 : 1));
+    if (head.chain() instanceof Chain chain) {
+      Epoch epoch = chain.epoch();
+      out.putLong(epoch.id()).putLong(epoch.era()).putInt(epoch.number()).putLong(epoch.began());
+      out.putLong(chain.keySeed()).putLong(chain.keptMillis()).putLong(chain.keptBytes());
+      put(out.putLong(chain.bookmark()), chain.newest());
+    }
+  }
+
+  static ByteBuffer put(ByteBuffer out, Block block) {
+    out.putLong(block.after()).putLong(block.previous()).putLong(block.author());
+    out.putInt(block.count()).putLong(block.timeMillis()).putLong(block.bytesBefore());
+    return put(out, block.records());
+  }
+
+  static ByteBuffer put(ByteBuffer out, Bytes bytes) {
+    return putBare(out.putInt(bytes.length()), bytes);
+  }
+
+  /** Without their length. */
+  static ByteBuffer putBare(ByteBuffer out, Bytes bytes) {
+    bytes.copyTo(out.array(), out.arrayOffset() + out.position());
+    return out.position(out.position() + bytes.length());
+  }
+
+  static SeatEntry entry(Bytes name, ByteBuffer in) {
+    var promise = new Ballot(in.getLong(), in.getLong());
+    var version = new Version(new Ballot(in.getLong(), in.getLong()), in.getLong());
+    Bytes state = bytes(in);
+    var reminders = new Reminder[in.getShort()];
+    Arrays.setAll(reminders, _ -> new Reminder(bytes(in), in.getLong(), in.getLong(), bytes(in)));
+    Chain chain = in.get() == 0 ? null : chain(in);
+    return new SeatEntry(name, promise, new Head(version, state, chain, List.of(reminders)));
+  }
+
+  private static Chain chain(ByteBuffer in) {
+    var epoch = new Epoch(in.getLong(), in.getLong(), in.getInt(), in.getLong());
+    return new Chain(epoch, in.getLong(), in.getLong(), in.getLong(), in.getLong(), block(in));
+  }
+
+  static Block block(ByteBuffer in) {
+    return new Block(
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getInt(),
+        in.getLong(),
+        in.getLong(),
+        bytes(in));
+  }
+
+  static Bytes bytes(ByteBuffer in) {
+    int length = in.getInt();
+    int from = in.position();
+    in.position(from + length);
+    return length == 0 ? Bytes.EMPTY : Bytes.copyOf(in.array(), in.arrayOffset() + from, length);
+  }
+
+  /** What has been put into a buffer. */
+  static byte[] written(ByteBuffer out) {
+    return Arrays.copyOfRange(out.array(), out.arrayOffset(), out.position());
+  }
+}

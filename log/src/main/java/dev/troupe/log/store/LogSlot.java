@@ -1,0 +1,158 @@
+package dev.troupe.log.store;
+
+import dev.troupe.log.wire.Ballot;
+import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Buffers;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.SeatEntry;
+import dev.troupe.process.Bytes;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One name on one disk: its entry, which of its blocks are here, and those not yet in a row. */
+final class LogSlot {
+  static final long NEVER = Long.MAX_VALUE;
+
+  private static final int HEADER_BYTES = 1 + 7 * Long.BYTES;
+  private static final byte[] NOTHING = {};
+
+  /** Blocks are deleted once they are over their limit by this part of it, so many at a time. */
+  private static final int SLACK = 16;
+
+  final int shard;
+  final Bytes name;
+  SeatEntry entry;
+
+  /** Its rows have all changes below this number of the journal. */
+  long writtenBelow;
+
+  /** Null unless it stays in memory. */
+  @Nullable CachedSlot held;
+
+  /** The records up to this offset have expired. */
+  long floor;
+
+  /** Up to this offset it has filed every block that is still to be had. */
+  long whole;
+
+  /** The highest offset that it has ever filed. */
+  long top;
+
+  /** The least time, and the least {@link Block#bytesThrough}, of the blocks that expire next. */
+  long oldestMillis = NEVER;
+
+  long oldestBytes = NEVER;
+
+  /** Consecutive blocks, up to its position, which end at {@link #runLast}. */
+  ByteBuffer run = ByteBuffer.wrap(NOTHING);
+
+  long runLast;
+
+  /** As it is in the index. */
+  private long expiry = NEVER;
+
+  LogSlot(Draft draft, int shard, Bytes name) {
+    this.shard = shard;
+    this.name = name;
+    entry =
+        draft.get(LogLayout.headKey(shard, name)) instanceof byte[] row
+            ? read(LogLayout.open(row))
+            : new SeatEntry(name, Ballot.NONE, Head.NONE);
+  }
+
+  LogSlot(CachedSlot held) {
+    this.held = held;
+    shard = held.shard;
+    name = held.name;
+    run = ByteBuffer.wrap(held.bytes).position(held.runBytes);
+    runLast = run.getLong();
+    entry = read(run);
+    run.position(held.runBytes);
+  }
+
+  private SeatEntry read(ByteBuffer in) {
+    writtenBelow = in.getLong();
+    floor = in.getLong();
+    whole = in.getLong();
+    top = in.getLong();
+    oldestMillis = in.getLong();
+    oldestBytes = in.getLong();
+    expiry = in.getLong();
+    return LogLayout.entry(name, in);
+  }
+
+  private void put(ByteBuffer out) {
+    out.putLong(writtenBelow).putLong(floor).putLong(whole).putLong(top);
+    LogLayout.put(out.putLong(oldestMillis).putLong(oldestBytes).putLong(expiry), entry);
+  }
+
+  void copyTo(CachedSlot target) {
+    target.runBytes = run.position();
+    run = Buffers.withRoom(run, Long.BYTES + HEADER_BYTES + LogLayout.sizeOf(entry));
+    put(run.putLong(runLast));
+    target.bytes = run.position(target.runBytes).array();
+  }
+
+  static SeatEntry entryIn(Bytes name, byte[] row) {
+    return LogLayout.entry(name, LogLayout.open(row).position(HEADER_BYTES));
+  }
+
+  /** The block must follow the run, if there is one. */
+  void addToRun(Block block) {
+    run = LogLayout.put(Buffers.withRoom(run, block.weight()), block);
+    runLast = block.last();
+    onKept(block);
+  }
+
+  void onKept(Block block) {
+    oldestMillis = Math.min(oldestMillis, block.timeMillis());
+    oldestBytes = Math.min(oldestBytes, block.bytesThrough());
+  }
+
+  /** Only together with {@link #write}, or a replay would file the blocks twice. */
+  void writeRun(Draft draft) {
+    if (run.position() > 0) {
+      draft.put(LogLayout.runKey(shard, name, runLast), LogLayout.written(run));
+      draft.countRun(run.position());
+      run.clear();
+    }
+  }
+
+  /** Brings all its rows up to date, those of the indexes too. */
+  void write(Draft draft, long nextChange) {
+    writeRun(draft);
+    writtenBelow = nextChange;
+    long indexed = expiry;
+    expiry = expiry();
+    if (entry.promise().equals(Ballot.NONE)) {
+      draft.delete(LogLayout.headKey(shard, name));
+    } else {
+      var row = ByteBuffer.allocate(HEADER_BYTES + LogLayout.sizeOf(entry)).put(LogLayout.FORMAT);
+      put(row);
+      draft.put(LogLayout.headKey(shard, name), row.array());
+    }
+    if (expiry != indexed && indexed != NEVER) {
+      draft.delete(LogLayout.expiryKey(indexed, shard, name));
+    }
+    if (expiry != indexed && expiry != NEVER) {
+      draft.put(LogLayout.expiryKey(expiry, shard, name), NOTHING);
+    }
+  }
+
+  private long expiry() {
+    if (!(entry.head().chain() instanceof Chain chain)) {
+      return NEVER;
+    }
+    Block newest = chain.newest();
+    if (oldestBytes <= newest.bytesBefore() - withSlack(chain.keptBytes())) {
+      return 0;
+    }
+    long oldest = oldestMillis == NEVER && newest.hasRecords() ? newest.timeMillis() : oldestMillis;
+    return oldest == NEVER ? NEVER : Math.max(0, oldest + withSlack(chain.keptMillis()));
+  }
+
+  private static long withSlack(long limit) {
+    return limit + limit / SLACK;
+  }
+}

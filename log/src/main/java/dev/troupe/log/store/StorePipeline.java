@@ -1,0 +1,250 @@
+package dev.troupe.log.store;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.state.disk.Storage;
+import dev.troupe.state.disk.StorageException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs jobs on the disk, in order and off the protocol's thread. It is a pipeline: one thread runs
+ * and writes a batch of them while another syncs the batches before. It opens the disk for its
+ * first job, so a node without logs has none.
+ *
+ * <p>Invariant: a job's result is handed over only once all that it has seen is synced. After
+ * damage, the owner is told before any job sees the empty store that takes its place.
+ */
+public final class StorePipeline {
+  private static final Logger LOG = LoggerFactory.getLogger(StorePipeline.class);
+  private static final int BATCH_JOBS = 4096;
+  private static final long BATCH_BYTES = 4 << 20;
+  private static final int MOST_UNSYNCED_BATCHES = 16;
+  private static final int UNHURRIED_JOBS = 64;
+  private static final long UNHURRIED_BYTES = 1 << 20;
+  private static final long HUNG_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final Duration BEFORE_REOPENING = Duration.ofSeconds(1);
+
+  private final Host<?> host;
+  private final Storage storage;
+  private final Consumer<Boolean> onLost;
+
+  /** Bounded by the askers' windows. */
+  private final Deque<Job<?>> waiting = new ArrayDeque<>();
+
+  private final Deque<Job<?>> unhurried = new ArrayDeque<>();
+
+  /** The batches that are written, and wait for a sync. */
+  private final Deque<Batch> written = new ArrayDeque<>();
+
+  /** While a batch is running, only that touches these two. */
+  private @Nullable Entries entries;
+
+  private boolean isDamaged;
+
+  private volatile long batchBegan;
+  private volatile boolean isBusy;
+  private volatile long syncBegan;
+  private volatile boolean isSyncing;
+
+  /** It is dealt with once both stages have stopped. */
+  private @Nullable StorageException failure;
+
+  private boolean hasServed;
+  private boolean isResting;
+  private volatile boolean isFailing;
+
+  /**
+   * {@code onLost} runs when the contents turn out to be damaged, and so are given up. It is told
+   * whether this start has used them.
+   */
+  public StorePipeline(Host<?> host, Storage storage, Consumer<Boolean> onLost) {
+    this.host = host;
+    this.storage = storage;
+    this.onLost = onLost;
+  }
+
+  /** Runs one of the two callbacks, as a later step. A job that has failed may yet take effect. */
+  public <T> void submit(Function<Entries, T> work, Consumer<T> done, Runnable failed) {
+    add(waiting, new Job<>(work, done, failed));
+  }
+
+  /** The same for reads and repairs. Each batch takes only a few, so commits overtake them. */
+  public <T> void submitUnhurried(Function<Entries, T> work, Consumer<T> done, Runnable failed) {
+    add(unhurried, new Job<>(work, done, failed));
+  }
+
+  private void add(Deque<Job<?>> queue, Job<?> job) {
+    if (isResting) {
+      host.execute(job.failed());
+      return;
+    }
+    queue.add(job);
+    if (!isBusy && failure == null) {
+      batchBegan = host.nanoTime();
+      isBusy = true;
+      host.execute(this::runNext); // So that the rest of a message joins this batch.
+    }
+  }
+
+  /** Whether the last use of the disk has failed, or does not return. Thread-safe. */
+  public boolean isFailing() {
+    long now = host.nanoTime();
+    return isFailing
+        || (isBusy && now - batchBegan > HUNG_NANOS)
+        || (isSyncing && now - syncBegan > HUNG_NANOS);
+  }
+
+  private void runNext() {
+    batchBegan = host.nanoTime();
+    isBusy =
+        failure == null
+            && written.size() < MOST_UNSYNCED_BATCHES
+            && !(waiting.isEmpty() && unhurried.isEmpty());
+    if (isBusy) {
+      List<Job<?>> first = waiting.stream().limit(BATCH_JOBS).toList();
+      List<Job<?>> then = unhurried.stream().limit(UNHURRIED_JOBS).toList();
+      host.offload(
+          () -> run(first, then),
+          this::onWritten,
+          thrown -> {
+            isBusy = false;
+            onFailed(thrown);
+          });
+    } else {
+      failAllOnceStopped();
+    }
+  }
+
+  private Batch run(List<Job<?>> first, List<Job<?>> then) {
+    Entries open = open();
+    return new Batch(
+        open, run(open, first, BATCH_BYTES), run(open, then, UNHURRIED_BYTES), open.writeChanges());
+  }
+
+  private static List<Result> run(Entries open, List<Job<?>> jobs, long bytes) {
+    long enough = open.bytesTouched() + bytes;
+    List<Result> results = new ArrayList<>(jobs.size());
+    for (int i = 0; i < jobs.size() && open.bytesTouched() < enough; i++) {
+      results.add(jobs.get(i).run(open));
+    }
+    return results;
+  }
+
+  private Entries open() {
+    if (isDamaged) {
+      storage.setAside();
+      isDamaged = false;
+    }
+    if (entries == null) {
+      entries = new Entries(storage.open(), storage.memoryBytes() / 2);
+    }
+    return entries;
+  }
+
+  private void onWritten(Batch batch) {
+    batch.first().forEach(_ -> waiting.remove());
+    batch.then().forEach(_ -> unhurried.remove());
+    written.add(batch);
+    syncNext();
+    runNext();
+  }
+
+  private void syncNext() {
+    while (!isSyncing && failure == null && written.peek() instanceof Batch oldest) {
+      if (!oldest.hasWritten()) {
+        handOver(written.remove());
+        continue;
+      }
+      int count = written.size();
+      syncBegan = host.nanoTime();
+      isSyncing = true;
+      host.offload(
+          () -> {
+            oldest.entries().sync();
+            return count;
+          },
+          this::onSynced,
+          thrown -> {
+            isSyncing = false;
+            onFailed(thrown);
+          });
+    }
+  }
+
+  private void onSynced(int batches) {
+    for (int i = 0; i < batches; i++) {
+      handOver(written.remove());
+    }
+    isSyncing = false;
+    syncNext();
+    if (!isBusy) {
+      runNext();
+    }
+  }
+
+  private void handOver(Batch batch) {
+    if (isFailing && (batch.hasWritten() || !batch.first().isEmpty())) {
+      isFailing = false;
+      LOG.info("The disk of the logs works again");
+    }
+    hasServed |= batch.hasWritten() || !batch.first().isEmpty();
+    batch.first().forEach(result -> result.done().run());
+    batch.then().forEach(result -> result.done().run());
+  }
+
+  private void onFailed(Exception thrown) {
+    if (!(thrown instanceof StorageException ofDisk)) {
+      throw new IllegalStateException("The store of the logs has thrown", thrown);
+    }
+    failure = failure == null || ofDisk.isDamaged() ? ofDisk : failure;
+    failAllOnceStopped();
+  }
+
+  private void failAllOnceStopped() {
+    if (failure == null || isBusy || isSyncing) {
+      return;
+    }
+    entries = null;
+    if (failure.isDamaged()) {
+      isDamaged = true;
+      LOG.error("The logs are damaged, so they are set aside and fetched again", failure);
+      onLost.accept(hasServed);
+    } else if (!isFailing) {
+      LOG.error("The disk of the logs fails, so other nodes must store what is saved", failure);
+    }
+    failure = null;
+    isFailing = true;
+    isResting = true;
+    host.schedule(BEFORE_REOPENING, () -> isResting = false);
+    while (written.poll() instanceof Batch batch) {
+      batch.first().forEach(result -> result.failed().run());
+      batch.then().forEach(result -> result.failed().run());
+    }
+    for (Deque<Job<?>> queue : List.of(waiting, unhurried)) {
+      while (queue.poll() instanceof Job<?> job) {
+        job.failed().run();
+      }
+    }
+  }
+
+  /** The results of the jobs of either queue. */
+  private record Batch(
+      Entries entries, List<Result> first, List<Result> then, boolean hasWritten) {}
+
+  private record Result(Runnable done, Runnable failed) {}
+
+  private record Job<T>(Function<Entries, T> work, Consumer<T> done, Runnable failed) {
+    Result run(Entries entries) {
+      T result = work.apply(entries);
+      return new Result(() -> done.accept(result), failed);
+    }
+  }
+}

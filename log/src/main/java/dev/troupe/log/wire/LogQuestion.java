@@ -1,0 +1,35 @@
+package dev.troupe.log.wire;
+
+import dev.troupe.process.Bytes;
+
+/** What a reader, or a seat that repairs, asks one seat. See {@link LogReply}. */
+public sealed interface LogQuestion {
+  /**
+   * Return consecutive blocks with records above {@code after} and up to {@code through}, from the
+   * first that you have.
+   *
+   * @param known is acknowledged in {@code epoch}, and not below {@code through}
+   */
+  record Fetch(
+      Bytes name,
+      Epoch epoch,
+      Mark known,
+      long after,
+      long through,
+      int enoughBytes,
+      boolean keysOnly)
+      implements LogQuestion {
+    public Fetch above(long offset) {
+      return new Fetch(name, epoch, known, offset, through, enoughBytes, keysOnly);
+    }
+  }
+
+  /** From a spare to a home: merge this, and fetch what you then lack. */
+  record Offer(SeatEntry entry) implements LogQuestion {}
+
+  /** Return your entry, if its head is above this version. */
+  record Newer(Bytes name, Version than) implements LogQuestion {}
+
+  /** Return the next names that have this prefix and a chain. Only a seat that votes answers. */
+  record Names(Bytes prefix, Bytes after) implements LogQuestion {}
+}

@@ -1,0 +1,34 @@
+package dev.troupe.log.wire;
+
+import dev.troupe.process.Bytes;
+import java.util.List;
+import java.util.Optional;
+
+/** A seat's answer to a {@link LogQuestion}. */
+public sealed interface LogReply {
+  /**
+   * To a fetch.
+   *
+   * @param goneThrough the records that were asked for, up to this offset, have expired or are on
+   *     no seat
+   * @param isOfRoster whether the seat served the asker's roster
+   */
+  record Fetched(List<Block> blocks, long goneThrough, boolean isOfRoster) implements LogReply {}
+
+  /** To an offer: the home needs no block up to this offset. */
+  record Whole(long through) implements LogReply {}
+
+  /**
+   * A page of names.
+   *
+   * @param entries without their states and records
+   * @param through the last name that was looked at, or none if there are no more
+   */
+  record Named(List<SeatEntry> entries, Optional<Bytes> through) implements LogReply {}
+
+  /** The entry that was asked for, if it is newer. */
+  record Latest(Optional<SeatEntry> entry) implements LogReply {}
+
+  /** The seat has another roster, cannot use its disk, or does not answer. */
+  record None() implements LogReply {}
+}

@@ -1,0 +1,351 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.cluster.view.View;
+import dev.troupe.names.directory.LookupResult;
+import dev.troupe.names.wire.NamesQuestion;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands kept processes to other nodes, a few at a time: all in a drain, a share after a join.
+ *
+ * <p>A drain stops processes no faster than their next owners start them, since what waits for a
+ * process that runs nowhere expires in the end. See {@link DrainWindow}.
+ *
+ * <p>A share is never urgent, and its next owner's code is cold. So it goes only as fast as the
+ * next owner gets the processes running, and not at all while the cluster recovers from a loss.
+ */
+final class Rebalancer {
+  private static final int MOVES_AT_ONCE = 256;
+
+  /** So many processes of its share are on their way to a new node, from all others together. */
+  private static final int ARRIVING_AT_ONCE = 128;
+
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(40);
+  private static final long TO_ARRIVE = Duration.ofSeconds(5).toNanos();
+  private static final long AFTER_A_LOSS = Duration.ofSeconds(15).toNanos();
+
+  /** Moves can be called off, and a new node so slow that some of its share starts elsewhere. */
+  private static final int ROUNDS_PER_SHARE = 8;
+
+  /** Time for the moves to end, and for the new member to say what it has. */
+  private static final long BETWEEN_ROUNDS = Duration.ofSeconds(5).toNanos();
+
+  /**
+   * With no {@code nextOwner} it is part of a drain, and any node will do. Otherwise it may fail.
+   */
+  private record Move(Activation activation, @Nullable NodeId nextOwner) {}
+
+  /**
+   * What a new member gets, once it has declared the kind.
+   *
+   * @param fair how many it should have in all
+   * @param ours the part of that which this node gives
+   * @param tried the names that its rounds have picked so far
+   */
+  private record Share(
+      String member,
+      EntityKind kind,
+      double fair,
+      double ours,
+      int round,
+      long due,
+      Set<String> tried) {
+    Share(String member, EntityKind kind, double fair, double ours, long due) {
+      this(member, kind, fair, ours, 1, due, new HashSet<>());
+    }
+
+    Share anew(long later) {
+      return new Share(member, kind, fair, ours, later);
+    }
+
+    Share inRound(int next, long later) {
+      return new Share(member, kind, fair, ours, next, later, tried);
+    }
+  }
+
+  /**
+   * One of the {@link #MOVES_AT_ONCE}. A process that only waits for its callbacks costs nothing,
+   * and frees its slot, or a few slow ones would hold up a whole drain.
+   */
+  private final class Slot {
+    private boolean freed;
+
+    Slot() {
+      moving++;
+    }
+
+    void free() {
+      if (!freed) {
+        freed = true;
+        onMoved();
+      }
+    }
+  }
+
+  private final EntityHost entityHost;
+  private final ArrayDeque<Move> planned = new ArrayDeque<>();
+  private final List<Share> owed = new ArrayList<>();
+  private final List<Consumer<Optional<String>>> awaitingDrain = new ArrayList<>();
+
+  private Set<String> members = Set.of();
+  private int moving;
+
+  /** Those that a drain has handed over, and that have not been seen on another node yet. */
+  private int arriving;
+
+  private DrainWindow window = new DrainWindow(0, 0);
+  private long restUntil;
+  private boolean stepDue;
+
+  Rebalancer(EntityHost entityHost) {
+    this.entityHost = entityHost;
+  }
+
+  void drain(Consumer<Optional<String>> then) {
+    awaitingDrain.add(then);
+    planned.removeIf(move -> move.nextOwner() != null);
+  }
+
+  /** Those that are on their way still go. */
+  void callOffDrain() {
+    awaitingDrain.clear();
+    planned.removeIf(move -> move.nextOwner() == null);
+  }
+
+  /** What is left of a share is planned anew after the rest. */
+  void onPeerDown() {
+    restUntil = entityHost.rpc.now() + AFTER_A_LOSS;
+    planned.removeIf(move -> move.nextOwner() != null);
+    owed.replaceAll(share -> share.anew(restUntil));
+  }
+
+  /** A node that restarts is not new, and gets back nothing: its processes have a home already. */
+  void onView(View view) {
+    Set<String> next = view.members().keySet();
+    owed.removeIf(share -> !next.contains(share.member()));
+    for (String member : next) {
+      for (EntityKind kind : entityHost.kinds()) {
+        if (!members.contains(member) && kind.options.rebalance() && kind.running() > 0) {
+          double own = kind.running();
+          double all =
+              own
+                  + entityHost.hostSelector.load(
+                      kind.name, node -> !node.equals(entityHost.rpc.self()));
+          owed.add(new Share(member, kind, all / next.size(), own / all, restUntil));
+        }
+      }
+    }
+    members = next;
+  }
+
+  void tick() {
+    if (planned.isEmpty() && moving == 0 && arriving == 0) {
+      if (!awaitingDrain.isEmpty()) {
+        planDrain();
+      } else {
+        owed.stream().filter(this::isReady).findFirst().ifPresent(this::planShare);
+      }
+      step();
+    } else {
+      long later = Math.max(restUntil, entityHost.rpc.now() + BETWEEN_ROUNDS);
+      owed.replaceAll(share -> share.round() > 1 ? share.inRound(share.round(), later) : share);
+    }
+  }
+
+  private boolean isReady(Share share) {
+    NodeId nextOwner = entityHost.rpc.reachable(share.member());
+    return entityHost.rpc.now() >= share.due()
+        && nextOwner != null
+        && entityHost.hostSelector.hosts(nextOwner, share.kind().name);
+  }
+
+  private void planShare(Share share) {
+    owed.remove(share);
+    NodeId nextOwner = entityHost.rpc.reachable(share.member());
+    double missing =
+        share.fair()
+            - entityHost.hostSelector.load(share.kind().name, node -> node.equals(nextOwner));
+    // Rounded at random, so that many nodes with few processes each still give their part.
+    long count =
+        (long) (Math.max(0, missing) * share.ours() + entityHost.rpc.random().nextDouble());
+    if (share.round() < ROUNDS_PER_SHARE && missing >= 1) {
+      owed.add(share.inRound(share.round() + 1, entityHost.rpc.now() + BETWEEN_ROUNDS));
+    }
+    // One that was picked before and is still here may well stay again, so it comes last.
+    for (Activation activation :
+        Stream.concat(movable(share, false), movable(share, true)).limit(count).toList()) {
+      share.tried().add(activation.name());
+      planned.add(new Move(activation, nextOwner));
+    }
+  }
+
+  private Stream<Activation> movable(Share share, boolean tried) {
+    return entityHost
+        .activations(share.kind())
+        .filter(activation -> activation.isRunning() && activation.mayMove())
+        .filter(activation -> share.tried().contains(activation.name()) == tried);
+  }
+
+  /**
+   * A process that no other node offers to host stays, and ends with this node. One whose hosts are
+   * only out of touch waits for them, and if they stay away, the drain says so.
+   */
+  private void planDrain() {
+    List<EntityKind> hosted = kindsThatAre(entityHost.hostSelector::isHosted);
+    List<EntityKind> offered = kindsThatAre(entityHost.hostSelector::isOffered);
+    if (!hosted.isEmpty()) {
+      entityHost
+          .activations()
+          .filter(activation -> hosted.contains(activation.kind))
+          .forEach(activation -> planned.add(new Move(activation, null)));
+      window = new DrainWindow(planned.size(), entityHost.rpc.now());
+    }
+    if (entityHost.activations().noneMatch(activation -> offered.contains(activation.kind))
+        && !entityHost.successions.isHandingOver()
+        && entityHost.kinds().stream().allMatch(EntityKind::isDrained)) {
+      Optional<String> problem = whyAnyIsStranded();
+      awaitingDrain.forEach(then -> then.accept(problem));
+      awaitingDrain.clear();
+    }
+  }
+
+  private Optional<String> whyAnyIsStranded() {
+    return kindsThatAre(kind -> !entityHost.hostSelector.absentHosts(kind).isEmpty()).stream()
+        .filter(kind -> entityHost.activations(kind).anyMatch(Activation::isKept))
+        .findFirst()
+        .map(
+            kind ->
+                "Processes of the kind '%s' are still here, since its other hosts are out of reach: %s"
+                    .formatted(
+                        kind.name,
+                        String.join(", ", entityHost.hostSelector.absentHosts(kind.name))));
+  }
+
+  private List<EntityKind> kindsThatAre(Predicate<String> which) {
+    return entityHost.kinds().stream().filter(kind -> which.test(kind.name)).toList();
+  }
+
+  private void step() {
+    stepDue = false;
+    while (!planned.isEmpty() && moving < mostAtOnce(planned.element())) {
+      Move move = planned.remove();
+      Activation activation = move.activation();
+      if (!activation.mayMove()) {
+        continue;
+      }
+      NodeId nextOwner =
+          move.nextOwner() != null
+              ? move.nextOwner()
+              : entityHost.hostSelector.byLoad(activation.name());
+      if (nextOwner != null && entityHost.hostSelector.hosts(nextOwner, activation.kind.name)) {
+        var slot = new Slot();
+        if (move.nextOwner() != null && activation.isRunning()) {
+          activation.moveIfAble(
+              nextOwner,
+              slot::free,
+              _ -> escort(activation, nextOwner, entityHost.rpc.now() + TO_ARRIVE, slot::free));
+        } else {
+          activation.moveTo(nextOwner, slot::free, _ -> onLeft(activation, nextOwner, slot));
+        }
+      }
+    }
+  }
+
+  private int mostAtOnce(Move move) {
+    return move.nextOwner() == null
+        ? Math.min(MOVES_AT_ONCE, window.size() - arriving)
+        : Math.max(1, ARRIVING_AT_ONCE / members.size());
+  }
+
+  private void onLeft(Activation activation, NodeId nextOwner, Slot slot) {
+    arriving++;
+    slot.free();
+    long leftAt = entityHost.rpc.now();
+    escort(
+        activation,
+        nextOwner,
+        leftAt + TO_ARRIVE,
+        () -> {
+          window.onArrival(activation.kind.name, leftAt, entityHost.rpc.now());
+          arriving--;
+          stepSoon();
+        });
+  }
+
+  /**
+   * Awaits the arrival, and summons another host if the next owner drains, dies or falls behind
+   * before it has the name. The failovers would leave a dormant name until the cluster is calm, and
+   * by then this node has gone, with what the name's resource had.
+   */
+  private void escort(Activation activation, NodeId nextOwner, long deadline, Runnable then) {
+    Consumer<LookupResult> onLookupResult =
+        lookupResult -> {
+          if (!isOnItsWay(lookupResult)
+              || !entityHost.hostSelector.isOffered(activation.kind.name)) {
+            then.run();
+            return;
+          }
+          NodeId next =
+              lookupResult instanceof LookupResult.Vacant
+                  ? replaceIfLost(nextOwner, activation)
+                  : nextOwner;
+          if (entityHost.rpc.now() <= deadline) {
+            escort(activation, next, deadline, then);
+          } else {
+            then.run();
+          }
+        };
+    entityHost.rpc.after(
+        BETWEEN_LOOKS, () -> entityHost.directory.lookUp(activation.name(), false, onLookupResult));
+  }
+
+  /**
+   * Returns the next owner from now on. A new one is the failovers' choice too, so that none races
+   * it.
+   */
+  private NodeId replaceIfLost(NodeId nextOwner, Activation activation) {
+    if (!entityHost.hostSelector.hosts(nextOwner, activation.kind.name)
+        && entityHost.hostSelector.nextOwner(activation.name()) instanceof NodeId next) {
+      entityHost.rpc.tell(
+          next, new NamesQuestion.Summon(activation.name(), NamesQuestion.Purpose.REVIVE, true));
+      return next;
+    }
+    return nextOwner;
+  }
+
+  /** A name that is vacant and no orphan is not expected anywhere: its process has ended. */
+  private static boolean isOnItsWay(LookupResult lookupResult) {
+    return switch (lookupResult) {
+      case LookupResult.Vacant vacant -> vacant.orphan();
+      case LookupResult.Busy _, LookupResult.Reported _, LookupResult.Unsure _ -> true;
+      case LookupResult.Found _,
+          LookupResult.Leaving _,
+          LookupResult.Dormant _,
+          LookupResult.GivenUp _ ->
+          false;
+    };
+  }
+
+  private void onMoved() {
+    moving--;
+    stepSoon();
+  }
+
+  private void stepSoon() {
+    if (!stepDue) {
+      stepDue = true;
+      entityHost.rpc.soon(this::step);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.troupe.names.route;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import java.time.Duration;
+
+/** What routes need to be told. Thread-safe, and nothing blocks. */
+public interface NameResolver {
+  /** Gets one result. A holder comes before its recall is passed to {@link Router#recall}. */
+  interface Search {
+    /** This holder may be cached. */
+    void onFound(Pid<?> holder);
+
+    /** This holder is finishing its work, and takes only what that may depend on. */
+    void onLeaving(Pid<?> holder);
+
+    /** There is no holder, or none was found in time. */
+    void onFailed(Reason reason);
+
+    /** Not a result: no node could answer just now, and the search waits for that to change. */
+    void onOutOfReach();
+
+    /** While this holds, the search starts no entity. */
+    boolean isAbandoned();
+  }
+
+  /**
+   * Finds the holder within {@code patience}. For a registered name it waits for no fault to end.
+   */
+  void resolve(String name, Duration patience, Search search);
+
+  /** Has a holder that is finishing its work answer the present search soon, as leaving. */
+  void hurry(String name);
+
+  /** How long it may take to find the holder of this name. */
+  Duration patience(String name);
+}

@@ -1,4 +1,0 @@
-package dev.troupe.names.route;
-
-/** What this node does with messages for one name. */
-sealed interface Slot permits Binding, Lobby {}

@@ -1,0 +1,51 @@
+package dev.troupe.node.inspect;
+
+import dev.troupe.cluster.Cluster;
+import dev.troupe.cluster.membership.Membership;
+import dev.troupe.cluster.stream.StreamStatistics;
+import dev.troupe.log.runtime.LogService;
+import dev.troupe.names.runtime.NamesService;
+import dev.troupe.node.health.Health;
+import dev.troupe.node.stall.Cause;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.state.service.StateService;
+import dev.troupe.topics.runtime.TopicsService;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * The parts of the node that is looked at.
+ *
+ * @param streams absent on a node that is on its own
+ * @param certificateExpiry absent without TLS
+ */
+public record InspectedNode(
+    Engine engine,
+    Cluster cluster,
+    Membership membership,
+    StateService state,
+    NamesService names,
+    LogService log,
+    TopicsService topics,
+    Health health,
+    ToLongFunction<Cause> stalls,
+    Supplier<Phase> phase,
+    Optional<Supplier<StreamStatistics>> streams,
+    Supplier<Optional<Instant>> certificateExpiry) {
+  /** Where a node is in its life. */
+  public enum Phase {
+    STARTING,
+    UP,
+    /** Sick, and so without entities and clients for a while. */
+    RESTING,
+    /** Draining or stopping. */
+    LEAVING
+  }
+
+  /** The node's name. */
+  public String name() {
+    return engine.id().name();
+  }
+}

@@ -1,7 +1,0 @@
-package dev.troupe.process.runtime;
-
-/** Code that runs as a turn of a process, in its place in the mailbox. */
-@FunctionalInterface
-interface Errand {
-  void run() throws Exception;
-}

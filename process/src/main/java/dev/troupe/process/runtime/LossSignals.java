@@ -1,0 +1,41 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Reason;
+
+/**
+ * Signals a message that was dropped before the holder of its name was found. That matters only if
+ * the holder and the sender watch each other, so it is enough to look among the processes that are
+ * tied to the sender. Each node looks among its own.
+ */
+final class LossSignals {
+  private LossSignals() {}
+
+  static void signal(Process<?> sender, String name) {
+    Engine engine = sender.engine;
+    for (Watch watch : sender.watchers()) {
+      watch.onDropped(name);
+      signalIfHolder(sender, engine.pid(engine.callerOf(watch.owner())), name);
+    }
+    for (AnyPid<?> other : sender.linkedOrWatched()) {
+      other.onDropped(sender.number, name);
+      signalIfHolder(sender, other, name);
+    }
+  }
+
+  private static void signalIfHolder(Process<?> sender, AnyPid<?> other, String name) {
+    if (other != sender && other instanceof Process<?> holder && holder.holds(name)) {
+      cut(holder, sender);
+      cut(sender, holder);
+    }
+  }
+
+  private static void cut(Process<?> watcher, Process<?> target) {
+    for (Watch watch : target.watchers()) {
+      if (watcher.engine.callerOf(watch.owner()) == watcher.number) {
+        target.unwatch(watch);
+        watch.fire(target, Reason.NO_CONNECTION);
+      }
+    }
+    watcher.linkBroken(target, Reason.NO_CONNECTION);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.troupe.process.runtime;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The entries of a {@link SenderOutbox} that may be for one process, oldest first. */
+final class OutboxLane {
+
+  private static final int ENTRIES_PER_OVERDRAFT = 64;
+
+  final Object key;
+  final ArrayDeque<OutboxEntry> entries = new ArrayDeque<>(1);
+
+  /** Whether its first entry has asked a congested stream for a turn. */
+  boolean awaitsTurn;
+
+  /** Whether that turn has come. */
+  boolean hasTurn;
+
+  /** How many of the next entries an overdraft has been asked for. */
+  int overdrawn;
+
+  OutboxLane(Object key) {
+    this.key = key;
+  }
+
+  /** A label and all processes that were born with it share a lane, as do a call and its caller. */
+  static Object keyOf(AnyPid<?> pid) {
+    AnyPid<?> process = pid.process();
+    long mark = ProcessTable.markIn(process.number());
+    return mark != 0 ? (Object) mark : process;
+  }
+
+  /** The oldest entry that is still waiting. */
+  @Nullable OutboxEntry first() {
+    while (entries.peek() instanceof OutboxEntry first && !first.isWaiting()) {
+      entries.remove();
+    }
+    return entries.peek();
+  }
+
+  /**
+   * Call this before the first entry leaves. What has gathered leaves in one burst, which must not
+   * overflow a receiver that keeps up with its senders.
+   */
+  void overdrawFor(OutboxEntry first, AnyPid<?> receiver, long now) {
+    if (overdrawn == 0 && now - first.lateAt >= 0) {
+      long bytes = 0;
+      for (OutboxEntry next : entries) {
+        if (!receiver.equals(next.receiver) || overdrawn == ENTRIES_PER_OVERDRAFT) {
+          break;
+        }
+        overdrawn++;
+        bytes += next.bytes;
+      }
+      receiver.overdraw(overdrawn, bytes);
+    }
+    overdrawn = Math.max(0, overdrawn - 1);
+  }
+}

@@ -1,0 +1,277 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a handler has asked to happen after it: postponed messages, continuations, the idle timeout,
+ * a stop. Only the process touches it, and most processes never need one.
+ */
+final class PendingActions {
+  private final Process<?> process;
+  private @Nullable List<MailboxEntry> postponed;
+  private @Nullable List<MailboxEntry> continuations;
+  private @Nullable Reason stopReason;
+  private @Nullable Runnable farewell;
+
+  /** The request to stop that the process has reached and is working towards. */
+  private @Nullable PendingStop pendingStop;
+
+  private @Nullable RemainingWork remainingWork;
+
+  /** Whether a stop for idleness was called off because the process was finishing anyway. */
+  private boolean owesIdle;
+
+  /** Whether the running handler is {@code onIdle}, or a callback that goes back to it. */
+  boolean inIdleWork;
+
+  /** How many such callbacks have yet to run. */
+  int idleCallbacks;
+
+  /** What the running handler has requested, or else what the process is waiting for. */
+  @Nullable Pause pause;
+
+  /** Why the process ends, while it waits for a pause that its stop hook has requested. */
+  @Nullable Reason endsAfterPause;
+
+  /** The callbacks that the end of a pause has set off so far. */
+  private @Nullable List<MailboxEntry> ahead;
+
+  private boolean idleArmed;
+  private long idleDeadline;
+  private @Nullable ProcessTimer idleTimer;
+  private long idleTimerDeadline;
+
+  PendingActions(Process<?> process) {
+    this.process = process;
+  }
+
+  void postpone(MailboxEntry entry) {
+    postponed = keep(postponed, entry);
+  }
+
+  /** From any thread. The list only ever grows, so reading it without a lock can only miss some. */
+  List<MailboxEntry> peekPostponed(int most) {
+    List<MailboxEntry> found = new ArrayList<>();
+    if (postponed instanceof List<MailboxEntry> entries) {
+      try {
+        for (int index = 0; index < Math.min(most, entries.size()); index++) {
+          if (entries.get(index) instanceof MailboxEntry entry) {
+            found.add(entry);
+          }
+        }
+      } catch (IndexOutOfBoundsException _) {
+        // The new size was seen before the new array.
+      }
+    }
+    return found;
+  }
+
+  void continueWith(MailboxEntry entry) {
+    continuations = keep(continuations, entry);
+  }
+
+  /** From the first call on, it is kept up to date. Call it only between handlers. */
+  RemainingWork remainingWork() {
+    if (remainingWork == null) {
+      remainingWork = new RemainingWork(process, postponed != null ? postponed : List.of());
+    }
+    return remainingWork;
+  }
+
+  /** The graceful stop has been called off, so the process goes on as it would have without it. */
+  void stopFinishing() {
+    if (remainingWork != null) {
+      remainingWork.cancelTimer();
+      remainingWork = null;
+      pendingStop = null;
+    }
+    if (owesIdle) {
+      owesIdle = false;
+      idleAgain();
+    }
+  }
+
+  boolean isFinishing() {
+    return remainingWork != null;
+  }
+
+  /** See {@link RemainingWork#holdsBack}. */
+  boolean holdsBack(MailboxEntry entry) {
+    return remainingWork != null
+        && remainingWork.holdsBack(
+            entry, pendingStop instanceof GracefulStop stop && stop.isWithdrawn());
+  }
+
+  /** Whether a stop now would drop something that the process has already taken on. */
+  boolean hasWork() {
+    return postponed != null || continuations != null || process.pendingCallbacks > 0;
+  }
+
+  void workTowards(PendingStop request) {
+    pendingStop = request;
+  }
+
+  void forget(PendingStop request) {
+    if (pendingStop == request) {
+      pendingStop = null;
+    }
+  }
+
+  /** A handler has dealt with this mailbox entry, or has taken it with a blocking receive. */
+  void onHandled(MailboxEntry entry) {
+    if (remainingWork != null) {
+      remainingWork.onHandled(entry);
+    }
+  }
+
+  void afterHandler(MailboxEntry entry) {
+    if (inIdleWork) {
+      inIdleWork = false;
+      checkIdleStop();
+    }
+    if (pendingStop instanceof PendingStop request) {
+      onHandled(entry);
+      request.review();
+    }
+  }
+
+  void reorder(boolean retryPostponed) {
+    if (retryPostponed && postponed != null) {
+      postponed.reversed().forEach(process::putFirst);
+      postponed = null;
+    }
+    if (continuations != null) {
+      continuations.reversed().forEach(process::putFirst);
+      continuations = null;
+    }
+  }
+
+  void endPause() {
+    Pause over = pause;
+    List<MailboxEntry> outer = ahead;
+    List<MailboxEntry> callbacks = new ArrayList<>(1);
+    pause = null;
+    ahead = callbacks;
+    try {
+      if (over != null) {
+        over.end();
+      }
+    } finally {
+      ahead = outer;
+      callbacks.reversed().forEach(process::putFirst);
+    }
+  }
+
+  void cancelPause() {
+    Pause requested = pause;
+    pause = null;
+    if (requested != null) {
+      requested.cancel();
+    }
+  }
+
+  /** Returns false, and leaves the callback alone, unless a pause is ending. */
+  boolean takesAhead(MailboxEntry callback) {
+    return ahead != null && ahead.add(callback);
+  }
+
+  /** The first reason given stands. */
+  void stop(Reason reason, @Nullable Runnable farewell) {
+    if (stopReason == null) {
+      stopReason = reason;
+    }
+    if (farewell != null) {
+      this.farewell = farewell;
+    }
+  }
+
+  @Nullable Reason stopReason() {
+    return stopReason;
+  }
+
+  void sayFarewell() {
+    if (farewell != null) {
+      farewell.run();
+    }
+  }
+
+  /** Most idle timeouts are set anew for each message, so the timer moves only when it rings. */
+  void idleAfter(long nanos) {
+    idleArmed = true;
+    idleDeadline = process.engine.clock.now() + nanos;
+    if (idleTimer == null || idleTimerDeadline > idleDeadline) {
+      setIdleTimer(nanos);
+    }
+  }
+
+  void cancelIdleTimeout() {
+    idleArmed = false;
+  }
+
+  /** Whether the idle timeout has passed, but an attachment has deferred {@code onIdle}. */
+  boolean isIdleDue() {
+    return idleArmed && idleTimer == null;
+  }
+
+  void retryIdle() {
+    if (isIdleDue()) {
+      setIdleTimer(0);
+    }
+  }
+
+  void runIdle() throws Exception {
+    idleArmed = false;
+    inIdleWork = true;
+    process.idle();
+  }
+
+  /** A stop for idleness must lose nothing, so it stands only while messages are held back. */
+  private void checkIdleStop() {
+    if (stopReason instanceof Reason reason && reason.isOrderly() && process.stopsOnRequest()) {
+      stopReason = null;
+      if (pendingStop instanceof GracefulStop) {
+        owesIdle = true;
+      } else if (!(pendingStop instanceof IdleStop request && request.stop(reason))) {
+        idleAgain();
+      }
+    }
+  }
+
+  private void idleAgain() {
+    if (!idleArmed) {
+      idleAfter(0);
+    }
+  }
+
+  private void setIdleTimer(long nanos) {
+    if (idleTimer != null) {
+      idleTimer.cancel();
+    }
+    idleTimerDeadline = idleDeadline;
+    idleTimer = ProcessTimer.once(process, nanos, (MailboxTask) this::onIdleTimer);
+  }
+
+  private void onIdleTimer() throws Exception {
+    idleTimer = null;
+    long left = idleDeadline - process.engine.clock.now();
+    if (idleArmed && left > 0) {
+      setIdleTimer(left);
+    } else if (idleArmed && (pendingStop != null || !process.deferIdle())) {
+      runIdle();
+    }
+  }
+
+  private List<MailboxEntry> keep(@Nullable List<MailboxEntry> entries, MailboxEntry entry) {
+    List<MailboxEntry> kept = entries != null ? entries : new ArrayList<>();
+    if (process.charge(entry)) {
+      kept.add(entry);
+    }
+    if (remainingWork != null) {
+      remainingWork.add(entry);
+    }
+    return kept;
+  }
+}

@@ -1,0 +1,445 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Undelivered;
+import dev.troupe.process.runtime.OutboxEntry.State;
+import dev.troupe.process.schedule.OwnThreads;
+import dev.troupe.process.schedule.TaskThread;
+import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.time.Alarm;
+import dev.troupe.process.time.SystemClock;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one sender has sent that cannot leave yet, since a receiver is still being looked for. The
+ * sender runs on meanwhile, and has an outbox only for so long. Thread-safe.
+ *
+ * <p>Invariant: an entry is given to one pid, once, while its sender lives, and after all older
+ * entries that may be for the same process. From there it is a message by pid.
+ *
+ * <p>Entries pass through a line and then an {@link OutboxLane}. The line stops at an entry that
+ * may be for anybody, such as one for a registered name, until that knows its receivers.
+ */
+public final class SenderOutbox implements Attachment {
+  /** How long a process that has ended waits for look-ups. Its signals are due after 5 s. */
+  public static final Duration AFTER_THE_END = Duration.ofMillis(3500);
+
+  /** As much as a congested stream takes from one sender. */
+  static final long HIGH_MARK = 256 << 10;
+
+  /** No look-up takes longer. */
+  private static final long LONGEST_HOLD = Duration.ofSeconds(10).toNanos();
+
+  final Engine engine;
+  private final @Nullable Process<?> process;
+
+  /** What stands for the sender in {@link SenderOutboxes}, unless that is a process. */
+  private final Object key;
+
+  private final long highMark;
+  private final ArrayDeque<OutboxEntry> line = new ArrayDeque<>(1);
+  private final Map<Object, OutboxLane> lanes = new LinkedHashMap<>(2);
+
+  /** The lanes whose first entry may be free to leave. */
+  private final SequencedSet<OutboxLane> due = new LinkedHashSet<>(2);
+
+  /** The names for which the present update has dropped messages. */
+  private final Set<String> lost = new LinkedHashSet<>(0);
+
+  private final List<Wait> heldBack = new ArrayList<>(0);
+
+  /** A fan-out is checked and weighed once, not for each receiver. */
+  private @Nullable Object lastChecked;
+
+  private @Nullable AnyPid<?> lastReceiver;
+  private int size;
+  private int unresolved;
+
+  /** The weight of the entries that are not excused. */
+  private volatile long bytes;
+
+  private volatile boolean isOverfull;
+  private boolean isAttached;
+  private long attachedAt;
+  private boolean inUpdate;
+  private boolean isClosed;
+
+  /** Null unless the process has ended, and waits to die. */
+  private @Nullable Runnable whenEmpty;
+
+  private @Nullable Alarm deadline;
+
+  SenderOutbox(Process<?> process) {
+    this(process.engine, process, process, HIGH_MARK);
+  }
+
+  SenderOutbox(Engine engine, @Nullable Process<?> process, Object key, long highMark) {
+    this.engine = engine;
+    this.process = process;
+    this.key = key;
+    this.highMark = highMark;
+  }
+
+  /** The outbox of the calling process or thread, which is made if it has none. */
+  public static SenderOutbox ofCaller(Engine engine) {
+    Process<?> caller = Turn.ofCaller().process;
+    if (caller == null) {
+      return engine.outboxes.ofThread();
+    }
+    return caller.outbox() instanceof SenderOutbox own ? own : new SenderOutbox(caller);
+  }
+
+  /** The number of the sending process, or 0 for a thread. */
+  public long sender() {
+    return process == null ? 0 : process.number;
+  }
+
+  /** Whether a message to this process would have to wait here. */
+  public synchronized boolean holds(AnyPid<?> receiver) {
+    return !line.isEmpty() || (!lanes.isEmpty() && lanes.containsKey(OutboxLane.keyOf(receiver)));
+  }
+
+  /** Whether the sender is finishing its work so as to stop. This takes no lock. */
+  public boolean isFinishing() {
+    return process != null && process.isFinishing();
+  }
+
+  /** Whether more than its unresolved entries wait for those: a reply, say, or the sender's end. */
+  public synchronized boolean holdsUpOthers() {
+    return size > unresolved || whenEmpty != null || isFinishing();
+  }
+
+  /** Makes changes to entries, and then lets all leave that can. Updates may nest. */
+  public synchronized void update(Runnable change) {
+    if (inUpdate) {
+      change.run();
+      return;
+    }
+    inUpdate = true;
+    try {
+      change.run();
+    } finally {
+      try {
+        advance();
+      } finally {
+        inUpdate = false;
+      }
+    }
+  }
+
+  /** Tells the sender, if that is a process, of a message that it sent in vain. */
+  public void tell(Undelivered undelivered) {
+    if (process != null) {
+      process.tell(undelivered);
+    }
+  }
+
+  /**
+   * A message for the holder of this name has been dropped. If the two watch each other, that fires
+   * before any later entry leaves.
+   */
+  public void signalLoss(String name) {
+    update(() -> lost.add(name));
+  }
+
+  @Override
+  public SenderOutbox outbox() {
+    return this;
+  }
+
+  /** This takes the lock, so an exit cleanup waits for a delivery that has begun. */
+  @Override
+  public void release(Pid<?> pid, Reason reason) {
+    update(
+        () -> {
+          isClosed = true;
+          for (OutboxEntry entry : all()) {
+            discard(entry);
+          }
+        });
+  }
+
+  /** Takes a message for a known process, unless it may leave now. */
+  synchronized <M> boolean takes(AnyPid<M> receiver, M message, int weight) {
+    if (!holds(receiver)) {
+      return false;
+    }
+    boolean isRemote = !(receiver instanceof LocalPid);
+    OutboxEntry entry = messageTo(receiver, message, weight);
+    entry.isRepeat = isRemote && message == lastChecked && receiver != lastReceiver;
+    if (isRemote && !entry.isRepeat) {
+      receiver.requireSendable(message);
+      lastChecked = message;
+    }
+    lastReceiver = receiver;
+    add(entry);
+    if (receiver.process() != receiver) {
+      hurryFor(receiver);
+    }
+    return true;
+  }
+
+  /** The same for an exit signal. One to the sender itself takes effect at once. */
+  boolean takesSignal(AnyPid<?> receiver, Runnable signal) {
+    boolean waits = receiver != process && holds(receiver);
+    if (waits) {
+      add(new OutboxEntry.ToPid(this, receiver, 0, signal));
+    }
+    return waits;
+  }
+
+  /** For how many nanoseconds it has not been empty. */
+  synchronized long age() {
+    return engine.nanoTime() - attachedAt;
+  }
+
+  /** After a send: holds the sender back if that has added to an outbox which was full. */
+  void pace() {
+    if (!isOverfull || !mayHoldCaller()) {
+      return;
+    }
+    var relief = new Wait();
+    synchronized (this) {
+      isOverfull = false;
+      if (!isFull()) {
+        return;
+      }
+      heldBack.add(relief);
+    }
+    engine.await(relief, LONGEST_HOLD);
+  }
+
+  /** The process sends no more. Runs {@code then} on a worker once all entries are gone. */
+  void finish(Runnable then) {
+    update(
+        () -> {
+          whenEmpty = then;
+          due.addAll(lanes.values());
+          deadline =
+              engine.clock.after(AFTER_THE_END.toNanos(), () -> engine.execute(this::giveUp));
+        });
+  }
+
+  void add(OutboxEntry entry) {
+    update(
+        () -> {
+          isOverfull = entry.isMessage() && isFull();
+          count(entry);
+          entry.isAside = entry.lane == null && engine.outboxes.isShared(this);
+          if (!entry.isAside) {
+            line.add(entry);
+          }
+          if (!isAttached) {
+            attachedAt = engine.nanoTime();
+            isAttached = process != null ? process.attach(this) : engine.outboxes.put(key, this);
+          }
+          if (!isAttached || isClosed) {
+            discard(entry);
+          }
+        });
+  }
+
+  void onResolved(OutboxEntry entry) {
+    entry.state = State.RESOLVED;
+    unresolved--;
+    if (entry.isAside) {
+      line.add(entry);
+    }
+    markDue(entry);
+  }
+
+  void excuse(OutboxEntry entry) {
+    if (entry.isWaiting() && !entry.isExcused) {
+      entry.isExcused = true;
+      bytes -= entry.weight();
+    }
+  }
+
+  void remove(OutboxEntry entry) {
+    assert entry.isWaiting() : "an entry leaves or is dropped once";
+    excuse(entry);
+    size--;
+    unresolved -= entry.state == State.UNRESOLVED ? 1 : 0;
+    entry.state = State.GONE;
+    engine.outboxes.count(-entry.weight());
+    markDue(entry);
+  }
+
+  /** For a fan-out that is leaving: queues its message behind an older one, if there is any. */
+  <M> boolean takesFromFanOut(AnyPid<M> receiver, M message, int weight) {
+    OutboxLane lane = lanes.isEmpty() ? null : lanes.get(OutboxLane.keyOf(receiver));
+    if (lane != null) {
+      OutboxEntry part = messageTo(receiver, message, weight);
+      count(part);
+      lane.entries.add(part);
+    }
+    return lane != null;
+  }
+
+  /** Under a virtual clock, a test's own thread is the one that moves the time. */
+  private boolean mayHoldCaller() {
+    return TaskThread.current() != null
+        || (OwnThreads.mayHoldCaller() && engine.clock instanceof SystemClock);
+  }
+
+  private boolean isFull() {
+    return bytes >= highMark;
+  }
+
+  private <M> OutboxEntry messageTo(AnyPid<M> receiver, M message, int weight) {
+    return new OutboxEntry.ToPid(
+        this, receiver, weight, () -> receiver.deliverFrom(sender(), message, weight));
+  }
+
+  private void count(OutboxEntry entry) {
+    size++;
+    unresolved += entry.state == State.UNRESOLVED ? 1 : 0;
+    bytes += entry.weight();
+    engine.outboxes.count(entry.weight());
+  }
+
+  private void markDue(OutboxEntry entry) {
+    if (entry.lane != null && lanes.get(entry.lane) instanceof OutboxLane lane) {
+      due.add(lane);
+    }
+  }
+
+  private void discard(OutboxEntry entry) {
+    if (entry.isWaiting()) {
+      remove(entry);
+      entry.onDropped(Reason.KILLED);
+    }
+  }
+
+  private void giveUp() {
+    update(() -> all().forEach(entry -> entry.drop(Reason.NO_CONNECTION)));
+  }
+
+  private void hurryFor(AnyPid<?> reply) {
+    Consumer<@Nullable OutboxEntry> hurry =
+        entry -> {
+          if (entry != null && entry.isUnresolved()) {
+            entry.hurry();
+          }
+        };
+    hurry.accept(line.peek());
+    hurry.accept(
+        lanes.get(OutboxLane.keyOf(reply)) instanceof OutboxLane lane ? lane.first() : null);
+  }
+
+  private List<OutboxEntry> all() {
+    List<OutboxEntry> all = new ArrayList<>(size);
+    lanes.values().forEach(lane -> all.addAll(lane.entries));
+    all.addAll(line);
+    return all;
+  }
+
+  private void advance() {
+    while (maySend()) {
+      fillLanes();
+      if (!due.isEmpty()) {
+        advance(due.removeFirst());
+      } else if (line.peek() instanceof OutboxEntry fanOut && fanOut.state == State.RESOLVED) {
+        remove(line.remove());
+        fanOut.leave();
+      } else {
+        break;
+      }
+    }
+    if (bytes <= highMark * 3 / 4 && !heldBack.isEmpty()) {
+      heldBack.forEach(Wait::open);
+      heldBack.clear();
+    }
+    if (size == 0) {
+      onEmpty();
+    }
+  }
+
+  /** Moves entries up from the line, as far as the first that has no one lane. */
+  private void fillLanes() {
+    while (line.peek() instanceof OutboxEntry next && (next.lane != null || !next.isWaiting())) {
+      line.remove();
+      if (next.lane != null && next.isWaiting()) {
+        OutboxLane lane = lanes.computeIfAbsent(next.lane, OutboxLane::new);
+        lane.entries.add(next);
+        due.add(lane);
+      }
+    }
+  }
+
+  private void advance(OutboxLane lane) {
+    while (lane.first() instanceof OutboxEntry first) {
+      if (first.state != State.RESOLVED || !fitsStream(lane, first.receiver) || !maySend()) {
+        lane.overdrawn = 0;
+        return;
+      }
+      if (first.receiver instanceof AnyPid<?> receiver) {
+        lane.overdrawFor(first, receiver, engine.nanoTime());
+      }
+      remove(lane.entries.remove());
+      first.leave();
+    }
+    lanes.remove(lane.key, lane);
+    due.remove(lane);
+  }
+
+  /** The signals of a process that has ended could not wait for a stream, so nor do its entries. */
+  private boolean fitsStream(OutboxLane lane, @Nullable AnyPid<?> receiver) {
+    if (receiver == null || whenEmpty != null || lane.hasTurn) {
+      lane.hasTurn = false;
+      return true;
+    }
+    if (!lane.awaitsTurn && receiver.holdsBack(sender())) {
+      lane.awaitsTurn = true;
+      receiver.onLinksTurn(() -> update(() -> onTurn(lane)));
+    }
+    return !lane.awaitsTurn;
+  }
+
+  private void onTurn(OutboxLane lane) {
+    lane.awaitsTurn = false;
+    lane.hasTurn = true;
+    due.add(lane);
+  }
+
+  /** Checks the sender as each of its own sends would, and first signals what has been lost. */
+  private boolean maySend() {
+    if (process != null && !lost.isEmpty() && process.isAlive()) {
+      List.copyOf(lost).forEach(name -> LossSignals.signal(process, name));
+    }
+    lost.clear();
+    return process == null || process.mayAct();
+  }
+
+  private void onEmpty() {
+    assert bytes == 0 && unresolved == 0 : "an empty outbox weighs nothing";
+    lastChecked = null;
+    line.clear();
+    lanes.clear();
+    due.clear();
+    if (isAttached && process != null) {
+      process.detach(this);
+    } else if (isAttached) {
+      engine.outboxes.remove(key);
+    }
+    isAttached = false;
+    if (deadline != null) {
+      deadline.cancel();
+    }
+    if (whenEmpty instanceof Runnable then) {
+      whenEmpty = null;
+      engine.execute(then);
+    }
+  }
+}

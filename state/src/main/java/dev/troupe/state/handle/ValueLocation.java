@@ -1,0 +1,439 @@
+package dev.troupe.state.handle;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.DecodeException;
+import dev.troupe.cluster.codec.OmittedFields;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.Pid;
+import dev.troupe.state.Agreed;
+import dev.troupe.state.Page;
+import dev.troupe.state.State;
+import dev.troupe.state.Write;
+import dev.troupe.state.WrongTypeException;
+import dev.troupe.state.crdt.Omissions;
+import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.PresenceOwner;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Stamp;
+import dev.troupe.state.gateway.Gateway;
+import dev.troupe.state.read.MirrorSubject;
+import dev.troupe.state.read.Scan;
+import dev.troupe.state.read.Transition;
+import dev.troupe.state.store.Slice;
+import dev.troupe.state.write.Mutation;
+import dev.troupe.state.write.SpellingSearch;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a handle's value lives.
+ *
+ * @param replica the only node to read from, if any
+ * @param omitted the fields that the segments of the place have left out
+ * @param stem the part of the place above its first segment that another version may {@linkplain
+ *     Spellings spell} in another way, if it has such a segment
+ * @param isOfRecords see {@link Mutation#isOfRecords}
+ */
+record ValueLocation(
+    Gateway gateway,
+    Codec codec,
+    Spellings spellings,
+    @Nullable String replica,
+    String key,
+    Bytes place,
+    OmittedFields omitted,
+    @Nullable Bytes stem,
+    boolean isOfRecords) {
+  private static final int ROWS_PAST_HIDDEN = 1024;
+
+  /** The location of a set's element or a map's entry. */
+  ValueLocation child(Object segment) {
+    Bytes below = Places.child(place, codec.encodeBriefly(segment));
+    return Spellings.mayDiffer(segment.getClass())
+        ? new ValueLocation(
+            gateway,
+            codec,
+            spellings,
+            replica,
+            key,
+            below,
+            omitted.and(codec.omittedFrom(segment)),
+            stem == null ? place : stem,
+            isOfRecords)
+        : at(below);
+  }
+
+  /** The place of the rows that this version writes here. */
+  Bytes written() {
+    return Omissions.below(place, omitted);
+  }
+
+  /**
+   * Those of some rows that this version {@linkplain #shown shows}. It throws if a field that an
+   * element or key above one has left out has another type.
+   */
+  List<Row> checked(List<Row> rows) {
+    List<Row> shown = shown(rows);
+    for (Row row : shown) {
+      OmittedFields left = Omissions.of(row);
+      if (!left.equals(omitted)) {
+        codec.check(left);
+      }
+    }
+    return shown;
+  }
+
+  /** Some rows without those under an element or key that has a constant of another version. */
+  List<Row> shown(List<Row> rows) {
+    for (Row row : rows) {
+      if (!shows(row)) {
+        return rows.stream().filter(this::shows).toList();
+      }
+    }
+    return rows;
+  }
+
+  private boolean shows(Row row) {
+    Bytes below = row.place();
+    int leafLength = Row.isEphemeral(row.writer()) ? 0 : Omissions.leafLength(below);
+    for (int end = Places.rootLength(below); end < leafLength; ) {
+      if (codec.hasUnknownConstant(Places.segment(below, end))) {
+        return false;
+      }
+      end = Places.childLength(below, end);
+    }
+    return true;
+  }
+
+  MirrorSubject subject() {
+    return new MirrorSubject(key, place, replica);
+  }
+
+  /** The place, if anything can be there. Questions travel in batches, which must fit a frame. */
+  Bytes readable() {
+    if (place.length() > State.MAX_ELEMENT_BYTES) {
+      throw new IllegalArgumentException(
+          "An element asked for in '%s' takes %d bytes, and the limit is %d"
+              .formatted(key, place.length(), State.MAX_ELEMENT_BYTES));
+    }
+    return place;
+  }
+
+  ValueLocation at(Bytes other) {
+    return new ValueLocation(
+        gateway, codec, spellings, replica, key, other, omitted, stem, isOfRecords);
+  }
+
+  /** The element or map key that a place below this one lies under. */
+  <T> T segment(Bytes below, Class<T> type) {
+    try {
+      return codec.decode(Places.segment(below, place.length()), type);
+    } catch (DecodeException unreadable) {
+      throw explained(unreadable);
+    }
+  }
+
+  /** What a register holds. */
+  <T> T decode(byte[] value, Class<T> type) {
+    try {
+      return codec.decodeStored(value, type);
+    } catch (DecodeException unreadable) {
+      throw explained(unreadable);
+    }
+  }
+
+  private RuntimeException explained(DecodeException unreadable) {
+    return unreadable.unregisteredType().isPresent()
+        ? WrongTypeException.unregisteredIn(key)
+        : unreadable;
+  }
+
+  /** The children under which anything changed. */
+  Set<Bytes> changedChildren(Transition transition) {
+    var children = new LinkedHashSet<Bytes>(4);
+    for (Bytes below : transition.changedPlaces()) {
+      children.add(Places.childToward(below, place.length()));
+    }
+    return children;
+  }
+
+  /** The process of an ephemeral row. */
+  Pid<?> owner(Row row) {
+    PresenceOwner presenceOwner = PresenceOwner.of(row);
+    return gateway.processes().pid(presenceOwner.node(), presenceOwner.number());
+  }
+
+  Bytes encode(Object value) {
+    return Bytes.copyOf(codec.encode(value));
+  }
+
+  /** Adds a row at each of some locations, which are this one or its children. */
+  Write add(List<ValueLocation> leaves) {
+    var places = new ArrayList<Bytes>(leaves.size());
+    int longest = 0;
+    Mutation.Records records = null;
+    for (ValueLocation leaf : leaves) {
+      places.add(leaf.written());
+      longest = Math.max(longest, places.getLast().length());
+      records = records != null ? records : leaf.records();
+    }
+    return write(new Mutation.Add(key, places, records, isOfRecords), longest);
+  }
+
+  /** Adds to the counter that is here. */
+  Write increment(long amount) {
+    return write(new Mutation.Increment(key, written(), amount, records()));
+  }
+
+  private Mutation.@Nullable Records records() {
+    return stem != null && spellings.mayHaveMoved(stem) ? new Mutation.Records(stem, codec) : null;
+  }
+
+  /** Writes at this place. */
+  Write write(Mutation mutation) {
+    return write(mutation, place.length());
+  }
+
+  /** Sets the register that is here. See {@link Mutation.Replace}. */
+  Write replace(Bytes value, @Nullable Codec carrier) {
+    return write(
+        new Mutation.Replace(key, written(), value, carrier, searchSpellings(), isOfRecords));
+  }
+
+  Write remove(boolean isLeaf) {
+    return write(
+        new Mutation.Remove(
+            key, place, omitted, isLeaf, Bytes.EMPTY, searchSpellings(), isOfRecords));
+  }
+
+  private Write write(Mutation mutation, int placeBytes) {
+    return placeBytes > State.MAX_ELEMENT_BYTES
+        ? gateway.tooLarge(mutation, "an element written", placeBytes, State.MAX_ELEMENT_BYTES)
+        : gateway.write(mutation);
+  }
+
+  private @Nullable SpellingSearch searchSpellings() {
+    if (stem == null) {
+      return null;
+    }
+    var collection = new MirrorSubject(key, stem, null);
+    return new SpellingSearch(noted -> spellings.toReplace(place, collection, noted));
+  }
+
+  /** Has a subscriber warned of other spellings of this place, until the result is run. */
+  Runnable lookOutFor(Lookouts.Ward ward) {
+    return spellings
+        .lookouts()
+        .add(place, new MirrorSubject(key, requireNonNull(stem), replica), ward);
+  }
+
+  /** The other places at which this value is stored, or was not long ago. */
+  private CompletableFuture<List<Bytes>> otherSpellings() {
+    return stem == null
+        ? completedFuture(List.of())
+        : spellings.othersOf(readable(), new MirrorSubject(key, stem, replica));
+  }
+
+  /** Reads up to {@code limit} rows from here, and as many from each other spelling. */
+  <T> CompletableFuture<T> read(int limit, Function<List<Row>, T> toValue) {
+    return stem == null
+        ? readAt(readable(), limit, toValue)
+        : readSpellings(new TreeSet<>(Set.of(readable())), limit).thenApply(toValue);
+  }
+
+  /**
+   * A {@code set} may move the value to a later spelling. So they are read in order, and only then
+   * does a search tell whether those were all.
+   */
+  private CompletableFuture<List<Row>> readSpellings(SortedSet<Bytes> known, int limit) {
+    return readInOrder(known, limit)
+        .thenCompose(
+            rows ->
+                otherSpellings()
+                    .thenCompose(
+                        others ->
+                            known.addAll(others)
+                                ? readSpellings(known, limit)
+                                : completedFuture(rows)));
+  }
+
+  private CompletableFuture<List<Row>> readInOrder(Collection<Bytes> places, int limit) {
+    CompletableFuture<List<Row>> all = completedFuture(new ArrayList<>());
+    for (Bytes each : places) {
+      all =
+          all.thenCompose(
+              rows ->
+                  readAt(
+                      each,
+                      limit,
+                      more -> {
+                        moved(more, each).forEach(rows::add);
+                        return rows;
+                      }));
+    }
+    return all;
+  }
+
+  private <T> CompletableFuture<T> readAt(Bytes at, int limit, Function<List<Row>, T> toValue) {
+    var scan = new Scan(key, at, Bytes.EMPTY, limit);
+    return gateway.read(scan, replica, slice -> toValue.apply(checked(slice.rows())));
+  }
+
+  /** See {@link dev.troupe.state.Shared#readAgreed}. */
+  <T> CompletableFuture<Agreed<T>> readAgreed(Function<List<Row>, T> toValue) {
+    var own =
+        new AgreedRead<>(
+            gateway, Scan.all(key, readable()), slice -> toValue.apply(checked(slice.rows())));
+    return stem == null ? own.start() : own.start().thenCompose(it -> confirm(own, it, toValue));
+  }
+
+  /**
+   * What was agreed at this place stands if no home has another spelling. If one has, or that is
+   * less sure than the agreement, the homes must agree on a scan of the whole collection.
+   */
+  private <T> CompletableFuture<Agreed<T>> confirm(
+      AgreedRead<T> own, Agreed<T> agreed, Function<List<Row>, T> toValue) {
+    var collection = new MirrorSubject(key, requireNonNull(stem), null);
+    Function<Slice, T> ofAll =
+        slice -> toValue.apply(checked(inAnySpelling(slice.rows(), collection)));
+    return spellings
+        .observe(place, collection)
+        .thenCompose(
+            found ->
+                found.othersOf(place).isEmpty()
+                        && (!agreed.byAllHomes() || own.restsOnlyOn(found.homes()))
+                    ? completedFuture(agreed)
+                    : new AgreedRead<>(gateway, Scan.all(key, collection.scope()), ofAll).start());
+  }
+
+  private List<Row> inAnySpelling(List<Row> rows, MirrorSubject collection) {
+    var level = Spellings.Level.of(place, collection);
+    return rows.stream()
+        .map(row -> level.above(row.place()))
+        .distinct()
+        .filter(
+            stored -> stored.equals(place) || spellings.respell(stored, collection).equals(place))
+        .flatMap(spelling -> moved(rows, spelling))
+        .toList();
+  }
+
+  /** Those of some rows that lie within another spelling of this place, as if they lay here. */
+  Stream<Row> moved(List<Row> rows, Bytes spelling) {
+    return rows.stream()
+        .filter(row -> Places.isWithin(row.place(), spelling))
+        .map(
+            row ->
+                new Row(
+                    row.key(),
+                    Places.moved(row.place(), spelling, place),
+                    row.writer(),
+                    row.counter(),
+                    row.value(),
+                    spelling.equals(place) ? row.stamp() : Stamp.movedFrom(spelling, row)));
+  }
+
+  /** A child's place as this version spells it. */
+  Bytes respell(Bytes child) {
+    return spellings.respell(child, subject());
+  }
+
+  /** Whether there is any row here. */
+  CompletableFuture<Boolean> exists() {
+    CompletableFuture<Boolean> own = readAt(readable(), 1, rows -> !rows.isEmpty());
+    return stem == null
+        ? own
+        : own.thenCompose(isThere -> isThere ? own : read(1, rows -> !rows.isEmpty()));
+  }
+
+  /** The segments of the first children; of those that follow {@code after}, if it is given. */
+  <T> CompletableFuture<Page<T>> page(Class<T> type, @Nullable T after, int limit) {
+    requirePositive(limit);
+    Bytes from = after == null ? Bytes.EMPTY : Places.after(child(after).readable());
+    var scan = new Scan(key, readable(), from, limit);
+    return otherSpellings()
+        .thenCompose(this::someRowsAt)
+        .thenCompose(
+            others ->
+                others.isEmpty()
+                    ? readPage(type, scan, limit, after == null)
+                    : CompletableFuture.failedFuture(hasOtherSpellings("read in pages")));
+  }
+
+  /** Empty only if no row is shown at any of some places. The first of each may be hidden. */
+  private CompletableFuture<List<Row>> someRowsAt(List<Bytes> places) {
+    return readInOrder(places, 1)
+        .thenCompose(
+            first ->
+                first.isEmpty() ? readInOrder(places, Integer.MAX_VALUE) : completedFuture(first));
+  }
+
+  /** A page ends with an item if there are more, so it reads on past rows that are not shown. */
+  private <T> CompletableFuture<Page<T>> readPage(
+      Class<T> type, Scan scan, int limit, boolean isFirst) {
+    return gateway
+        .read(
+            scan,
+            replica,
+            slice -> {
+              Slice shown = slice.withRows(checked(slice.rows()));
+              if (shown.rows().isEmpty() && shown.hasMore()) {
+                var rest = new Scan(key, place, shown.next(), Math.max(limit, ROWS_PAST_HIDDEN));
+                return readPage(type, rest, limit, isFirst);
+              }
+              return completedFuture(page(type, shown, limit, isFirst));
+            })
+        .thenCompose(page -> page);
+  }
+
+  /** The next page starts after this version's bytes, which says nothing about any others. */
+  private <T> Page<T> page(Class<T> type, Slice slice, int limit, boolean isFirst) {
+    List<Bytes> all =
+        slice.rows().stream()
+            .map(row -> Places.childToward(row.place(), place.length()))
+            .distinct()
+            .toList();
+    List<Bytes> children = all.subList(0, Math.min(limit, all.size()));
+    boolean hasMore = slice.hasMore() || all.size() > limit;
+    List<T> segments = children.stream().map(child -> segment(child, type)).toList();
+    if (!Spellings.mayDiffer(type)
+        || children.stream().allMatch(child -> respell(child).equals(child))) {
+      return new Page<>(segments, hasMore);
+    } else if (isFirst && !hasMore) {
+      return new Page<>(segments.stream().distinct().toList(), false);
+    }
+    throw hasOtherSpellings("read in pages");
+  }
+
+  IllegalStateException hasOtherSpellings(String cannotBe) {
+    return new IllegalStateException(
+        ("This part of '%s' cannot be %s, as a version whose record has other fields has stored"
+                + " some of it. Read it whole, and remove and write those elements or entries again")
+            .formatted(key, cannotBe));
+  }
+
+  static void requirePositive(int limit) {
+    if (limit < 1) {
+      throw new IllegalArgumentException("A page needs a limit of at least 1, not " + limit);
+    }
+  }
+
+  <P extends Pid<?>> P requireLocal(P process) {
+    if (!process.node().equals(gateway.processes().node())) {
+      throw new IllegalArgumentException(
+          process + " is on another node. Make this call on the node of the process");
+    }
+    return process;
+  }
+}

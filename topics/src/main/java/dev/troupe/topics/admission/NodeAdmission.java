@@ -1,0 +1,166 @@
+package dev.troupe.topics.admission;
+
+import dev.troupe.process.WorkClass;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.schedule.BriefLock;
+import dev.troupe.topics.AdmissionControl;
+import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.TopicLinks;
+import dev.troupe.topics.wire.TopicMessage;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's admission control. Its probe goes a request's way: through the workers' queues, and on
+ * the live lane to another node and back. On saturated cores the second part is the longer.
+ *
+ * <p>It goes to the node that answered last, and then to others until one answers. So only this
+ * node's own trouble, or that of all, holds it up.
+ */
+public final class NodeAdmission implements AdmissionControl {
+  private static final Duration LATE = Duration.ofMillis(40);
+
+  /**
+   * The slowest requests wait five times as long as a probe. A lower target is within the noise of
+   * a shared machine, where it would leave cores idle.
+   */
+  private static final Duration TARGET = Duration.ofMillis(15);
+
+  private static final int ALWAYS_ADMITTED_IN_A_ROUND = 16;
+
+  /** With twice as many, posts through sockets waited over a second before the door closed. */
+  private static final int CROWD = 1024;
+
+  /** The first turn waits with what comes from outside, and the rest with what that sets off. */
+  private static final int TURNS = 4;
+
+  private static final long BEFORE_ANOTHER_PING = Duration.ofMillis(10).toNanos();
+
+  private final Engine engine;
+  private final TopicLinks links;
+  private final BriefLock lock = new BriefLock();
+  private final AdmissionWindow window;
+
+  private final RefusedRequests refused = new RefusedRequests();
+  private long round;
+
+  /** When this round's first ping left. Null unless a pong is awaited. */
+  private @Nullable Long firstPingAt;
+
+  private long lastPingAt;
+  private int pings;
+  private @Nullable Link answeredLast;
+
+  /** By name, each node's quickest round trip, so that distance does not count as a queue. */
+  private final Map<String, Long> quickest = new HashMap<>();
+
+  public NodeAdmission(Engine engine, TopicLinks links) {
+    this.engine = engine;
+    this.links = links;
+    window =
+        new AdmissionWindow(
+            LATE,
+            CROWD / ALWAYS_ADMITTED_IN_A_ROUND,
+            TARGET,
+            ALWAYS_ADMITTED_IN_A_ROUND,
+            engine.nanoTime());
+  }
+
+  @Override
+  public boolean admits() {
+    return admits(false, 0);
+  }
+
+  @Override
+  public boolean admits(long request) {
+    return admits(true, request);
+  }
+
+  private boolean admits(boolean isKnown, long request) {
+    long now = engine.nanoTime();
+    boolean isAdmitted;
+    boolean needsProbe;
+    lock.lock();
+    try {
+      if (!window.isShedding(now)) {
+        refused.clear();
+      }
+      isAdmitted = window.admits(isKnown && refused.contains(request), now);
+      if (isKnown && !isAdmitted) {
+        refused.add(request);
+      }
+      needsProbe = window.beginProbe(now);
+      if (firstPingAt != null && now - lastPingAt >= BEFORE_ANOTHER_PING) {
+        ping(nextPeer(), now);
+      }
+    } finally {
+      lock.unlock();
+    }
+    if (needsProbe) {
+      takeTurns(TURNS);
+    }
+    return isAdmitted;
+  }
+
+  @Override
+  public Duration retryAfter() {
+    return lock.get(window::retryAfter);
+  }
+
+  @Override
+  public boolean isShedding() {
+    return lock.get(() -> window.isShedding(engine.nanoTime()));
+  }
+
+  /** From the network's thread. */
+  public void onPong(Link from, long ofRound) {
+    lock.run(
+        () -> {
+          if (ofRound == round && firstPingAt instanceof Long sent) {
+            long now = engine.nanoTime();
+            answeredLast = from;
+            end(now, quickest.merge(from.node().name(), now - sent, Math::min));
+          }
+        });
+  }
+
+  private void takeTurns(int left) {
+    if (left > 0) {
+      engine.execute(WorkClass.LIVE, () -> takeTurns(left - 1));
+    } else {
+      lock.run(
+          () -> {
+            firstPingAt = engine.nanoTime();
+            ping(answeredLast != null ? answeredLast : nextPeer(), firstPingAt);
+          });
+    }
+  }
+
+  private void ping(@Nullable Link peer, long now) {
+    lastPingAt = now;
+    if (peer == null || !peer.send(new TopicMessage.Ping(round))) {
+      answeredLast = null;
+      end(now, 0);
+    }
+  }
+
+  private void end(long now, long way) {
+    round++;
+    firstPingAt = null;
+    window.endProbe(now, way);
+  }
+
+  private @Nullable Link nextPeer() {
+    List<Link> peers =
+        links.nodes().stream()
+            .filter(node -> !node.equals(engine.id()))
+            .map(links::to)
+            .filter(Objects::nonNull)
+            .toList();
+    return peers.isEmpty() ? null : peers.get(Math.floorMod(pings++, peers.size()));
+  }
+}

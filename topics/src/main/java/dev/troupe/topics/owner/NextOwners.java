@@ -1,0 +1,43 @@
+package dev.troupe.topics.owner;
+
+import dev.troupe.process.NodeId;
+import dev.troupe.process.time.Clock;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the topics have gone that this node has lately handed on, for the relays that come too
+ * late. It has a row for a topic at most, and only for a while. Thread-safe.
+ */
+final class NextOwners {
+  /** A relay's look-up may take a minute, and name this node only then. */
+  private static final long REMEMBERED_FOR = Duration.ofSeconds(70).toNanos();
+
+  private record Heir(NodeId node, long since) {}
+
+  private final Clock clock;
+  private final Map<String, Heir> byId = new ConcurrentHashMap<>();
+
+  NextOwners(Clock clock) {
+    this.clock = clock;
+  }
+
+  void put(String id, NodeId nextOwner) {
+    byId.put(id, new Heir(nextOwner, clock.now()));
+  }
+
+  void forget(String id) {
+    byId.remove(id);
+  }
+
+  @Nullable NodeId of(String id) {
+    return byId.get(id) instanceof Heir nextOwner ? nextOwner.node : null;
+  }
+
+  void dropExpired() {
+    long now = clock.now();
+    byId.values().removeIf(nextOwner -> now - nextOwner.since > REMEMBERED_FOR);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.troupe.topics.relay;
+
+import dev.troupe.process.WorkClass;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.schedule.Fields;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs steps one at a time and in order, without a lock or a thread. Whoever finds it idle runs its
+ * step at once, and anybody else leaves theirs behind for a worker. So a small topic costs no
+ * switch of threads, and nobody ever waits for a large one. It is a superclass to spare each relay
+ * an object.
+ *
+ * <p>What a step sends has the {@link WorkClass} of the thread that made it. The step itself never
+ * waits as recovery, since a frame or a suspension may be behind it.
+ */
+abstract class SerialExecutor {
+  /** A piece of work that runs no code of an application. */
+  abstract static class Step {
+    private final WorkClass workClass = WorkClass.current();
+    private @Nullable Step next;
+
+    /** Returns false to be run again, before any other step but after the node's other work. */
+    abstract boolean run();
+
+    /**
+     * Whether a fault has caused it, or waits behind it. It then goes with the node's signals,
+     * since a fault can make the live queue long, and a crowd's hundreds of slices would each wait
+     * it out.
+     */
+    boolean isAfterAFault() {
+      return false;
+    }
+  }
+
+  private static final int STEPS_A_TURN = 256;
+  private static final VarHandle NEWEST =
+      Fields.handle(MethodHandles.lookup(), "newest", Object.class);
+
+  /** Null if idle. Otherwise the newest step that has not been collected, or else this object. */
+  private volatile @Nullable Object newest;
+
+  private @Nullable Step oldest;
+
+  abstract Engine engine();
+
+  final boolean isIdle() {
+    return newest == null;
+  }
+
+  final void execute(Runnable work) {
+    execute(stepOf(work));
+  }
+
+  final void execute(Step step) {
+    if (enqueue(step)) {
+      runSteps(1);
+    }
+  }
+
+  /** For work that may take long. It keeps its place in the order, but the caller never runs it. */
+  final void executeOnAWorker(Runnable work) {
+    if (enqueue(stepOf(work))) {
+      runSteps(0);
+    }
+  }
+
+  /** Only from a step: {@code step} runs after that one has ended, and before all others. */
+  final void continueWith(Step step) {
+    step.next = oldest;
+    oldest = step;
+  }
+
+  private static Step stepOf(Runnable work) {
+    return new Step() {
+      @Override
+      boolean run() {
+        work.run();
+        return true;
+      }
+    };
+  }
+
+  /** Returns whether it was idle, so that the caller must see to the steps. */
+  private boolean enqueue(Step step) {
+    while (true) {
+      Object before = newest;
+      step.next = before instanceof Step older ? older : null;
+      if (NEWEST.compareAndSet(this, before, before == null ? this : step)) {
+        if (before == null) {
+          oldest = step;
+        }
+        return before == null;
+      }
+    }
+  }
+
+  private void runSteps(int most) {
+    try {
+      Step step;
+      for (int count = 0; count < most && (step = take()) != null; count++) {
+        if (!runInItsClass(step)) {
+          continueWith(step);
+          break;
+        }
+      }
+    } finally {
+      if (oldest != null || !NEWEST.compareAndSet(this, this, null)) {
+        WorkClass queue =
+            oldest != null && oldest.isAfterAFault() ? WorkClass.SIGNAL : WorkClass.LIVE;
+        engine().execute(queue, () -> runSteps(STEPS_A_TURN));
+      }
+    }
+  }
+
+  private static boolean runInItsClass(Step step) {
+    return step.workClass == WorkClass.current() ? step.run() : step.workClass.call(step::run);
+  }
+
+  private @Nullable Step take() {
+    if (oldest == null && newest != this) {
+      for (Step step = (Step) NEWEST.getAndSet(this, this); step != null; ) {
+        Step older = step.next;
+        continueWith(step);
+        step = older;
+      }
+    }
+    Step first = oldest;
+    if (first != null) {
+      oldest = first.next;
+      first.next = null;
+    }
+    return first;
+  }
+}
