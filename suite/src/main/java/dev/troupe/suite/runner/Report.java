@@ -12,18 +12,16 @@ final class Report {
   private static final int SLOWEST = 10;
 
   private final PrintStream out;
-  private final int jobs;
   private final List<Result> results = new ArrayList<>();
 
-  Report(PrintStream out, int jobs) {
+  Report(PrintStream out) {
     this.out = out;
-    this.jobs = jobs;
   }
 
   void add(Result result) {
     results.add(result);
     String verdict = result.with(Verdict.FAILED).isEmpty() ? "ok" : "FAILED";
-    out.printf("[%d/%d] %-6s %s%n", results.size(), jobs, verdict, timed(result));
+    out.printf("[%d] %-6s %s%n", results.size(), verdict, timed(result));
   }
 
   List<Result> results() {

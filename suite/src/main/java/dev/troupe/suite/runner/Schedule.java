@@ -19,16 +19,23 @@ final class Schedule {
   /** A job that has been given cores. */
   record Slot(Job job, List<Integer> cores, double expectedEnd) {}
 
-  private final List<Job> waiting;
+  private final List<Job> waiting = new ArrayList<>();
   private final ToDoubleFunction<Job> seconds;
   private final TreeSet<Integer> free;
   private final Map<Job, Slot> running = new HashMap<>();
 
-  Schedule(List<Job> jobs, ToDoubleFunction<Job> seconds, List<Integer> cores) {
-    this.waiting = new ArrayList<>(jobs);
+  Schedule(ToDoubleFunction<Job> seconds, List<Integer> cores) {
     this.seconds = seconds;
     this.free = new TreeSet<>(cores);
+  }
+
+  void add(List<Job> jobs) {
+    waiting.addAll(jobs);
     waiting.sort(Comparator.comparingDouble(seconds).reversed());
+  }
+
+  boolean isDone() {
+    return waiting.isEmpty() && running.isEmpty();
   }
 
   /** Takes the jobs that are to start now, a time in seconds. */

@@ -27,7 +27,7 @@ class ForksTest {
   @Test
   void everyTestOfASplitClassIsCountedOnce() throws Exception {
     assertThat(run(Samples.Mixed.class))
-        .contains("[3/3]", "on spare", "Mixed#givesUp: no tool", "Mixed#isOff: off")
+        .contains("[3]", "on spare", "Mixed#givesUp: no tool", "Mixed#isOff: off")
         .contains("Mixed#fails: java.lang.AssertionError: on two lines")
         .contains("see " + log(Samples.Mixed.class))
         .endsWith("6 passed, 1 failed, 2 skipped");
@@ -92,7 +92,7 @@ class ForksTest {
     List<Job> jobs =
         new Selection(List.of(patterns), deadlines, cores.size()).jobsOf(module(), sample);
     var text = new ByteArrayOutputStream();
-    var report = new Report(new PrintStream(text), jobs.size());
+    var report = new Report(new PrintStream(text));
     for (Job job : jobs) {
       report.add(forks.run(job, cores.subList(0, job.cores())));
     }

@@ -85,7 +85,8 @@ class ScheduleTest {
   }
 
   private Schedule schedule() {
-    return new Schedule(
-        List.copyOf(seconds.keySet()), job -> Objects.requireNonNull(seconds.get(job)), CORES);
+    var schedule = new Schedule(job -> Objects.requireNonNull(seconds.get(job)), CORES);
+    schedule.add(List.copyOf(seconds.keySet()));
+    return schedule;
   }
 }
