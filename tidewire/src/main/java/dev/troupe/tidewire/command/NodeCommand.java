@@ -84,6 +84,13 @@ final class NodeCommand implements Callable<Integer> {
       description = "All nodes are on one machine and share --out, so time every delivery.")
   boolean oneClock;
 
+  @Option(
+      names = "--read-back",
+      description =
+          "After a run that ended with a power cut: check that the cluster has every post and"
+              + " membership that this node's ledger has as confirmed.")
+  boolean readBack;
+
   /** These three are for 'bench --sockets'. */
   @Option(names = "--listen", hidden = true)
   @Nullable String listen;
@@ -97,7 +104,7 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Instant at = start == null ? null : parse(start);
-    LoadedNode.run(
+    var plan =
         new NodePlan(
             workload.read(),
             index,
@@ -108,11 +115,16 @@ final class NodeCommand implements Callable<Integer> {
             out,
             oneClock,
             collect,
-            gateway()),
-        System.out);
+            gateway());
+    int status = 0;
+    if (!readBack) {
+      LoadedNode.run(plan, System.out);
+    } else if (!LoadedNode.readBack(plan, System.out)) {
+      status = 1;
+    }
     // An orderly exit would hand all processes over, to nodes that are exiting too.
-    Runtime.getRuntime().halt(0);
-    return 0;
+    Runtime.getRuntime().halt(status);
+    return status;
   }
 
   private NodePlan.@Nullable Listening gateway() {

@@ -7,12 +7,14 @@ import dev.troupe.node.NodeBuilder;
 import dev.troupe.process.Pid;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.testkit.cluster.SlowSyncs;
+import dev.troupe.tidewire.audit.Confirmed;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.gateway.Gateway;
 import dev.troupe.tidewire.report.Result;
 import dev.troupe.tidewire.witness.Witness;
 import dev.troupe.tidewire.workload.Event;
+import dev.troupe.tidewire.workload.Hosting;
 import dev.troupe.tidewire.workload.Workload;
 import dev.troupe.tidewire.workload.World;
 import java.io.IOException;
@@ -25,7 +27,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -96,6 +97,36 @@ public final class LoadedNode {
     }
     node.awaitReady(SET_UP_PATIENCE);
     new LoadedNode(plan, node, clock, files, late).live(late);
+  }
+
+  /**
+   * Starts a node again, with no clients, after a run that ended with the kill of all nodes.
+   * Returns whether the cluster has all that this node's ledger says was confirmed.
+   */
+  public static boolean readBack(NodePlan plan, PrintStream out)
+      throws IOException, InterruptedException {
+    Workload workload = plan.file().workload();
+    if (!workload.hasDurablePosts()
+        || !workload.survivors().isEmpty()
+        || new Hosting(new World(workload)).moves().size() != 1) {
+      throw new IllegalArgumentException(
+          "Reading back needs durable posts, and one kill of all nodes before which no client moves");
+    }
+    Path ledger = ResultFiles.firstLedger(plan.results(), Ids.node(plan.index()));
+    var confirmed = new Confirmed(new World(workload), plan.index(), ledger);
+    ResultFiles files = new ResultFiles(plan.results(), Ids.node(plan.index()), out);
+    Node node = builder(plan).start().awaitReady(SET_UP_PATIENCE);
+    return new LoadedNode(plan, node, new RunClock(), files, true).readBack(confirmed, out);
+  }
+
+  private boolean readBack(Confirmed confirmed, PrintStream out) throws InterruptedException {
+    barrier(founders(), SET_UP_PATIENCE).pass("restarted");
+    var check = new ReadBack(stage);
+    boolean isWhole = check.check(confirmed);
+    out.println(check.report());
+    barrier(founders(), SET_UP_PATIENCE).pass("read back");
+    part(founders());
+    return isWhole;
   }
 
   private static void degradeDisk(NodePlan plan, RunClock clock) {
@@ -179,9 +210,8 @@ public final class LoadedNode {
   }
 
   private void setUp() throws InterruptedException {
-    var founders = IntStream.range(0, workload.nodes()).boxed().collect(Collectors.toSet());
-    Barrier barrier = barrier(founders, SET_UP_PATIENCE);
-    var setUp = new SetUp(stage, traffic, Barrier.inState(stage, founders, SET_UP_PATIENCE));
+    Barrier barrier = barrier(founders(), SET_UP_PATIENCE);
+    var setUp = new SetUp(stage, traffic, Barrier.inState(stage, founders(), SET_UP_PATIENCE));
     setUp.buildWorld();
     if (hasClients()) {
       setUp.openSessions();
@@ -238,7 +268,11 @@ public final class LoadedNode {
       Collector.exchange(
           stage, barrier(workload.survivors(), SET_UP_PATIENCE), files.all(), plan.results());
     }
-    barrier(workload.survivors(), FAREWELL_PATIENCE).tryPass("finished");
+    part(workload.survivors());
+  }
+
+  private void part(Collection<Integer> nodes) throws InterruptedException {
+    barrier(nodes, FAREWELL_PATIENCE).tryPass("finished");
     Thread.sleep(HEAD_START); // The others may need this node's replicas to learn the same.
   }
 
@@ -258,6 +292,10 @@ public final class LoadedNode {
         ? Barrier.inState(stage, nodes, timeout)
         : Barrier.inFolder(
             plan.results(), Ids.node(plan.index()), nodes, workload.nodes(), timeout);
+  }
+
+  private List<Integer> founders() {
+    return IntStream.range(0, workload.nodes()).boxed().toList();
   }
 
   private long processes() {

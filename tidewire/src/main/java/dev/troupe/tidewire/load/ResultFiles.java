@@ -31,12 +31,24 @@ final class ResultFiles implements Consumer<Result> {
     ledger = new LedgerWriter(folder.resolve(stem + Result.LEDGER_SUFFIX), LEDGER_BUFFER_BYTES);
   }
 
+  /** That of the first start of a process. */
+  static Path firstLedger(Path folder, String process) throws IOException {
+    return all(folder, process + "-").stream()
+        .filter(file -> file.toString().endsWith(Result.LEDGER_SUFFIX))
+        .min(Path::compareTo)
+        .orElseThrow(() -> new IllegalArgumentException(folder + " has no ledger of " + process));
+  }
+
   LedgerWriter ledger() {
     return ledger;
   }
 
   /** The files of all starts of this node. */
   List<Path> all() throws IOException {
+    return all(folder, prefix);
+  }
+
+  private static List<Path> all(Path folder, String prefix) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       return files.filter(file -> file.getFileName().toString().startsWith(prefix)).toList();
     }

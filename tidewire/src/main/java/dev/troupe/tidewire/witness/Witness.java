@@ -63,6 +63,11 @@ public final class Witness {
     return Stamp.of(due + warmup, poster.node(), affected, room, author, text);
   }
 
+  /** Whether a tag is that of this very post. */
+  public boolean isStampOf(long tag, long due, int room, String author, String text) {
+    return due(tag) == due && Stamp.vouchesFor(tag, room, author, text);
+  }
+
   /** From now on every change of a client's state is told to {@code backup}. */
   public void backUpTo(Backup backup) {
     this.backup = backup;

@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.troupe.suite.Cores;
 import dev.troupe.testkit.cluster.JavaCommand;
@@ -37,6 +38,12 @@ class SeparateMachinesTest {
        "events": [
          {"at_s": 1, "kind": "kill", "nodes": [4]},
          {"at_s": 7, "kind": "drain", "nodes": [3]}]}
+      """;
+  private static final String POWER_CUT =
+      """
+      {"seed": 3, "nodes": 1, "users_per_node": 100, "rooms_per_node": 25, "durable_posts": true,
+       "messages_per_node_s": 1000, "warmup_s": 1, "duration_s": 600,
+       "events": [{"at_s": 1, "kind": "kill", "nodes": [0]}]}
       """;
 
   @Test
@@ -80,6 +87,80 @@ class SeparateMachinesTest {
     assertThat(withoutTheDead.number("/missed")).isLessThanOrEqualTo(all.number("/missed"));
   }
 
+  @Test
+  void whatWasConfirmedIsReadBackAfterTheKillOfAll(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+    Path workload = Files.writeString(folder.resolve("workload.json"), POWER_CUT);
+    assertThat(Invocation.of("certificates", folder.resolve("tls")).status()).isZero();
+    try (LocalCluster cluster = LocalCluster.open(folder)) {
+      LocalNode node = cluster.add();
+      node.start(command(workload, folder, List.of(node), node));
+      var _ = awaitStartOfRun(node);
+      Path ledger = ledgerIn(folder.resolve("out0"));
+      await().atMost(PATIENCE).until(() -> accepted(ledger).size() >= 100);
+      node.kill();
+
+      JavaCommand readBack = command(workload, folder, List.of(node), node, "--read-back");
+      node.start(readBack);
+      assertThat(node.jvm().awaitExit(PATIENCE)).isZero();
+
+      claimTwoPostsAndALeaveThatNeverWere(ledger);
+      node.start(readBack);
+      Invocation check = new Invocation(1, node.jvm().receive(PATIENCE), "");
+      assertThat(node.jvm().awaitExit(PATIENCE)).isOne();
+      assertThat(check.number("/posts/checked")).isEqualTo(accepted(ledger).size());
+      assertThat(check.number("/posts/wrong")).isEqualTo(2);
+      assertThat(check.number("/memberships/wrong")).isOne();
+      assertThat(check.number("/listed/wrong")).isOne();
+    }
+  }
+
+  /** One post has the position of another, and one lies beyond its room's last. */
+  private static void claimTwoPostsAndALeaveThatNeverWere(Path ledger) throws IOException {
+    Entry.Post it = accepted(ledger).getFirst();
+    List<Entry> entries = entries(ledger);
+    for (long offset : List.of(it.offset(), 1_000_000L)) {
+      entries.add(
+          new Entry.Post(
+              it.room(),
+              it.user(),
+              it.seat(),
+              0,
+              it.due() - 1,
+              0,
+              it.answer(),
+              it.setback(),
+              it.epoch(),
+              offset));
+    }
+    entries.add(new Entry.Change(it.room(), it.user(), false, 0, 1, Entry.Answer.ACCEPTED));
+    try (LedgerWriter writer = new LedgerWriter(ledger, 1 << 16)) {
+      entries.forEach(writer);
+    }
+  }
+
+  private static List<Entry.Post> accepted(Path ledger) {
+    return entries(ledger).stream()
+        .filter(entry -> entry instanceof Entry.Post it && it.answer() == Entry.Answer.ACCEPTED)
+        .map(Entry.Post.class::cast)
+        .toList();
+  }
+
+  private static List<Entry> entries(Path ledger) {
+    List<Entry> entries = new ArrayList<>();
+    LedgerReader.read(ledger, entries::add);
+    return entries;
+  }
+
+  private static Path ledgerIn(Path results) throws IOException {
+    try (var files = Files.list(results)) {
+      return files
+          .filter(file -> file.toString().endsWith(Result.LEDGER_SUFFIX))
+          .findAny()
+          .orElseThrow();
+    }
+  }
+
   private static RunClock awaitStartOfRun(LocalNode node) {
     while (true) {
       if (Result.parse(node.jvm().receive(PATIENCE)) instanceof Result.Ready ready) {
@@ -100,6 +181,11 @@ class SeparateMachinesTest {
 
   private static JavaCommand command(
       Path workload, Path folder, List<LocalNode> nodes, LocalNode node) {
+    return command(workload, folder, nodes, node, "--collect");
+  }
+
+  private static JavaCommand command(
+      Path workload, Path folder, List<LocalNode> nodes, LocalNode node, String option) {
     return JavaCommand.of(
             Tidewire.class,
             "node",
@@ -110,21 +196,13 @@ class SeparateMachinesTest {
             "--certificates=" + folder.resolve("tls"),
             "--data=" + node.dataFolder(),
             "--out=" + folder.resolve("out" + node.index()),
-            "--collect")
+            option)
         .withJvmOptions(Invocation.QUICK_COMPILER, "-Xmx256m");
   }
 
   private static void forgetTheLastDeliveryOfOneSession(Path results) throws IOException {
-    Path ledger;
-    try (var files = Files.list(results)) {
-      ledger =
-          files
-              .filter(file -> file.toString().endsWith(Result.LEDGER_SUFFIX))
-              .findAny()
-              .orElseThrow();
-    }
-    List<Entry> entries = new ArrayList<>();
-    LedgerReader.read(ledger, entries::add);
+    Path ledger = ledgerIn(results);
+    List<Entry> entries = entries(ledger);
     boolean done = false;
     try (LedgerWriter writer = new LedgerWriter(ledger, 1 << 16)) {
       for (Entry entry : entries) {
