@@ -43,6 +43,8 @@
     <module>testkit</module>
     <module>simulator</module>
     <module>tidewire</module>
+    <module>tidewire-demo</module>
+    <module>tidewire-bench</module>
     <module>examples</module>
     <module>benchmarks</module>
     <module>verify</module>

@@ -22,34 +22,44 @@ maven() {
   (cd "$root" && "$(command -v mvn || echo ./mvnw)" --batch-mode --no-transfer-progress "$@")
 }
 
-# Builds a module and what it uses, unless no source has changed since its last build.
+# is_built MODULE SOURCES: whether nothing in any module's src/SOURCES has changed since its last build.
+is_built() {
+  local stamp=$root/$1/target/built
+  # TROUPE_PREBUILT trusts an earlier build, and so spares the search for changed sources and a rebuild; that gain was
+  # not measured. It is off because it would run stale code after an edit. Set it where a built tree was copied, so that
+  # its files' times mean nothing. No journal entry is about it.
+  [ -f "$stamp" ] && { [ -n "${TROUPE_PREBUILT:-}" ] || [ -z "$(find "$root"/pom.xml "$root"/*/pom.xml \
+    "$root"/*/src/$2 "$root"/clients/*/src -newer "$stamp" -print -quit)" ]; }
+}
+
+# build MODULE[,MODULE...]: builds them and what they use, unless they are built.
 build() (
-  local stamp=$root/$1/target/built skip=-Dmaven.test.skip sources=main
+  local module stale= skip=-Dmaven.test.skip sources=main
   # The simulator and its scenarios lie among the tests of the modules that they check.
   if [ "$1" = verify ]; then skip=-DskipTests sources=; fi
   # Nodes are often started in several terminals at once, and only one may build.
   if command -v flock >/dev/null; then exec 9<"$root/pom.xml" && flock 9; fi
-  # TROUPE_PREBUILT trusts an earlier build, and so spares the search for changed sources and a rebuild; that gain was
-  # not measured. It is off because it would run stale code after an edit. Set it where a built tree was copied, so that
-  # its files' times mean nothing. No journal entry is about it.
-  if [ -f "$stamp" ] && { [ -n "${TROUPE_PREBUILT:-}" ] || [ -z "$(find "$root"/pom.xml "$root"/*/pom.xml \
-    "$root"/*/src/$sources "$root"/clients/*/src -newer "$stamp" -print -quit)" ]; }; then
-    return
-  fi
-  echo "Building $1 ..." >&2
-  rm -rf "$root/$1/target/lib"
+  for module in ${1//,/ }; do is_built "$module" "$sources" || stale=true; done
+  [ -n "$stale" ] || return 0
+  echo "Building ${1//,/, } ..." >&2
+  for module in ${1//,/ }; do rm -rf "$root/$module/target/lib"; done
   maven --quiet --projects "$1" --also-make "$skip" package >&2
-  touch "$stamp"
+  for module in ${1//,/ }; do touch "$root/$module/target/built"; done
 )
+
+# run_java MODULE[,MODULE...] MAIN_CLASS [ARGUMENT...]
+run_java() {
+  local module path=
+  for module in ${1//,/ }; do path+=":$root/$module/target/classes:$root/$module/target/lib/*"; done
+  shift
+  # shellcheck disable=SC2086  # JAVA_OPTS holds several options
+  exec "$JAVA_HOME/bin/java" -XX:+UseCompactObjectHeaders --enable-native-access=ALL-UNNAMED ${JAVA_OPTS:-} -cp "${path#:}" "$@"
+}
 
 # launch MODULE MAIN_CLASS [ARGUMENT...]
 launch() {
-  local module=$1
-  shift
-  build "$module"
-  # shellcheck disable=SC2086  # JAVA_OPTS holds several options
-  exec "$JAVA_HOME/bin/java" -XX:+UseCompactObjectHeaders --enable-native-access=ALL-UNNAMED ${JAVA_OPTS:-} \
-    -cp "$root/$module/target/classes:$root/$module/target/lib/*" "$@"
+  build "$1"
+  run_java "$@"
 }
 
 find_jdk

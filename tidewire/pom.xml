@@ -8,17 +8,12 @@
   </parent>
 
   <artifactId>tidewire</artifactId>
-  <description>The reference chat service and its load generator</description>
+  <description>The reference chat service</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.troupe</groupId>
       <artifactId>node</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.troupe</groupId>
-      <artifactId>testkit</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -41,19 +36,15 @@
       <version>4.7.7</version>
     </dependency>
     <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-      <version>2.2.2</version>
-    </dependency>
-    <dependency>
-      <groupId>it.unimi.dsi</groupId>
-      <artifactId>fastutil-core</artifactId>
-      <version>8.5.18</version>
-    </dependency>
-    <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
       <version>1.6.8</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.troupe</groupId>
+      <artifactId>testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.troupe</groupId>
@@ -76,19 +67,6 @@
   </dependencies>
 
   <build>
-    <resources>
-      <resource>
-        <directory>src/main/resources</directory>
-      </resource>
-      <!-- The demo's page uses the JavaScript client as it is. -->
-      <resource>
-        <directory>../clients/javascript/src</directory>
-        <targetPath>dev/troupe/tidewire/demo/page/client</targetPath>
-        <includes>
-          <include>*.js</include>
-        </includes>
-      </resource>
-    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

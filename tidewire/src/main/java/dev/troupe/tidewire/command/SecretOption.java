@@ -5,14 +5,15 @@ import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 /** The secret that signs tokens. */
-final class SecretOption {
+public final class SecretOption {
   @Option(
       names = "--secret",
       paramLabel = "FILE",
       description = "Signs tokens, and is the same on every node. Default: ${DEFAULT-VALUE}.")
   Path file = Path.of("tidewire.secret");
 
-  Tokens tokens() {
+  /** Reads the secret. */
+  public Tokens tokens() {
     return Tokens.fromFile(file);
   }
 }

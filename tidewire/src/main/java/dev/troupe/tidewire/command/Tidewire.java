@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.command;
 
 import java.util.Locale;
+import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -9,17 +10,8 @@ import picocli.CommandLine.ScopeType;
 /** {@code bin/tidewire}. The status is 1 for a run that failed its checks, and 2 for any error. */
 @Command(
     name = "tidewire",
-    description = "A chat service on Troupe, and its benchmark.",
-    subcommands = {
-      DemoCommand.class,
-      ServeCommand.class,
-      TokenCommand.class,
-      BenchCommand.class,
-      CertificatesCommand.class,
-      NodeCommand.class,
-      ClientsCommand.class,
-      MergeCommand.class
-    })
+    description = "A chat service on Troupe.",
+    subcommands = {ServeCommand.class, TokenCommand.class})
 public final class Tidewire {
   private static final int ERROR = 2;
 
@@ -40,9 +32,13 @@ public final class Tidewire {
     System.exit(commandLine().execute(arguments));
   }
 
-  static CommandLine commandLine() {
-    return new CommandLine(new Tidewire())
-        .setExpandAtFiles(false)
+  /** Returns the server's commands, and all {@link Subcommands} on the class path. */
+  public static CommandLine commandLine() {
+    var line = new CommandLine(new Tidewire());
+    for (Subcommands added : ServiceLoader.load(Subcommands.class)) {
+      added.commands().forEach(line::addSubcommand);
+    }
+    return line.setExpandAtFiles(false)
         .setExecutionExceptionHandler(
             (failure, command, _) -> {
               if (failure.getCause() != null || failure.getMessage() == null) {

@@ -3,6 +3,8 @@ package dev.troupe.tidewire.command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -14,6 +16,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** W46. A token is for the user that was named, or there is none. */
 class TokenCommandTest {
+  private record Invocation(int status, String out, String err) {}
+
   @TempDir Path folder;
 
   @ParameterizedTest
@@ -41,7 +45,14 @@ class TokenCommandTest {
 
   private Invocation token(String user) throws IOException {
     Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(32));
-    return Invocation.of("token", "--secret", secret, user);
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int status =
+        Tidewire.commandLine()
+            .setOut(new PrintWriter(out, true))
+            .setErr(new PrintWriter(err, true))
+            .execute("token", "--secret", secret.toString(), user);
+    return new Invocation(status, out.toString(), err.toString());
   }
 
   private static String userOf(Invocation token) {

@@ -40,6 +40,10 @@ class ArchitectureTest {
   /** How many of them, from the first, have a module descriptor. */
   private static final int LIBRARIES = MODULES.indexOf("tidewire");
 
+  /** Tidewire's demo and benchmark are built apart, and their packages lie under the chat's. */
+  private static final List<String> FOLDERS =
+      Stream.concat(MODULES.stream(), Stream.of("tidewire-demo", "tidewire-bench")).toList();
+
   /** What the simulator runs, and so must be able to replay. */
   private static final String[] PROTOCOLS = {
     "dev.troupe.cluster.consensus",
@@ -125,7 +129,7 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(location -> !location.contains("Test"))
           .importPaths(
-              Stream.concat(MODULES.stream().map(ArchitectureTest::classesOf), Stream.of(SIMULATOR))
+              Stream.concat(FOLDERS.stream().map(ArchitectureTest::classesOf), Stream.of(SIMULATOR))
                   .filter(Files::exists)
                   .toList());
 
@@ -142,6 +146,15 @@ class ArchitectureTest {
           .allowEmptyShould(true)
           .check(CLASSES);
     }
+  }
+
+  @Test
+  void theChatServerUsesNoTestCode() {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(packagesOf("testkit"))
+        .check(new ClassFileImporter().importPath(classesOf("tidewire")));
   }
 
   @Test
@@ -215,7 +228,7 @@ class ArchitectureTest {
 
   @Test
   void everyPackageSaysWhatItIsFor() throws IOException {
-    for (String module : MODULES) {
+    for (String module : FOLDERS) {
       Path sources = Path.of("..", module, "src/main/java/dev");
       if (Files.exists(sources)) {
         try (var files = Files.walk(sources)) {
