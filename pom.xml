@@ -15,7 +15,7 @@
     </license>
   </licenses>
 
-  <!-- Maven Central demands these, and only a publisher knows them. See docs/releasing.md. -->
+  <!-- Maven Central demands these, and only a publisher knows them. See CONTRIBUTING.md. -->
   <url>${env.TROUPE_PROJECT_URL}</url>
   <scm child.scm.connection.inherit.append.path="false" child.scm.developerConnection.inherit.append.path="false" child.scm.url.inherit.append.path="false">
     <connection>scm:git:${env.TROUPE_GIT_URL}</connection>
@@ -62,7 +62,7 @@
         <module>deploy/check</module>
       </modules>
     </profile>
-    <!-- For bin/release. See docs/releasing.md. -->
+    <!-- For bin/release. See CONTRIBUTING.md. -->
     <profile>
       <id>release</id>
       <properties>

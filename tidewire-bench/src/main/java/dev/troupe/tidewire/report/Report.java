@@ -31,7 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The verdict on a run, with the fields of {@code workloads/README.md} and {@code
- * docs/benchmark.md}.
+ * benchmarks/README.md}.
  */
 public final class Report {
   private static final double SIGN_IN_P99_MILLIS = 100;

@@ -20,8 +20,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Serves the chat over HTTP to a deployment's own servers, as {@code docs/server-api.md} describes.
- * It has a port and a key of its own.
+ * Serves the chat over HTTP to a deployment's own servers, as {@code docs/chat.md} describes. It
+ * has a port and a key of its own.
  */
 public final class ServerApi implements AutoCloseable {
   /** They come out of the node's reserve of open files. */

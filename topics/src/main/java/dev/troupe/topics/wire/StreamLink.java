@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class StreamLink implements Link, Receiver {
   private static final int MESSAGE_TAG = 0;
 
-  /** The usual outcome is written by hand: ticket, epoch and offset follow, in 8 bytes each. */
+  /** The usual outcome skips the codec: ticket, epoch and offset follow, in 8 bytes each. */
   private static final int ACCEPTED_TAG = 2;
 
   private static final int ACCEPTED_BYTES = 1 + 3 * Long.BYTES;

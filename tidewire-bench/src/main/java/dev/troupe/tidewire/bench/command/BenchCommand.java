@@ -58,7 +58,7 @@ final class BenchCommand implements Callable<Integer> {
 
   // This shows what a workload's events cost, against the same load on the same machine. It is off
   // because it takes a second run. Use it before blaming an event for a figure. There is no gain to
-  // measure, and no journal entry about it; docs/benchmark.md describes it.
+  // measure, and no journal entry about it; benchmarks/README.md describes it.
   @Option(
       names = "--control",
       description = "Afterwards run the workload without its events, and add those figures.")

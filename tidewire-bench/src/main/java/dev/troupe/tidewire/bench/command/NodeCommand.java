@@ -78,7 +78,7 @@ final class NodeCommand implements Callable<Integer> {
 
   // This times deliveries between nodes too. It is off because the clocks of separate machines
   // differ, which would falsify those times. Use it only on one machine, as `bench` does. There is
-  // no gain to measure, and no journal entry about it; docs/benchmark.md describes the timing.
+  // no gain to measure, and no journal entry about it; benchmarks/README.md describes the timing.
   @Option(
       names = "--one-clock",
       description = "All nodes are on one machine and share --out, so time every delivery.")
