@@ -63,6 +63,22 @@ Clients that ignored `retry_after_ms` kept a node refusing for 14 s or more afte
 | Have clients mark their retries | Not built. These clients would not |
 | **A Bloom filter of refused posts, whose window is an eighth of that for new ones** | The audit passed, in one run. It carried 738,000 at a p99 of 139 ms, against 93 to 101 before |
 
+## Usual traffic
+
+[L440](bugs/L440-refusals-outlast-a-shortage.md). We counted each node's answers and timed its probes, second by second. Four nodes of 2 cores had 9,000 posts a second each, and one died.
+The quickest probe of every second of the recovery took under 1 ms, the median 1 to 12 ms, and the slowest 47 to 397 ms. One such stall closed the door. Each slow probe then narrowed the window, and only a used one widened it, so it stayed just too narrow: up to 40% of new posts were refused for 8 s.
+
+| Option | |
+| --- | --- |
+| Judge by the quickest probe of a quarter of a second, as CoDel does | Not built. Under real overload the quickest took a half to a tenth of the median, so accepted posts would miss their 100 ms |
+| Ask the scheduler whether a recovery is going on | Not built. A topic's probe waits on other nodes, and a collection is no recovery |
+| Save up unused windows | In a model of one queue, 1.5 times the capacity then made waits swing up to 0.9 s |
+| Narrow from what was used, and not from the window | No difference in that model |
+| **Up to twice the rate of the last calm is usual: late after 500 ms, with a target of 125 ms** | In the model it refuses no new request behind a noisy wait of 40 ms. With a target of 250 ms it refused 3%, since its own queue made probes late |
+
+A quick probe now widens the window whether it was used or not. Retries get a 32nd of it, and only refused new requests raise `retry_after_ms`.
+The benchmark's posts that wait for a session no longer ask the door, since no real client's could. They had doubled the rate that it saw after a death.
+
 ## What is left
 
 - Through sockets one run in three had a p99 of 3.3 s. The door does not see what waits in the clients' sockets or on the gateway's loops. It was not traced.

@@ -411,6 +411,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [L210](L210-a-client-goes-back-to-an-earlier-nodes-positions.md). The benchmark gives a client that has lost two nodes the positions of the first, so it gets posts again
 - [L211](L211-the-door-refuses-bystanders-in-a-recovery.md). The door refuses bystanders during a recovery
 - [L212](L212-the-benchmarks-clients-forget-rooms-that-they-left.md). The benchmark's clients forget where they left a room, and so may get posts again
+- [L440](L440-refusals-outlast-a-shortage.md). Posts are refused throughout a recovery, and for seconds after it
 
 **Seen from outside**
 - [O1](O1-a-senders-end-is-reported-as-no-connection.md). With no fault, a sender's end is reported as `NO_CONNECTION`

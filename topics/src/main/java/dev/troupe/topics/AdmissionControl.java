@@ -6,11 +6,11 @@ import java.time.Duration;
  * A node's door: it refuses requests before they queue anywhere, while work waits too long for the
  * node's workers or its network. Thread-safe.
  *
- * <p>A hiccup does not close it. It admits all until probes through those queues have been late for
- * a quarter of a second, or for 8,192 requests. Late is over 40 ms with 1,024 requests behind the
- * probe, or else over half a second. Then it admits as many requests as keep that wait at about 15
- * ms. A process that blocks or is behind by itself does not count, and neither does another node as
- * long as any answers quickly.
+ * <p>Neither a hiccup nor a recovery closes it. If over twice as many requests come as in calm, it
+ * closes within a fraction of a second, and admits as many as keep that wait at about 15 ms. With
+ * fewer it closes only once work waits for half a second, and keeps the wait at about 125 ms. A
+ * process that blocks or is behind by itself does not count, and neither does another node as long
+ * as any answers quickly.
  */
 public interface AdmissionControl {
   /**

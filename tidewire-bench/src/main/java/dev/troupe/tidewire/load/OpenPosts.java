@@ -218,11 +218,10 @@ final class OpenPosts {
   /** Returns null if nothing is to be sent now. */
   private @Nullable Attempt prepare(OpenPost post) {
     Draft draft = post.draft;
-    if (post.concluded) {
-      return null;
-    }
-    if (stage.access().refusalOfAPost(draft.tag()).orElse(null) instanceof Notice.Refused refusal) {
-      onRefused(post, refusal);
+    // A post that waits for its client's session reaches no door, and must not count as admitted.
+    // One that the door has just refused had a session, and is spared the cache misses of a look.
+    boolean asksFirst = post.lastAnswer == Answer.OVERLOADED;
+    if (post.concluded || (asksFirst && isRefusedAtTheDoor(post))) {
       return null;
     }
     Recorder client = crowd.client(draft.user(), draft.device());
@@ -235,6 +234,9 @@ final class OpenPosts {
     Link link = client.linkFor(draft.room());
     if (link == null || !list(post)) {
       retryLater(post, 0);
+      return null;
+    }
+    if (!asksFirst && isRefusedAtTheDoor(post)) {
       return null;
     }
     post.sentTo = link;
@@ -250,6 +252,14 @@ final class OpenPosts {
     long madeAt = stage.clock().nanoTimeAt(post.sentAt);
     return new Attempt(
         link, new Request.Say(draft.tag(), Ids.room(draft.room()), text, draft.key(), madeAt));
+  }
+
+  private boolean isRefusedAtTheDoor(OpenPost post) {
+    Notice.Refused refusal = stage.access().refusalOfAPost(post.draft.tag()).orElse(null);
+    if (refusal != null) {
+      onRefused(post, refusal);
+    }
+    return refusal != null;
   }
 
   private void send(OpenPost post, @Nullable Attempt attempt) {

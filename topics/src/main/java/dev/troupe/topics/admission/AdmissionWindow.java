@@ -7,17 +7,18 @@ import java.time.Duration;
  * Admits work by how long work is waiting. Its user keeps one <i>probe</i> at a time in the queues
  * that admitted work goes through, and a <i>round</i> lasts from one probe's start to the next's.
  *
- * <p>A probe is <i>late</i> if it has waited while a crowd of requests was admitted, or for half a
- * second. A trickle that waits is behind something else, such as a recovery, and refusing it would
- * only add to its delay.
+ * <p>Up to twice the rate of the last calm is <i>usual</i>. Usual traffic that waits is probably
+ * behind something else, such as a recovery or a collection, and refusing it would shorten nothing.
+ * So the limits that the user gives hold only for more than that. For usual traffic a probe is late
+ * after half a second, and its target is an eighth of a second.
  *
  * <p>All is admitted until probes have been late for a quarter of a second, or for 8,192 requests.
  * From then on it is <i>shedding</i>: a round admits only a <i>window</i> of requests, which widens
  * or narrows until a probe takes the target time. So no burst can pile up work, and the queues
  * never run dry. That ends after a second without a refusal.
  *
- * <p>Retries have a narrower window of their own. So once the new requests fit, the retries of an
- * overload do not cause further refusals, whose retries would prolong it.
+ * <p>Retries have a far narrower window of their own. So they get what new requests leave, and
+ * cause no further refusals, whose retries would prolong an overload.
  *
  * <p>It reads no clock, and its user guards it. Times are nanoseconds.
  */
@@ -45,13 +46,22 @@ public final class AdmissionWindow {
   /** A probe shows the window of the round before, so a larger step would overshoot. */
   private static final double LARGEST_STEP = 1.4;
 
-  /** Retries are put off further while over one request is refused for so many admitted. */
+  /** Retries are put off further while over one new request is refused for so many admitted. */
   private static final int ADMITTED_FOR_EACH_REFUSED = 4;
 
   /** However few requests there are, they may be heavy ones. */
   private static final long ALWAYS_LATE = Duration.ofMillis(500).toNanos();
 
-  private static final int NEW_REQUESTS_FOR_EACH_RETRY = 8;
+  /** The target for usual traffic. On cores that other work fills, a probe takes less. */
+  private static final long USUAL_TARGET = ALWAYS_LATE / 4;
+
+  private static final int NEW_REQUESTS_FOR_EACH_RETRY = 32;
+
+  /** The rate of calm is the mean of about so long. */
+  private static final long USUAL_OVER = Duration.ofSeconds(4).toNanos();
+
+  /** The survivors of a failure take over the requests of up to half of the nodes. */
+  private static final int USUAL_RISE = 2;
 
   private final long late;
   private final int windowsInACrowd;
@@ -62,8 +72,14 @@ public final class AdmissionWindow {
   private long probeBegan;
   private long lastProbeTook;
   private boolean wasLastProbeLate;
-  private int admitted;
+
+  /** New requests in this round. */
+  private int asked;
+
   private int admittedRetries;
+
+  /** Requests in a nanosecond, as of the last time without shedding. */
+  private double calmRate;
 
   private long askedAt;
   private long lateFor;
@@ -71,14 +87,15 @@ public final class AdmissionWindow {
   private boolean isShedding;
   private double window;
   private long refusedAt;
+  private long newRefusedAt;
   private long retryAfter;
 
   /**
    * One that admits all so far.
    *
-   * @param late a probe that takes longer is late, if a crowd has been admitted meanwhile
+   * @param late a probe that takes longer is late, if a crowd more than usual has come meanwhile
    * @param windowsInACrowd how many of the narrowest windows that is
-   * @param target how long a probe should take under overload
+   * @param target how long a probe should take under an overload that is not usual
    * @param narrowest see {@link #setNarrowest}
    */
   public AdmissionWindow(
@@ -98,20 +115,15 @@ public final class AdmissionWindow {
 
   /** Whether to take on one request. After this, see whether to {@link #beginProbe}. */
   public boolean admits(boolean isRetry, long now) {
-    long step = Math.clamp(now - askedAt, 0, LONGEST_STEP);
-    askedAt = now;
-    if (!isShedding(now)) {
-      lookForOverload(now, step);
+    isShedding = isShedding(now);
+    if (now - newRefusedAt >= QUIET) {
+      retryAfter = 0;
     }
-    if (isShedding && isWindowUsed(isRetry)) {
+    boolean isAdmitted = isRetry ? admitsRetry() : admitsNew(now);
+    if (!isAdmitted) {
       refusedAt = now;
-      retryAfter = Math.min(LATEST_RETRY, retryAfter + step);
-      return false;
     }
-    admitted++;
-    admittedRetries += isRetry ? 1 : 0;
-    retryAfter = Math.max(0, retryAfter - step / ADMITTED_FOR_EACH_REFUSED);
-    return true;
+    return isAdmitted;
   }
 
   /** Returns whether a round begins. Then send a probe, and call {@link #endProbe} in the end. */
@@ -119,18 +131,20 @@ public final class AdmissionWindow {
     long age = now - probeBegan;
     boolean isDue =
         isShedding
-            ? age >= target || isWindowUsed()
-            : age >= BETWEEN_PROBES && admitted >= narrowest;
+            ? age >= target || asked >= window || !hasRoomForARetry()
+            : age >= BETWEEN_PROBES && asked >= narrowest;
     if (isProbeOut || !isDue) {
       return false;
     }
-    if (isShedding && (lastProbeTook > target || isWindowUsed())) {
-      double change = Math.sqrt((double) target / Math.max(1, lastProbeTook));
+    if (isShedding) {
+      double change = Math.sqrt((double) aim(now) / Math.max(1, lastProbeTook));
       window = Math.max(narrowest, window * Math.clamp(change, 1 / LARGEST_STEP, LARGEST_STEP));
+    } else {
+      calmRate += (asked - calmRate * age) / Math.max(USUAL_OVER, age);
     }
     isProbeOut = true;
     probeBegan = now;
-    admitted = 0;
+    asked = 0;
     admittedRetries = 0;
     return true;
   }
@@ -145,7 +159,7 @@ public final class AdmissionWindow {
     if (isProbeOut) {
       isProbeOut = false;
       lastProbeTook = now - probeBegan - way;
-      wasLastProbeLate = isLate(lastProbeTook);
+      wasLastProbeLate = isLate(lastProbeTook, now);
     }
   }
 
@@ -162,29 +176,56 @@ public final class AdmissionWindow {
     return Duration.ofNanos(Math.max(SOONEST_RETRY.toNanos(), retryAfter));
   }
 
+  private boolean admitsNew(long now) {
+    long step = Math.clamp(now - askedAt, 0, LONGEST_STEP);
+    askedAt = now;
+    asked++;
+    lookForOverload(now, step);
+    if (!isShedding) {
+      return true;
+    }
+    if (asked > window) {
+      newRefusedAt = now;
+      retryAfter = Math.min(LATEST_RETRY, retryAfter + step);
+      return false;
+    }
+    retryAfter = Math.max(0, retryAfter - step / ADMITTED_FOR_EACH_REFUSED);
+    return true;
+  }
+
+  private boolean admitsRetry() {
+    boolean hasRoom = !isShedding || hasRoomForARetry();
+    admittedRetries += hasRoom ? 1 : 0;
+    return hasRoom;
+  }
+
+  private boolean hasRoomForARetry() {
+    return admittedRetries < window / NEW_REQUESTS_FOR_EACH_RETRY;
+  }
+
+  /** Also while it sheds, since a window that is not used widens without end. */
   private void lookForOverload(long now, long step) {
-    boolean isLate = wasLastProbeLate || (isProbeOut && isLate(now - probeBegan));
+    boolean isLate = wasLastProbeLate || (isProbeOut && isLate(now - probeBegan, now));
     lateFor = isLate ? lateFor + Math.max(SHORTEST_STEP, step) : 0;
-    isShedding = lateFor >= HICCUP;
-    retryAfter = 0;
-    if (isShedding) {
+    if (lateFor >= HICCUP) {
+      double carriedInCalm = Math.max(narrowest, calmRate * aim(now));
+      window = isShedding ? Math.min(window, carriedInCalm) : carriedInCalm;
+      isShedding = true;
       lateFor = 0;
-      window = narrowest;
       refusedAt = now;
     }
   }
 
-  private boolean isWindowUsed() {
-    return isWindowUsed(false) || isWindowUsed(true);
+  private boolean isLate(long wait, long now) {
+    return wait > (asked >= usual(now) + windowsInACrowd * narrowest ? late : ALWAYS_LATE);
   }
 
-  private boolean isWindowUsed(boolean ofRetries) {
-    int used =
-        ofRetries ? admittedRetries * NEW_REQUESTS_FOR_EACH_RETRY : admitted - admittedRetries;
-    return used >= window;
+  private long aim(long now) {
+    return asked > usual(now) ? target : USUAL_TARGET;
   }
 
-  private boolean isLate(long wait) {
-    return wait > (admitted >= windowsInACrowd * narrowest ? late : ALWAYS_LATE);
+  /** Up to how many requests are usual for this round so far. */
+  private double usual(long now) {
+    return USUAL_RISE * calmRate * (now - probeBegan);
   }
 }

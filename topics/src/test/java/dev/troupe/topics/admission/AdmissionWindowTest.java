@@ -21,6 +21,10 @@ class AdmissionWindowTest {
   private final Random random = new Random(1);
   private long now;
   private long idleAt;
+
+  /** Added to each probe, whatever is admitted. */
+  private long behindOtherWork;
+
   private long probeEndsAt = NEVER;
 
   @ParameterizedTest
@@ -94,6 +98,39 @@ class AdmissionWindowTest {
     assertThat(spell.longestWait()).isLessThan(ofMillis(30));
   }
 
+  /** L440. */
+  @Test
+  void usualTrafficIsNotRefusedWhileOtherWorkKeepsItWaiting() {
+    offer(0.5, ofSeconds(10));
+    behindOtherWork = ofMillis(300).toNanos();
+
+    assertThat(offer(0.75, ofSeconds(10)).refused()).isZero();
+  }
+
+  /** L440. */
+  @Test
+  void andSheddingThatHasBegunEndsMeanwhileAlthoughRetriesGoOn() {
+    offer(0.5, ofSeconds(10));
+    behindOtherWork = ofMillis(60).toNanos();
+    idleAt = now + ofSeconds(1).toNanos();
+    assertThat(offer(0.75, ofSeconds(1)).refused()).isPositive();
+    offer(0.75, 2, ofSeconds(2));
+
+    assertThat(offer(0.75, 2, ofSeconds(5)).refused()).isZero();
+    assertThat(window.retryAfter()).isEqualTo(AdmissionWindow.SOONEST_RETRY);
+  }
+
+  @Test
+  void anOverloadThatCreepsUpIsShedToo() {
+    offer(0.9, ofSeconds(20));
+    assertThat(offer(1.5, ofSeconds(5)).longestWait()).isLessThan(ofSeconds(2));
+
+    Spell spell = offer(1.5, ofSeconds(5));
+
+    assertThat(spell.admitted()).isBetween(235_000L, 265_000L);
+    assertThat(spell.longestWait()).isLessThan(ofMillis(250));
+  }
+
   private Spell offer(double load, Duration time) {
     return offer(load, 0, time);
   }
@@ -120,7 +157,7 @@ class AdmissionWindowTest {
         refused++;
       }
       if (window.beginProbe(now)) {
-        probeEndsAt = idleAt;
+        probeEndsAt = idleAt + behindOtherWork;
       }
     }
     return new Spell(admitted, refused, Duration.ofNanos(longestWait));
