@@ -47,19 +47,18 @@ build() (
   for module in ${1//,/ }; do touch "$root/$module/target/built"; done
 )
 
-# run_java MODULE[,MODULE...] MAIN_CLASS [ARGUMENT...]
+class_path() { echo "$root/$1/target/classes:$root/$1/target/lib/*"; }
+
+# run_java CLASS_PATH MAIN_CLASS [ARGUMENT...]
 run_java() {
-  local module path=
-  for module in ${1//,/ }; do path+=":$root/$module/target/classes:$root/$module/target/lib/*"; done
-  shift
   # shellcheck disable=SC2086  # JAVA_OPTS holds several options
-  exec "$JAVA_HOME/bin/java" -XX:+UseCompactObjectHeaders --enable-native-access=ALL-UNNAMED ${JAVA_OPTS:-} -cp "${path#:}" "$@"
+  exec "$JAVA_HOME/bin/java" -XX:+UseCompactObjectHeaders --enable-native-access=ALL-UNNAMED ${JAVA_OPTS:-} -cp "$@"
 }
 
 # launch MODULE MAIN_CLASS [ARGUMENT...]
 launch() {
   build "$1"
-  run_java "$@"
+  run_java "$(class_path "$1")" "${@:2}"
 }
 
 find_jdk
