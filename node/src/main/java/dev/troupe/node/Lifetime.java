@@ -1,5 +1,6 @@
 package dev.troupe.node;
 
+import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.node.stall.SideLog;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.OwnThreads;
@@ -30,9 +31,6 @@ final class Lifetime {
   private static final Duration PATIENCE_AFTER_BREAKDOWN = Duration.ofSeconds(5);
   private static final int RESERVE_BYTES = 1 << 20;
 
-  /** As long as a disk may take before it is said to hang. */
-  private static final Duration USUAL_LIMIT = Duration.ofSeconds(20);
-
   private record Part(AutoCloseable resource, Supplier<Duration> limit) {}
 
   private final String name;
@@ -61,7 +59,7 @@ final class Lifetime {
 
   /** For a part whose closing waits for others by design, for so long at most. */
   <T extends AutoCloseable> T own(T part, Supplier<Duration> waits) {
-    parts.push(new Part(part, () -> USUAL_LIMIT.plus(waits.get())));
+    parts.push(new Part(part, () -> Disk.HANGS_AFTER.plus(waits.get())));
     return part;
   }
 

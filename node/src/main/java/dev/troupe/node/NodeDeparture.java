@@ -4,7 +4,7 @@ import dev.troupe.cluster.membership.Membership;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.health.Ailment;
 import dev.troupe.node.health.Health;
-import dev.troupe.process.runtime.SenderOutbox;
+import dev.troupe.node.time.NodeTiming;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,25 +21,12 @@ import org.slf4j.LoggerFactory;
 final class NodeDeparture implements Health.Rest {
   private static final Logger LOG = LoggerFactory.getLogger(NodeDeparture.class);
 
-  /** How long a close or an exit waits for a drain, from its beginning. */
-  static final Duration TO_DRAIN = Duration.ofMinutes(1);
-
-  /** As long as a supervisor gives its children by default. */
-  private static final Duration TO_FINISH_WORK = Duration.ofSeconds(5);
-
-  /** A program may close its node right after a send. This outlasts a process that has ended. */
-  private static final Duration FOR_LAST_SENDS = SenderOutbox.AFTER_THE_END.plusMillis(500);
-
-  /** A message does not wait for the start that it causes to be written. */
-  private static final Duration FOR_LAST_STARTS = Duration.ofSeconds(5);
-
-  private static final Duration TO_STOP_ALL = Duration.ofSeconds(40);
-
   /** The longest that {@link #finishLastSends} waits. */
-  static final Duration FINAL_PATIENCE = FOR_LAST_SENDS;
+  static final Duration FINAL_PATIENCE = NodeTiming.LAST_SENDS;
 
   /** The longest that {@link #stopKeptProcesses} waits. */
-  static final Duration PATIENCE = FOR_LAST_SENDS.plus(FOR_LAST_STARTS).plus(TO_STOP_ALL);
+  static final Duration PATIENCE =
+      NodeTiming.LAST_SENDS.plus(NodeTiming.LAST_STARTS).plus(NodeTiming.STOP_ALL);
 
   /** In a calm cluster, the doubt about a disk ends within a second or two. */
   private static final int LOOKS_AT_DOUBT = 40;
@@ -117,7 +104,7 @@ final class NodeDeparture implements Health.Rest {
               return drain;
             },
             workers)
-        .orTimeout(TO_DRAIN.toSeconds(), TimeUnit.SECONDS);
+        .orTimeout(NodeTiming.DRAIN.toSeconds(), TimeUnit.SECONDS);
   }
 
   @Override
@@ -141,7 +128,7 @@ final class NodeDeparture implements Health.Rest {
     var over = new CompletableFuture<Void>();
     drained =
         CompletableFuture.allOf(
-            drained, over.completeOnTimeout(null, TO_DRAIN.toSeconds(), TimeUnit.SECONDS));
+            drained, over.completeOnTimeout(null, NodeTiming.DRAIN.toSeconds(), TimeUnit.SECONDS));
     CompletableFuture<Void> drain =
         CompletableFuture.allOf(
             Stream.concat(Stream.of(names.drain()), tasks.stream().map(NodeDeparture::start))
@@ -236,11 +223,16 @@ final class NodeDeparture implements Health.Rest {
     if (lifetime.wasAskedToStop()) {
       awaitLastSends();
       Lifetime.await(
-          names.whenStartsAreWritten(), FOR_LAST_STARTS, "Writing the starts of kept processes");
+          names.whenStartsAreWritten(),
+          NodeTiming.LAST_STARTS,
+          "Writing the starts of kept processes");
     }
     names.beginClosing();
     if (lifetime.wasAskedToStop()) {
-      Lifetime.await(names.stopKept(TO_FINISH_WORK), TO_STOP_ALL, "Stopping the kept processes");
+      Lifetime.await(
+          names.stopKept(NodeTiming.FINISH_WORK),
+          NodeTiming.STOP_ALL,
+          "Stopping the kept processes");
     }
   }
 
@@ -255,7 +247,9 @@ final class NodeDeparture implements Health.Rest {
   private void awaitLastSends() {
     if (lifetime.wasAskedToStop()) {
       Lifetime.await(
-          names.whenOutboxesAreEmpty(), FOR_LAST_SENDS, "Sending the messages that are waiting");
+          names.whenOutboxesAreEmpty(),
+          NodeTiming.LAST_SENDS,
+          "Sending the messages that are waiting");
     }
   }
 

@@ -11,6 +11,7 @@ import dev.troupe.node.inspect.Painter;
 import dev.troupe.node.metrics.Meters;
 import dev.troupe.node.picture.Portrait;
 import dev.troupe.node.settings.Settings;
+import dev.troupe.node.time.NodeTiming;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Launch;
 import dev.troupe.process.LocalGroup;
@@ -70,7 +71,7 @@ final class RunningNode implements Node {
       var node =
           new RunningNode(new Assembly(settings, messages, observations, lifetime), lifetime);
       if (shutdownHook) {
-        lifetime.stopAtExit(() -> Lifetime.await(node.drain(), NodeDeparture.TO_DRAIN, "Draining"));
+        lifetime.stopAtExit(() -> Lifetime.await(node.drain(), NodeTiming.DRAIN, "Draining"));
       }
       lifetime.begin(onFailure);
       return node;

@@ -2,7 +2,6 @@ package dev.troupe.cluster.membership;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.View;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,9 +9,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** The nodes that an operator has told this node are gone for good, until they are removed. */
 final class Declarations {
-  /** A stream outlives its peer by up to 3 s. One that lasts longer shows that the peer runs. */
-  private static final long DOUBT = Duration.ofSeconds(4).toNanos();
-
   private record Declaration(String name, long madeAt, CompletableFuture<Void> removed) {}
 
   private final Host<?> host;
@@ -53,7 +49,8 @@ final class Declarations {
     Agreement released = agreements.released();
     if (released.number() == agreements.known().number() && !isKnown(name, released)) {
       removed.complete(null);
-    } else if (peers.reaches(name) && host.nanoTime() - declaration.madeAt() > DOUBT) {
+    } else if (peers.reaches(name)
+        && host.nanoTime() - declaration.madeAt() > MembershipTiming.DOUBT.toNanos()) {
       removed.completeExceptionally(
           new IllegalStateException("'" + name + "' is running; drain it, or stop it first"));
     }

@@ -97,7 +97,7 @@ final class EpochAcceptor {
     return promise != null
         && promise.base() == base.number()
         && promise.cluster() > base.cluster()
-        && host.nanoTime() - promise.madeAt() <= EpochCall.TIMEOUT;
+        && host.nanoTime() - promise.madeAt() <= MembershipTiming.EPOCH_ATTEMPT.toNanos();
   }
 
   private void replyOnceSaved(NodeId to, MembershipMessage message) {

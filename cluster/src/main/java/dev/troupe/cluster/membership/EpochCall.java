@@ -8,7 +8,6 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,10 +27,6 @@ import org.jspecify.annotations.Nullable;
  * is higher than all earlier {@link Ballots}.
  */
 final class EpochCall {
-  private static final long REMIND_AFTER = Duration.ofMillis(700).toNanos();
-  private static final long WAIT_FOR_BYSTANDERS = Duration.ofSeconds(2).toNanos();
-  static final long TIMEOUT = Duration.ofSeconds(6).toNanos();
-
   private final Host<?> host;
   private final ConnectedPeers peers;
   private final Quorum quorum;
@@ -61,14 +56,15 @@ final class EpochCall {
 
   /** A node misses the call if it is still reading its disk, or if its stream ends. */
   void remind() {
-    if (proposal == null && host.nanoTime() - convenedAt > REMIND_AFTER) {
+    if (proposal == null
+        && host.nanoTime() - convenedAt > MembershipTiming.REPEAT_PREPARE.toNanos()) {
       convene();
     }
   }
 
   /** Whether it has run out of time, or something newer than its base has turned up. */
   boolean hasFailed(Agreement known) {
-    return host.nanoTime() - startedAt > TIMEOUT
+    return host.nanoTime() - startedAt > MembershipTiming.EPOCH_ATTEMPT.toNanos()
         || (known.number() != quorum.base().number() && !known.equals(proposal));
   }
 
@@ -85,7 +81,8 @@ final class EpochCall {
   void proposeIfPromised() {
     boolean mayGoOn =
         promised.size() == invited.size()
-            || (quorum.base().exists() && host.nanoTime() - startedAt > WAIT_FOR_BYSTANDERS);
+            || (quorum.base().exists()
+                && host.nanoTime() - startedAt > MembershipTiming.WAIT_FOR_BYSTANDERS.toNanos());
     if (proposal != null
         || !mayGoOn
         || !promised.containsKey(host.self().name())

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * so from the next report that it trades with anyone, and fetches the whole. No leader is needed.
  */
 final class Gossip {
-  private static final long REPORT_EVERY = Duration.ofMillis(900).toNanos();
   private static final long FETCH_AGAIN_AFTER = Duration.ofMillis(400).toNanos();
 
   private final Host<MembershipMessage> host;
@@ -54,7 +53,8 @@ final class Gossip {
   void report() {
     Report report = ownReport.get();
     heartbeats.hear(report);
-    if (report.equals(reported) && host.nanoTime() - reportedAt < REPORT_EVERY) {
+    if (report.equals(reported)
+        && host.nanoTime() - reportedAt < MembershipTiming.HEARTBEAT.toNanos()) {
       return;
     }
     reported = report;

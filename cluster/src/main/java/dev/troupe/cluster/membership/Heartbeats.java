@@ -22,11 +22,6 @@ import java.util.Set;
  * that is itself paused, overloaded or cut off holds nothing against the others.
  */
 final class Heartbeats {
-  /** After this much silence, a member can lose its vote, and its name to another address. */
-  static final Duration ABSENT_AFTER = Duration.ofSeconds(5);
-
-  private static final long FRESH_NANOS = Duration.ofSeconds(3).toNanos();
-
   private record Heard(Report report, long at) {}
 
   private final Host<?> host;
@@ -43,7 +38,7 @@ final class Heartbeats {
 
   void forgetStaleReports() {
     long now = host.nanoTime();
-    heard.values().removeIf(entry -> now - entry.at() > FRESH_NANOS);
+    heard.values().removeIf(entry -> now - entry.at() > MembershipTiming.REPORT_LASTS.toNanos());
   }
 
   /** Only for voters, since only they get everybody's reports. */
@@ -86,7 +81,7 @@ final class Heartbeats {
   }
 
   boolean isAbsent(NodeId node) {
-    return silence(node).compareTo(ABSENT_AFTER) >= 0;
+    return silence(node).compareTo(MembershipTiming.ABSENT_AFTER) >= 0;
   }
 
   /** Of those who claim to lead, the one that was heard last. */

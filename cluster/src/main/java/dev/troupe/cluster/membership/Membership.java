@@ -55,7 +55,6 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
   /** The name to install it under. */
   public static final String NAME = "membership";
 
-  private static final Duration TICK = Duration.ofMillis(250);
   private static final Duration CONFIRMED_FOR = Duration.ofMinutes(5);
   private static final int TICKS_BETWEEN_CALLS_ON_SEEDS = 40;
 
@@ -199,7 +198,8 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
    * five minutes.
    */
   public void confirm() {
-    host.execute(() -> host.schedule(Heartbeats.ABSENT_AFTER, () -> confirmedAt = host.nanoTime()));
+    host.execute(
+        () -> host.schedule(MembershipTiming.ABSENT_AFTER, () -> confirmedAt = host.nanoTime()));
   }
 
   @Override
@@ -330,7 +330,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
     if (!isActive()) {
       return;
     }
-    host.schedule(TICK, this::tick);
+    host.schedule(MembershipTiming.TICK, this::tick);
     heartbeats.forgetStaleReports();
     agreements.retrySaving();
     if (standing.published() > 0) {
@@ -351,7 +351,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
 
   private void tickAsParticipant() {
     if (agreements.released().keepers().contains(host.self().name())) {
-      heartbeats.countSilence(agreements.released().view(), TICK);
+      heartbeats.countSilence(agreements.released().view(), MembershipTiming.TICK);
     } else {
       heartbeats.forgetSilence();
     }

@@ -24,10 +24,10 @@ public record MembershipSettings(
     if (shards < 1 || shards > MOST_SHARDS) {
       throw new IllegalArgumentException("shards must be 1 to " + MOST_SHARDS + ", not " + shards);
     }
-    if (repairAfter.compareTo(Heartbeats.ABSENT_AFTER) < 0) {
+    if (repairAfter.compareTo(MembershipTiming.ABSENT_AFTER) < 0) {
       throw new IllegalArgumentException(
           "the time until repair must be at least %d s, or a mere hiccup would remove a node"
-              .formatted(Heartbeats.ABSENT_AFTER.toSeconds()));
+              .formatted(MembershipTiming.ABSENT_AFTER.toSeconds()));
     }
     if (gathering.isNegative()) {
       throw new IllegalArgumentException("gathering must not be negative");

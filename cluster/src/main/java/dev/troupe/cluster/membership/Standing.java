@@ -184,7 +184,7 @@ final class Standing {
     if (!holder.equals(turnedAwayFor)) {
       turnedAwayFor = holder;
       turnedAwaySince = clock.getAsLong();
-    } else if (clock.getAsLong() - turnedAwaySince >= Heartbeats.ABSENT_AFTER.toNanos()) {
+    } else if (clock.getAsLong() - turnedAwaySince >= MembershipTiming.ABSENT_AFTER.toNanos()) {
       handover.onReplaced();
       endWithoutHandover(
           "%s has the data folder of %s, which was replaced by %s, and that is running"

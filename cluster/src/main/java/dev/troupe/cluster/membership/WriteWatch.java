@@ -1,9 +1,11 @@
 package dev.troupe.cluster.membership;
 
+import dev.troupe.cluster.protocol.Disk;
+
 /** Follows the writes of one file, one at a time, and tells whether they fail or hang. */
 final class WriteWatch {
-  /** That is 20 s. They are counted, so that a pause of the whole node is not taken for a hang. */
-  private static final int TICKS_TO_HANG = 80;
+  /** They are counted, so that a pause of the whole node is not taken for a hang. */
+  private static final int TICKS_TO_HANG = (int) Disk.HANGS_AFTER.dividedBy(MembershipTiming.TICK);
 
   private boolean writing;
   private boolean failing;

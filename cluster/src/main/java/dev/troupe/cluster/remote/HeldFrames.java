@@ -4,6 +4,7 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.remote.HeldFrame.Barrier;
 import dev.troupe.cluster.remote.HeldFrame.Message;
 import dev.troupe.cluster.remote.HeldFrame.Signal;
+import dev.troupe.cluster.stream.Timing;
 import dev.troupe.process.runtime.FanOut;
 import dev.troupe.process.schedule.Rank;
 import dev.troupe.process.time.Alarm;
@@ -29,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * process's death is signalled after all that arrived before it. A slow constructor therefore holds
  * up only the receivers of its message.
  *
- * <p>The exception keeps P2: a signal waits for {@link #PATIENCE_NANOS} at most. Then the held
- * messages that its sender sent before it are dropped, each loss is signalled, and it goes ahead.
+ * <p>The exception keeps P2: a signal waits for {@link Timing#BEHIND_DECODING} at most. Then the
+ * held messages that its sender sent before it are dropped, each loss is signalled, and it goes
+ * ahead.
  *
  * <p>Only decoding happens outside this object's lock. The peer's lock may be taken inside it.
  */
@@ -46,11 +48,6 @@ final class HeldFrames {
     /** Tells the other node whether its heavy senders must slow down. */
     void setBehind(boolean behind);
   }
-
-  static final long PATIENCE_NANOS = 2_000_000_000;
-
-  /** Once the stream has ended. It may have been silent for 3 s, and P2 allows 5 in all. */
-  static final long LAST_PATIENCE_NANOS = 500_000_000;
 
   /** For a step that has no deadline of its own. It is as long as a move may take by default. */
   static final long LONGEST_PATIENCE_NANOS = 30_000_000_000L;
@@ -158,7 +155,8 @@ final class HeldFrames {
       step.run();
       return;
     }
-    var signal = new Signal(sender, receiver, peers.engine.nanoTime() + PATIENCE_NANOS, step);
+    var signal =
+        new Signal(sender, receiver, peers.engine.nanoTime() + Timing.BEHIND_DECODING, step);
     if (receiver == Signal.EVERYBODY) {
       signal.serial = ++serial;
       deaths.add(signal);
@@ -219,7 +217,7 @@ final class HeldFrames {
     whenEmpty = end;
     settle();
     if (whenEmpty != null) {
-      after(LAST_PATIENCE_NANOS, this::abandon);
+      after(Timing.LAST_DECODING, this::abandon);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.stream.Stream;
+import dev.troupe.cluster.stream.Timing;
 import dev.troupe.process.schedule.OwnThreads;
 import dev.troupe.process.schedule.Wait;
 import java.util.Map;
@@ -24,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class SenderThrottle {
   private static final long ALLOWANCE_BYTES = 256 << 10;
   private static final long ALL_ALLOWANCES_BYTES = 32 << 20;
-
-  /** A stream that stays congested ends well before this. */
-  private static final long LONGEST_WAIT_NANOS = 10_000_000_000L;
 
   private static final long PAUSE_NANOS = 5_000_000;
   private static final int MAX_SENDERS_COUNTED = 100_000;
@@ -103,13 +101,13 @@ final class SenderThrottle {
   void awaitRoom() {
     while (spellThatHoldsCaller() instanceof Spell current
         && OwnThreads.mayHoldCaller()
-        && current.waiting.await(LONGEST_WAIT_NANOS)) {}
+        && current.waiting.await(Timing.THROTTLED)) {}
   }
 
   /** Blocks the calling thread while the stream is congested, if it has used up its allowance. */
   void holdBack() {
     if (spellThatHoldsCaller() instanceof Spell current && OwnThreads.mayHoldCaller()) {
-      current.waiting.await(LONGEST_WAIT_NANOS);
+      current.waiting.await(Timing.THROTTLED);
     }
     if (sentSincePause instanceof Map<Long, Long> sent
         && sent.getOrDefault(sender(), 0L) >= ALLOWANCE_BYTES

@@ -2,6 +2,7 @@ package dev.troupe.log.blocks;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Asked;
 import dev.troupe.log.wire.LogMessage.Replied;
@@ -20,7 +21,6 @@ import java.util.function.Predicate;
 public final class Questions {
   static final LogReply NONE = new LogReply.None();
 
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
 
   private record Open(long id, NodeId to, long asked, Consumer<LogReply> then) {}
@@ -73,7 +73,7 @@ public final class Questions {
 
   private void look() {
     long now = host.nanoTime();
-    giveUp(question -> now - question.asked() > PATIENCE_NANOS);
+    giveUp(question -> now - question.asked() > LogTiming.QUESTION.toNanos());
     isLookDue = false;
     lookLater();
   }

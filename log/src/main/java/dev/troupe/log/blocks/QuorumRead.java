@@ -2,10 +2,10 @@ package dev.troupe.log.blocks;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Roster;
+import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.LogQuestion;
 import dev.troupe.log.wire.LogReply;
 import dev.troupe.process.NodeId;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * are enough. A seat that is slow is passed over, and its reply still counts.
  */
 public final class QuorumRead<R extends LogReply> {
-  private static final Duration PATIENCE = Duration.ofMillis(250);
-
   private final Host<?> host;
   private final Questions questions;
   private final int shard;
@@ -90,7 +88,7 @@ public final class QuorumRead<R extends LogReply> {
     } else if (unasked.poll() instanceof NodeId next) {
       awaited++;
       questions.ask(next, shard, roster.number(), question, reply -> onReply(next, reply));
-      timer = host.schedule(PATIENCE, this::goOn);
+      timer = host.schedule(LogTiming.READ_HEDGE, this::goOn);
     }
   }
 

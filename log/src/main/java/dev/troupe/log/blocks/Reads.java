@@ -4,6 +4,7 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.cluster.view.Shards;
 import dev.troupe.log.seat.LogSeats;
+import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.LogQuestion;
 import dev.troupe.log.wire.LogQuestion.Fetch;
@@ -27,7 +28,6 @@ import java.util.concurrent.TimeoutException;
 
 /** Reads of records, and of a kind's names, which need no holder. A few run at a time. */
 public final class Reads {
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
   private static final int AT_ONCE = 256;
 
@@ -86,9 +86,11 @@ public final class Reads {
 
     Read(CompletableFuture<T> result) {
       this.result = result;
-      String why = "Too few of the log's seats have answered within " + PATIENCE.toSeconds() + " s";
+      String why =
+          "Too few of the log's seats have answered within " + LogTiming.READ.toSeconds() + " s";
       timeout =
-          host.schedule(PATIENCE, () -> result.completeExceptionally(new TimeoutException(why)));
+          host.schedule(
+              LogTiming.READ, () -> result.completeExceptionally(new TimeoutException(why)));
     }
 
     abstract void ask();

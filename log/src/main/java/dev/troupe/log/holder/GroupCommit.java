@@ -1,6 +1,7 @@
 package dev.troupe.log.holder;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.log.time.LogTiming;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -15,7 +16,6 @@ final class GroupCommit {
   private static final long NANOS_A_MESSAGE = 200_000;
   private static final long NANOS_A_REQUEST = 5_000;
   private static final long MOST_CREDIT_NANOS = Duration.ofMillis(2).toNanos();
-  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(5).toNanos();
   private static final int STEPS_AT_ONCE = 512;
 
   private final Host<?> host;
@@ -44,7 +44,10 @@ final class GroupCommit {
     long now = host.nanoTime();
     long left = Math.max(pausedUntil - now, -MOST_CREDIT_NANOS);
     pausedUntil =
-        now + Math.min(left + NANOS_A_MESSAGE + requests * NANOS_A_REQUEST, LONGEST_PAUSE_NANOS);
+        now
+            + Math.min(
+                left + NANOS_A_MESSAGE + requests * NANOS_A_REQUEST,
+                LogTiming.GROUP_COMMIT.toNanos());
   }
 
   private void awaitPause() {

@@ -7,6 +7,7 @@ import dev.troupe.cluster.view.Roster;
 import dev.troupe.cluster.view.Shards;
 import dev.troupe.log.seat.LogSeats;
 import dev.troupe.log.store.CommitEncoder;
+import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Answers;
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** What the {@linkplain OpenLog open logs} of one node share: ballots, links and one timer. */
 public final class LogHolder {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(5);
-  private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
-  private static final long MOST_PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
 
   final SeatLinks links;
   final Openings openings;
@@ -124,14 +123,18 @@ public final class LogHolder {
   /** Patience follows the usual time, or a busy cluster would ask all seats for everything. */
   void start(QuorumRound round) {
     round.lookAt =
-        round.began + Math.min(LEAST_PATIENCE_NANOS + 2 * usualNanos, MOST_PATIENCE_NANOS);
+        round.began
+            + Math.min(
+                LogTiming.SOONEST_HEDGE.toNanos() + 2 * usualNanos,
+                LogTiming.LATEST_HEDGE.toNanos());
     recent.add(round);
     round.drive();
     lookLater();
   }
 
   void onAgreed(QuorumRound round) {
-    usualNanos += (Math.min(now() - round.began, MOST_PATIENCE_NANOS) - usualNanos) / 16;
+    usualNanos +=
+        (Math.min(now() - round.began, LogTiming.LATEST_HEDGE.toNanos()) - usualNanos) / 16;
   }
 
   private void lookLater() {

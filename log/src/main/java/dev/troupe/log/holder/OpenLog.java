@@ -2,6 +2,7 @@ package dev.troupe.log.holder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Epoch;
@@ -9,7 +10,6 @@ import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogOperation;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
-import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * its way, and the holder starts without a write.
  */
 public final class OpenLog {
-  /** So long an opening or a commit may take. */
-  public static final Duration PATIENCE = Duration.ofSeconds(5);
-
   /** Whoever holds the name. It is called in steps of the protocol. */
   public interface Owner {
     /** Whether it is still worth outbidding another holder. */
@@ -122,7 +119,7 @@ public final class OpenLog {
   public void open() {
     holder.openings.add(
         () -> {
-          deadline = holder.now() + PATIENCE.toNanos();
+          deadline = holder.now() + LogTiming.COMMIT.toNanos();
           bid();
         });
   }
@@ -130,7 +127,7 @@ public final class OpenLog {
   /** In place of {@link #open}. It opens the log only if that may not be empty, or to commit. */
   public void read() {
     holdsNotes = true;
-    deadline = holder.now() + PATIENCE.toNanos();
+    deadline = holder.now() + LogTiming.COMMIT.toNanos();
     start(new LogOperation.Read(key), 1);
   }
 
@@ -149,7 +146,7 @@ public final class OpenLog {
 
   /** The same for all of a head but its version. Unless it {@code saves}, two disks may do. */
   public void commit(Head next, boolean saves) {
-    deadline = holder.now() + PATIENCE.toNanos();
+    deadline = holder.now() + LogTiming.COMMIT.toNanos();
     disks = holdsNotes ? 1 : saves ? holder.copies : holder.copiesOfRecords();
     if (isOpen) {
       version = version.next();
@@ -235,7 +232,7 @@ public final class OpenLog {
 
   void giveUpIfOverdue(long now) {
     if (now - deadline >= 0) {
-      fail("too few of its seats have answered within " + PATIENCE.toSeconds() + " s");
+      fail("too few of its seats have answered within " + LogTiming.COMMIT.toSeconds() + " s");
     }
   }
 

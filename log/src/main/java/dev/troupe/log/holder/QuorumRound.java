@@ -4,11 +4,11 @@ import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.log.holder.SeatLinks.Link;
 import dev.troupe.log.holder.SeatLinks.Ticket;
+import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogOperation;
 import dev.troupe.log.wire.Verdict;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * <p><b>Invariant:</b> it counts the answers under one roster only, and begins anew under another.
  */
 final class QuorumRound {
-  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
-
   final LogOperation operation;
   final int weight;
   final long began;
@@ -100,7 +98,7 @@ final class QuorumRound {
     asked &= ~declined;
     declined = 0;
     asksAll = true;
-    lookAt = now + Math.min(now - began, LONGEST_PAUSE_NANOS);
+    lookAt = now + Math.min(now - began, LogTiming.SLOWEST_RETRY.toNanos());
     drive();
   }
 

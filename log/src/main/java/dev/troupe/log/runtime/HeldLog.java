@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.log.holder.OpenLog;
+import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.Reminder;
@@ -147,7 +148,7 @@ public final class HeldLog implements Resource {
       while (!commit.isDone()) { // If it fails, the name is given up, which ends this process.
         var over = new Wait();
         var _ = commit.thenRun(over::open);
-        logContext.engine.await(over, OpenLog.PATIENCE.toNanos());
+        logContext.engine.await(over, LogTiming.COMMIT.toNanos());
       }
     }
     return state;

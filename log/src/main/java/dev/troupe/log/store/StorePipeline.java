@@ -1,5 +1,6 @@
 package dev.troupe.log.store;
 
+import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
@@ -29,7 +30,7 @@ public final class StorePipeline {
   private static final int MOST_UNSYNCED_BATCHES = 16;
   private static final int UNHURRIED_JOBS = 64;
   private static final long UNHURRIED_BYTES = 1 << 20;
-  private static final long HUNG_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final long HUNG_NANOS = Disk.HANGS_AFTER.toNanos();
   private static final Duration BEFORE_REOPENING = Duration.ofSeconds(1);
 
   private final Host<?> host;

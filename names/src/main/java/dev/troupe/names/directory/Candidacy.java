@@ -1,6 +1,7 @@
 package dev.troupe.names.directory;
 
 import dev.troupe.names.rpc.JobBacklog;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.names.wire.NamesQuestion.Parting;
 import dev.troupe.process.WorkClass;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each try waits for its turn in a {@link JobBacklog}. The claim of a kept process never times
  * out there, nor while replicas are working on it: it is given up only when a try has failed, and
- * the first was {@link Directory#PATIENCE} ago.
+ * the first was {@link NamesTiming#CLAIM} ago.
  */
 final class Candidacy implements JobBacklog.Job {
   private static final long NOT_BEGUN = Long.MAX_VALUE;
@@ -54,7 +55,7 @@ final class Candidacy implements JobBacklog.Job {
     queued = false;
     this.slot = slot;
     if (deadline == NOT_BEGUN) {
-      deadline = directory.rpc.now() + Directory.PATIENCE.toNanos();
+      deadline = directory.rpc.now() + NamesTiming.CLAIM.toNanos();
     }
     resident.hold = directory.holder.claim(resident);
     if (resident.hold == null) {

@@ -6,6 +6,7 @@ import dev.troupe.names.lock.Hold;
 import dev.troupe.names.lock.LockHolder;
 import dev.troupe.names.rpc.JobBacklog;
 import dev.troupe.names.rpc.NamesRpc;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.NamesAnswer;
 import dev.troupe.names.wire.NamesAnswer.Plain;
@@ -24,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The names that this node holds or is claiming: at most one resident for each. */
 public final class Directory {
-  /** How long a node tries to win a name. With a tick to spare, a registration ends within 5 s. */
-  public static final Duration PATIENCE = Duration.ofMillis(4800);
-
   private static final int CLAIMS_AT_ONCE = 4096;
 
   /** More end a recovery little sooner, and live look-ups wait behind all that are under way. */
@@ -78,7 +76,7 @@ public final class Directory {
     resident.candidacy = candidacy;
     candidacy.enqueue();
     if (!Keys.isKept(resident.name())) {
-      rpc.afterAbout(PATIENCE.toNanos(), candidacy::giveUp);
+      rpc.afterAbout(NamesTiming.CLAIM.toNanos(), candidacy::giveUp);
     }
   }
 

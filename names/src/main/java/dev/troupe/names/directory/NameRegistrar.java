@@ -2,6 +2,7 @@ package dev.troupe.names.directory;
 
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.lock.Memory;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.names.wire.NamesAnswer;
 import dev.troupe.names.wire.NamesAnswer.Plain;
 import dev.troupe.names.wire.NamesQuestion.Parting;
@@ -37,11 +38,11 @@ public final class NameRegistrar {
     this.directory = directory;
   }
 
-  /** The applicant is answered within {@link Directory#PATIENCE}. */
+  /** The applicant is answered within {@link NamesTiming#CLAIM}. */
   public void register(String name, Applicant applicant) {
     if (!tryRegister(name, applicant)) {
       var waiter = new Waiter(name, applicant);
-      directory.rpc.after(Directory.PATIENCE, waiter::giveUp);
+      directory.rpc.after(NamesTiming.CLAIM, waiter::giveUp);
       waiter.queue();
     }
   }

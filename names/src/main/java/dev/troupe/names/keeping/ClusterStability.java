@@ -4,6 +4,7 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.lock.LockHolder;
 import dev.troupe.names.rpc.NamesRpc;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.names.wire.NamesAnswer;
 import dev.troupe.names.wire.NamesQuestion;
 import dev.troupe.process.NodeId;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * down.
  */
 final class ClusterStability {
-  /** Connected replicas converge within 3 s. */
-  private static final long TO_CALM_DOWN = Duration.ofSeconds(4).toNanos();
-
   /**
    * By then every other node has noticed it too, if the members that are missed are really away.
    */
@@ -76,7 +74,7 @@ final class ClusterStability {
    */
   boolean prevailsButForOne() {
     return missed.size() == 1
-        && rpc.now() >= changedAt + TO_CALM_DOWN
+        && rpc.now() >= changedAt + NamesTiming.TO_CALM_DOWN.toNanos()
         && startsChangedAt < troubledSince - TO_CATCH_UP
         && rpc.peers().stream().allMatch(rpc.view()::holds);
   }
@@ -106,7 +104,7 @@ final class ClusterStability {
 
   void disturb() {
     changedAt = rpc.now();
-    from = changedAt + TO_CALM_DOWN;
+    from = changedAt + NamesTiming.TO_CALM_DOWN.toNanos();
     vouchedUntil = 0;
   }
 
@@ -122,7 +120,7 @@ final class ClusterStability {
     }
     long now = rpc.now();
     if (!missed.isEmpty()) {
-      from = now + TO_CALM_DOWN;
+      from = now + NamesTiming.TO_CALM_DOWN.toNanos();
       if (now >= Math.max(nextQuestion, changedAt + BEFORE_ASKING)) {
         nextQuestion = now + BETWEEN_QUESTIONS;
         ask(now);

@@ -1,5 +1,6 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.names.rpc.NamesTiming;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,9 +18,6 @@ final class DrainWindow {
 
   /** A move was held up if it took this much longer than the quickest. */
   private static final long HELD_UP = Duration.ofMillis(60).toNanos();
-
-  /** Half of what a node has after SIGTERM. */
-  static final Duration SCHEDULE = Duration.ofSeconds(30);
 
   /** By kind, so that neither distance nor the loading of saved state counts as a queue. */
   private final Map<String, Long> quickest = new HashMap<>();
@@ -42,7 +40,8 @@ final class DrainWindow {
     arrived++;
     long took = now - leftAt;
     boolean wasHeldUp = took - quickest.merge(kind, took, Math::min) > HELD_UP;
-    boolean isOnTime = (double) arrived / planned > (double) (now - plannedAt) / SCHEDULE.toNanos();
+    boolean isOnTime =
+        (double) arrived / planned > (double) (now - plannedAt) / NamesTiming.DRAIN.toNanos();
     size = Math.clamp(size + (wasHeldUp && isOnTime ? -1 : 1), NARROWEST, WIDEST);
   }
 }

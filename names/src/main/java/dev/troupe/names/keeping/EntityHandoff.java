@@ -1,7 +1,7 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.names.rpc.Asker;
-import dev.troupe.names.rpc.Timeouts;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.names.wire.NamesAnswer;
 import dev.troupe.names.wire.NamesAnswer.Plain;
 import dev.troupe.names.wire.NamesQuestion;
@@ -86,7 +86,8 @@ final class EntityHandoff implements Succession {
       return;
     }
     if (activation.entityHost.hostSelector.hosts(nextOwner, activation.kind.name)) {
-      activation.entityHost.rpc.afterAbout(Timeouts.SUCCESSOR.toNanos(), this::watchTheNextOwner);
+      activation.entityHost.rpc.afterAbout(
+          NamesTiming.SUCCESSOR.toNanos(), this::watchTheNextOwner);
     } else {
       callOff();
     }

@@ -5,6 +5,7 @@ import dev.troupe.names.directory.Directory;
 import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.rpc.JobBacklog;
 import dev.troupe.names.rpc.NamesRpc;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.NamesAnswer;
 import dev.troupe.names.wire.NamesAnswer.Plain;
@@ -27,12 +28,6 @@ import org.jspecify.annotations.Nullable;
  * reached goes on to locate its topics, and should not stand behind all who have yet to be reached.
  */
 public final class EntityLocator {
-  /** Long enough for a node to be lost, and then the one that was to take over. */
-  public static final Duration PATIENCE = Duration.ofSeconds(10);
-
-  /** Long enough to sit out a partition. */
-  public static final Duration LONG_PATIENCE = Duration.ofMinutes(1);
-
   private static final LookupResult UNSURE = new LookupResult.Unsure();
   private static final int LOOKUPS_AT_ONCE = 4096;
 
@@ -83,7 +78,7 @@ public final class EntityLocator {
 
   /** Looks for the holder, and starts nothing. See {@link Directory#lookUp}. */
   public void find(String name, boolean caching, Consumer<LookupResult> then) {
-    finding(name, caching, Directory.PATIENCE, then).enqueue();
+    finding(name, caching, NamesTiming.CLAIM, then).enqueue();
   }
 
   /** Finds a holder to cache, but gives up as soon as it or its replicas are out of reach. */
@@ -102,7 +97,7 @@ public final class EntityLocator {
 
   /** Finds a kept process to send to and cache, and starts it if need be. */
   public void use(String name, Placement placement, Consumer<LookupResult> then) {
-    use(name, placement, true, PATIENCE, () -> false, () -> {}, then);
+    use(name, placement, true, NamesTiming.SEARCH, () -> false, () -> {}, then);
   }
 
   /**
@@ -255,7 +250,7 @@ public final class EntityLocator {
     return new RetryLoop<>(
             rpc,
             urgency == SearchUrgency.RECOVERY ? recovery : live,
-            LONG_PATIENCE,
+            NamesTiming.LONG_SEARCH,
             otherwise,
             attempt,
             then)
@@ -263,7 +258,7 @@ public final class EntityLocator {
   }
 
   private <T> void command(T otherwise, Consumer<RetryLoop<T>> attempt, Consumer<T> then) {
-    new RetryLoop<>(rpc, commands, PATIENCE, otherwise, attempt, then).enqueue();
+    new RetryLoop<>(rpc, commands, NamesTiming.SEARCH, otherwise, attempt, then).enqueue();
   }
 
   /** One replica may still know the holder, but that is not worth asking for a crowd. */

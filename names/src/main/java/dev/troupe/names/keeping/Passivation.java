@@ -1,6 +1,6 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.rpc.Timeouts;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.IdleRequest;
 import java.util.Optional;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The one try that lets an idle process stop without losing a message that was sent by name. The
  * senders are recalled first, and only then does the process see whether it is still idle. Anyone
  * who asks for it before that calls the try off. So does one who has waited for its {@code onIdle}
- * for {@link Timeouts#TRY}.
+ * for {@link NamesTiming#TRY}.
  */
 final class Passivation implements Phase {
   private final Activation activation;
@@ -45,7 +45,7 @@ final class Passivation implements Phase {
       onAlive(Optional.empty());
     } else if (!hasWaitingSender) {
       hasWaitingSender = true;
-      activation.entityHost.rpc.after(Timeouts.TRY, () -> onSenderOverdue(activation.phase));
+      activation.entityHost.rpc.after(NamesTiming.TRY, () -> onSenderOverdue(activation.phase));
     }
   }
 

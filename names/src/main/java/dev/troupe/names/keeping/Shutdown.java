@@ -3,7 +3,7 @@ package dev.troupe.names.keeping;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.names.Kept;
 import dev.troupe.names.rpc.NamesRpc;
-import dev.troupe.names.rpc.Timeouts;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.StopRequest;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the process stops for the given reason only if it has handled every message that
  * was sent to it by name, and has run every callback. No sender waits for that work for longer than
- * {@link Timeouts#TRY}.
+ * {@link NamesTiming#TRY}.
  *
  * <p>A try recalls the senders, and commits once all have answered and the process has no work. If
  * a sender has waited too long before that, the try is called off and all send as usual, until the
@@ -139,7 +139,7 @@ final class Shutdown {
 
   void onSenderWaits() {
     if (patience == null && isTrying()) {
-      long longest = (isLastTry ? Timeouts.LAST_TRY : Timeouts.TRY).toNanos();
+      long longest = (isLastTry ? NamesTiming.LAST_TRY : NamesTiming.TRY).toNanos();
       // At random, so that of two processes that wait for each other, one gives way first.
       long delay = rpc.random().nextLong(longest * 3 / 4, longest);
       patience = rpc.after(Duration.ofNanos(delay), this::callOffTry);
@@ -267,7 +267,7 @@ final class Shutdown {
     hurryTimer = null;
     if (hurrying.isEmpty() || !isTrying() || isLastTry) {
       hurrying.clear();
-    } else if ((isWaitingForWork() || rpc.now() - hurriedAt > Timeouts.HURRY.toNanos())
+    } else if ((isWaitingForWork() || rpc.now() - hurriedAt > NamesTiming.HURRY.toNanos())
         && isAnyHurrierWaiting()
         && withdraw()) {
       hurrying.clear();
@@ -352,7 +352,7 @@ final class Shutdown {
       worker.blameTheMove();
     }
     worker.stopAfterBacklog(Kept.UNFINISHED);
-    timer = rpc.after(Timeouts.STOP_HOOK, () -> worker.evict(Reason.KILLED));
+    timer = rpc.after(NamesTiming.STOP_HOOK, () -> worker.evict(Reason.KILLED));
   }
 
   private static void cancel(Host.@Nullable Scheduled scheduled) {

@@ -3,7 +3,7 @@ package dev.troupe.names.keeping;
 import dev.troupe.names.keeping.KeptName.Summons;
 import dev.troupe.names.lock.LockHolder;
 import dev.troupe.names.rpc.Asker;
-import dev.troupe.names.rpc.Timeouts;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.names.wire.NamesAnswer.Plain;
 import dev.troupe.names.wire.NamesQuestion;
 import dev.troupe.names.wire.NamesQuestion.Parting;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * without a fault the successor starts, whatever the entity was ending for: its mail is a use.
  *
  * <p>Mail at a successor is lost with either node. Most activations end within moments, so their
- * senders keep their mail for {@link Timeouts#SUCCESSOR}, and no successor is made.
+ * senders keep their mail for {@link NamesTiming#SUCCESSOR}, and no successor is made.
  */
 final class Successions {
   private final EntityHost entityHost;
@@ -55,7 +55,7 @@ final class Successions {
     if (summons.purpose() == NamesQuestion.Purpose.USE
         && summons.live()
         && activation.isAwaitedBy(summons)) {
-      entityHost.rpc.afterAbout(Timeouts.SUCCESSOR.toNanos(), () -> look(activation, summons));
+      entityHost.rpc.afterAbout(NamesTiming.SUCCESSOR.toNanos(), () -> look(activation, summons));
     }
   }
 
@@ -66,7 +66,7 @@ final class Successions {
   void onStopping(Activation activation, EntityProcess last) {
     if (!activation.isCommitted()) {
       entityHost.rpc.afterAbout(
-          Timeouts.SUCCESSOR.toNanos(),
+          NamesTiming.SUCCESSOR.toNanos(),
           () -> {
             if (activation.worker() == last) {
               entityHost.aliases.recall(activation, () -> {});
@@ -199,7 +199,7 @@ final class Successions {
     if (activation.isRunning() && activation.worker() instanceof EntityProcess last) {
       long limit = Clock.nanos(activation.kind.options.stopTimeout());
       entityHost.rpc.after(
-          Duration.ofNanos(limit).plus(Timeouts.STOP_HOOK), () -> last.evict(Reason.KILLED));
+          Duration.ofNanos(limit).plus(NamesTiming.STOP_HOOK), () -> last.evict(Reason.KILLED));
     }
   }
 }

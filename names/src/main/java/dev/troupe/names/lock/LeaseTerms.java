@@ -3,23 +3,23 @@ package dev.troupe.names.lock;
 import java.time.Duration;
 
 /** How long leases last, in nanoseconds. Every node of a cluster must use the same terms. */
-final class LeaseTerms {
+public final class LeaseTerms {
   /** From a renewal's arrival until the replica frees the lease's names. */
-  static final long AT_REPLICA = Duration.ofMillis(3000).toNanos();
+  public static final long AT_REPLICA = Duration.ofMillis(3000).toNanos();
 
   /** From a renewal's departure until the holder stops counting on it. */
-  static final long AT_HOLDER = Duration.ofMillis(2500).toNanos();
+  public static final long AT_HOLDER = Duration.ofMillis(2500).toNanos();
 
-  static final long BETWEEN_RENEWALS = Duration.ofMillis(250).toNanos();
+  public static final long BETWEEN_RENEWALS = Duration.ofMillis(250).toNanos();
 
   /** After so long without a renewal, nobody waits for that replica's answers. */
-  static final long UNRESPONSIVE = Duration.ofMillis(1000).toNanos();
+  public static final long UNRESPONSIVE = Duration.ofMillis(1000).toNanos();
 
   /**
    * After so long without a renewal, a replica prepares for the end of the lease. Nodes that have
    * died at the same moment are unresponsive by then, and so are not made next owners.
    */
-  static final long PROBABLY_DEAD = Duration.ofMillis(1400).toNanos();
+  public static final long PROBABLY_DEAD = Duration.ofMillis(1400).toNanos();
 
   private LeaseTerms() {}
 }

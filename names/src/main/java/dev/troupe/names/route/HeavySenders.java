@@ -1,6 +1,6 @@
 package dev.troupe.names.route;
 
-import dev.troupe.names.rpc.Timeouts;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.OwnThreads;
@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Holds back those who would flood a successor that has not started, and nobody else. After each
  * allowance, a sender waits for room in its mailbox as an offer would. It waits for {@link
- * Timeouts#HOLD_BACK} at most, since the start may depend on it. Thread-safe.
+ * NamesTiming#HOLD_BACK} at most, since the start may depend on it. Thread-safe.
  */
 final class HeavySenders {
   private static final int ALLOWANCE_BYTES = 256 << 10;
@@ -39,7 +39,7 @@ final class HeavySenders {
       return;
     }
     drawn.remove(caller());
-    long deadline = engine.nanoTime() + Timeouts.HOLD_BACK.toNanos();
+    long deadline = engine.nanoTime() + NamesTiming.HOLD_BACK.toNanos();
     while (!hasStarted && !successor.admit(ALLOWANCE_BYTES) && engine.nanoTime() < deadline) {
       engine.await(new Wait(), BETWEEN_LOOKS);
     }

@@ -1,6 +1,6 @@
 package dev.troupe.names.route;
 
-import dev.troupe.names.rpc.Timeouts;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
@@ -27,7 +27,7 @@ final class NameMonitor<M> extends SingleUse<M> {
           SenderOutbox.ofCaller(engine()),
           route(),
           WEIGHTLESS,
-          engine().nanoTime() + Timeouts.MONITOR_LOOK_UP.toNanos());
+          engine().nanoTime() + NamesTiming.MONITOR_LOOK_UP.toNanos());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.troupe.names.route;
 
 import dev.troupe.names.NameUnavailableException;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
@@ -28,11 +29,6 @@ final class SendBuffer extends Gated implements RouteSlot {
   private static final int MOST_MESSAGES = 50_000;
 
   private static final int HIGH_MARK = 10_000;
-
-  /**
-   * A fast sender waits this long for the holder to be found, and only then runs into the bound.
-   */
-  private static final long HOLD_BACK = Duration.ofSeconds(5).toNanos();
 
   private final long openedAt;
   private final Routes routes;
@@ -109,7 +105,7 @@ final class SendBuffer extends Gated implements RouteSlot {
   }
 
   void holdBack() {
-    long left = openedAt + HOLD_BACK - router.engine.nanoTime();
+    long left = openedAt + NamesTiming.WAIT_FOR_A_HOLDER.toNanos() - router.engine.nanoTime();
     Wait relief;
     synchronized (this) {
       if (closed || left <= 0 || !isCongested() || !OwnThreads.mayHoldCaller()) {

@@ -1,12 +1,13 @@
 package dev.troupe.names.route;
 
 import dev.troupe.names.NameUnavailableException;
-import dev.troupe.names.rpc.Timeouts;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Undelivered;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.SenderOutbox;
+import dev.troupe.process.time.ProcessTiming;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +99,7 @@ final class SendByName extends BufferedSend {
    */
   private void boundTheWait(Binding to) {
     long waited = route.engine().nanoTime() - sentAt;
-    if (waited > Timeouts.AFTER_THE_END.toNanos()) {
+    if (waited > ProcessTiming.AFTER_THE_END.toNanos()) {
       Runnable signal =
           () -> {
             if (to.isUnstarted() && !to.isLost()) {
@@ -108,7 +109,7 @@ final class SendByName extends BufferedSend {
               }
             }
           };
-      var _ = route.routes.router.after(Timeouts.FATE.toNanos() - waited, signal);
+      var _ = route.routes.router.after(NamesTiming.FATE.toNanos() - waited, signal);
     }
   }
 

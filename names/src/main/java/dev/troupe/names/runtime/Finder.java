@@ -4,7 +4,7 @@ import dev.troupe.names.Placement;
 import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.keeping.EntityLocator;
 import dev.troupe.names.route.NameResolver;
-import dev.troupe.names.rpc.Timeouts;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.NamesAnswer;
 import dev.troupe.process.NodeId;
@@ -84,6 +84,6 @@ record Finder(
 
   @Override
   public Duration patience(String name) {
-    return Keys.isKept(name) ? Timeouts.ENTITY_LOOK_UP : Timeouts.REGISTERED_LOOK_UP;
+    return Keys.isKept(name) ? NamesTiming.ENTITY_LOOK_UP : NamesTiming.REGISTERED_LOOK_UP;
   }
 }

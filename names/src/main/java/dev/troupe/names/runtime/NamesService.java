@@ -19,7 +19,7 @@ import dev.troupe.names.resource.Resource;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.names.route.Router;
 import dev.troupe.names.route.Routes;
-import dev.troupe.names.rpc.Timeouts;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.NamesMessage;
 import dev.troupe.process.Behavior;
@@ -322,7 +322,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
 
   /** The node's other processes run on, and may always have some message waiting. */
   private void afterWaitingSends(Runnable then) {
-    long allDue = protocol.rpc.now() + Timeouts.ENTITY_LOOK_UP.toNanos();
+    long allDue = protocol.rpc.now() + NamesTiming.ENTITY_LOOK_UP.toNanos();
     when(() -> areOutboxesEmpty() || protocol.rpc.now() >= allDue, then);
   }
 

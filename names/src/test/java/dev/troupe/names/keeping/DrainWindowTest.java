@@ -5,6 +5,7 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.names.rpc.NamesTiming;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,7 @@ class DrainWindowTest {
   @Test
   void queuesThatAreNotItsOwnDoNotMakeItMissItsSchedule() {
     assertThat(drain(50_000, 50_000, ofMillis(40), ofMillis(500)).took())
-        .isLessThan(DrainWindow.SCHEDULE.plusSeconds(3));
+        .isLessThan(NamesTiming.DRAIN.plusSeconds(3));
   }
 
   /** All moves but the first also wait for {@code otherWork}. */

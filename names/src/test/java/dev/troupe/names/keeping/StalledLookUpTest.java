@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.protocol.NamesProtocol;
-import dev.troupe.names.rpc.Timeouts;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -75,7 +75,7 @@ class StalledLookUpTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneThatIsBusyGetsTheResultAndThenTheTrueReason(boolean isMoved) {
-    var story = new Story(ofSeconds(7), STALL.minus(Timeouts.TRY));
+    var story = new Story(ofSeconds(7), STALL.minus(NamesTiming.TRY));
     if (isMoved) {
       story.moveAfter(Duration.ZERO);
     }

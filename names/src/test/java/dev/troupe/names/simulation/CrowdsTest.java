@@ -15,11 +15,11 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
-import dev.troupe.names.directory.Directory;
 import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.lock.Memory;
 import dev.troupe.names.protocol.NamesProtocol;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.LockOperations;
 import dev.troupe.names.wire.NamesAnswer;
@@ -113,7 +113,7 @@ class CrowdsTest implements Scenario {
     simulation.runFor(ofSeconds(10));
 
     assertThat(late).isZero();
-    assertThat(taken).isBetween(Directory.PATIENCE, ofSeconds(12));
+    assertThat(taken).isBetween(NamesTiming.CLAIM, ofSeconds(12));
     assertThat(wonInTenSeconds.get()).isGreaterThan(CROWD * 3 / 4);
   }
 

@@ -18,6 +18,7 @@ import dev.troupe.node.inspect.Value;
 import dev.troupe.node.inspect.Vitals;
 import dev.troupe.node.inspect.Whereabouts;
 import dev.troupe.node.picture.Portrait;
+import dev.troupe.node.time.NodeTiming;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -41,8 +42,6 @@ public final class Commands implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Commands.class);
   private static final Duration FOR_EVERYONE = Duration.ofSeconds(3);
-  private static final Duration FOR_ONE = Duration.ofSeconds(30);
-  private static final Duration FOR_AN_ORDER = Duration.ofMinutes(10);
   private static final int MOST_AT_ONCE = 16;
 
   private final InspectedNode subject;
@@ -93,7 +92,10 @@ public final class Commands implements AutoCloseable {
             .filter(each -> each.name().equals(node))
             .findAny()
             .orElseThrow(() -> Refusal.unknown("There is no node '" + node + "'. See 'status'"));
-    Duration wait = ORDERS.contains(request.command()) ? FOR_AN_ORDER.plus(FOR_ONE) : FOR_ONE;
+    Duration wait =
+        ORDERS.contains(request.command())
+            ? NodeTiming.ORDER.plus(NodeTiming.QUESTION)
+            : NodeTiming.QUESTION;
     return relay.ask(member.id(), request, wait).join();
   }
 
@@ -168,7 +170,7 @@ public final class Commands implements AutoCloseable {
       throw Refusal.invalid("The order for " + self + " has come to " + subject.name());
     }
     LOG.warn("An operator has told node {} to leave the cluster", self);
-    Refusal.await(retirement.get(), FOR_AN_ORDER, self + " is still leaving. See 'status'");
+    Refusal.await(retirement.get(), NodeTiming.ORDER, self + " is still leaving. See 'status'");
     return Map.of("left", self);
   }
 
@@ -181,7 +183,7 @@ public final class Commands implements AutoCloseable {
     }
     LOG.warn(
         "An operator has told node {} to found a cluster, unless there is one", subject.name());
-    Refusal.await(admitted, FOR_AN_ORDER, "It is still waiting for other nodes. See 'status'");
+    Refusal.await(admitted, NodeTiming.ORDER, "It is still waiting for other nodes. See 'status'");
     return Map.of("member", subject.name());
   }
 
@@ -220,7 +222,8 @@ public final class Commands implements AutoCloseable {
     LOG.warn("An operator has declared {} gone for good", risk.nodes());
     var removals = risk.nodes().stream().map(subject.membership()::declareDown).toList();
     for (CompletableFuture<Void> removal : removals) {
-      Refusal.await(removal, FOR_AN_ORDER, "They are declared, but not yet removed. See 'status'");
+      Refusal.await(
+          removal, NodeTiming.ORDER, "They are declared, but not yet removed. See 'status'");
     }
     return Map.of("removed", risk.nodes());
   }

@@ -8,6 +8,7 @@ import dev.troupe.node.admin.Token;
 import dev.troupe.node.admin.UrlFile;
 import dev.troupe.node.settings.Settings;
 import dev.troupe.node.settings.SettingsSheet;
+import dev.troupe.node.time.NodeTiming;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
@@ -27,11 +28,6 @@ import tools.jackson.databind.JsonNode;
 /** The node that a command talks to. */
 final class Target {
   private static final Duration TO_CONNECT = Duration.ofSeconds(5);
-
-  /** Each is longer than the node itself waits. */
-  private static final Duration FOR_AN_ANSWER = Duration.ofSeconds(40);
-
-  private static final Duration FOR_AN_ORDER = Duration.ofMinutes(11);
 
   @Option(
       names = {"-c", "--config"},
@@ -54,11 +50,11 @@ final class Target {
   private @Nullable Path token;
 
   JsonNode ask(String command, Map<String, String> arguments) {
-    return send("GET", command, arguments, FOR_AN_ANSWER);
+    return send("GET", command, arguments, NodeTiming.COMMAND_QUESTION);
   }
 
   JsonNode order(String command, Map<String, String> arguments) {
-    return send("POST", command, arguments, FOR_AN_ORDER);
+    return send("POST", command, arguments, NodeTiming.COMMAND_ORDER);
   }
 
   URI url() {

@@ -2,7 +2,7 @@ package dev.troupe.node.inspect;
 
 import dev.troupe.names.Named;
 import dev.troupe.names.runtime.NamesService;
-import java.time.Duration;
+import dev.troupe.node.time.NodeTiming;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param replicaGroup the nodes of which a majority must grant it
  */
 public record Whereabouts(String name, @Nullable String holder, List<String> replicaGroup) {
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
-
   /**
    * Starts no process. A text that begins with neither a kind nor a slash is a registered name too,
    * if somebody holds that. Otherwise it may be a singleton's, or of a kind that is unknown here.
@@ -42,7 +40,8 @@ public record Whereabouts(String name, @Nullable String holder, List<String> rep
   }
 
   private static Whereabouts find(String name, Named<?> named) {
-    var holder = Refusal.await(named.whereIs(), PATIENCE, "Nobody answered about " + name);
+    var holder =
+        Refusal.await(named.whereIs(), NodeTiming.WHERE_IS, "Nobody answered about " + name);
     return new Whereabouts(name, holder.map(Object::toString).orElse(null), named.replicaGroup());
   }
 }

@@ -1,6 +1,6 @@
 package dev.troupe.process.runtime;
 
-import java.time.Duration;
+import dev.troupe.process.time.ProcessTiming;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -16,9 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class Overdrafts {
   private static final long MOST_BYTES = 128 << 20;
-
-  /** A grant lasts for this long at least, which no stream outlives without delivering. */
-  private static final long BETWEEN_REVIEWS = Duration.ofSeconds(5).toNanos();
 
   private record Amount(long messages, long bytes) {
     static final Amount NONE = new Amount(0, 0);
@@ -99,6 +96,6 @@ final class Overdrafts {
   }
 
   private void reviewLater() {
-    engine.clock.after(BETWEEN_REVIEWS, () -> engine.execute(this::review));
+    engine.clock.after(ProcessTiming.OVERDRAFT.toNanos(), () -> engine.execute(this::review));
   }
 }

@@ -8,8 +8,8 @@ import dev.troupe.process.schedule.OwnThreads;
 import dev.troupe.process.schedule.TaskThread;
 import dev.troupe.process.schedule.Wait;
 import dev.troupe.process.time.Alarm;
+import dev.troupe.process.time.ProcessTiming;
 import dev.troupe.process.time.SystemClock;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -32,14 +32,8 @@ import org.jspecify.annotations.Nullable;
  * may be for anybody, such as one for a registered name, until that knows its receivers.
  */
 public final class SenderOutbox implements Attachment {
-  /** How long a process that has ended waits for look-ups. Its signals are due after 5 s. */
-  public static final Duration AFTER_THE_END = Duration.ofMillis(3500);
-
   /** As much as a congested stream takes from one sender. */
   static final long HIGH_MARK = 256 << 10;
-
-  /** No look-up takes longer. */
-  private static final long LONGEST_HOLD = Duration.ofSeconds(10).toNanos();
 
   final Engine engine;
   private final @Nullable Process<?> process;
@@ -217,7 +211,7 @@ public final class SenderOutbox implements Attachment {
       }
       heldBack.add(relief);
     }
-    engine.await(relief, LONGEST_HOLD);
+    engine.await(relief, ProcessTiming.LONGEST_HOLD.toNanos());
   }
 
   /** The process sends no more. Runs {@code then} on a worker once all entries are gone. */
@@ -227,7 +221,8 @@ public final class SenderOutbox implements Attachment {
           whenEmpty = then;
           due.addAll(lanes.values());
           deadline =
-              engine.clock.after(AFTER_THE_END.toNanos(), () -> engine.execute(this::giveUp));
+              engine.clock.after(
+                  ProcessTiming.AFTER_THE_END.toNanos(), () -> engine.execute(this::giveUp));
         });
   }
 

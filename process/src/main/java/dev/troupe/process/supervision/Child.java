@@ -9,6 +9,7 @@ import dev.troupe.process.Monitor;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.Children.State;
+import dev.troupe.process.time.ProcessTiming;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,9 +18,6 @@ import org.slf4j.LoggerFactory;
 /** One child of a {@link SupervisorProcess}. Starting and stopping it block the supervisor. */
 final class Child {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
-
-  /** A kill is answered by a signal within five seconds, even from a node that has died. */
-  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(10);
 
   final ChildSpec spec;
   final Failures failures = new Failures();
@@ -72,7 +70,7 @@ final class Child {
     Monitor monitor = supervisor.monitor(stopping);
     if (spec.shutdown().isZero() || !obeysShutdown(supervisor, stopping, monitor)) {
       supervisor.kill(stopping);
-      awaitDown(supervisor, monitor, KILL_TIMEOUT);
+      awaitDown(supervisor, monitor, ProcessTiming.KILL);
     }
     monitor.cancel();
     supervisor.unlink(stopping);

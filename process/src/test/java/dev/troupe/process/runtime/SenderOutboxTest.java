@@ -12,6 +12,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.schedule.OwnThreads;
 import dev.troupe.process.testing.Testbed;
+import dev.troupe.process.time.ProcessTiming;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -107,7 +108,7 @@ class SenderOutboxTest {
               first.pid.send(2);
             });
 
-    testbed.advance(SenderOutbox.AFTER_THE_END.minusMillis(1));
+    testbed.advance(ProcessTiming.AFTER_THE_END.minusMillis(1));
     assertThat(down).isNotDone();
     testbed.advance(ofMillis(1));
     waiting.forEach(ByName::find);
@@ -128,7 +129,7 @@ class SenderOutboxTest {
               new ByName(first, true, 1).send();
             });
 
-    testbed.advance(SenderOutbox.AFTER_THE_END);
+    testbed.advance(ProcessTiming.AFTER_THE_END);
 
     assertThat(first.heard).containsExactly(Reason.NO_CONNECTION);
     assertThat(bystander.heard).containsExactly(Reason.NORMAL);

@@ -16,6 +16,7 @@ import dev.troupe.state.peer.Holders.Roll;
 import dev.troupe.state.peer.Reach;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.store.Slice;
+import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,7 +45,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class AgreedRead<V> {
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
-  private static final long PATIENCE = Duration.ofSeconds(4).toNanos();
 
   /** A home has at least this long, however much time the holders have taken. */
   private static final long LEAST_WAIT = Duration.ofMillis(50).toNanos();
@@ -102,7 +102,7 @@ final class AgreedRead<V> {
 
   private void nextRound() {
     conclusion().run();
-    if (gateway.isClosed() || gateway.nanoTime() - began > PATIENCE) {
+    if (gateway.isClosed() || gateway.nanoTime() - began > StateTiming.READ_AGREED.toNanos()) {
       result.completeExceptionally(
           new StateUnavailableException(
               "The homes of '%s' have not agreed on its value within 4 s. Try again"

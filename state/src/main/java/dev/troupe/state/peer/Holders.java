@@ -12,6 +12,7 @@ import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Cleared;
 import dev.troupe.state.message.StateMessage.Present;
 import dev.troupe.state.message.StateMessage.RollCall;
+import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,9 +53,6 @@ import java.util.stream.IntStream;
 public final class Holders {
   /** Whoever has not answered a reader's call by then counts as a holder. */
   private static final Duration PATIENCE = Duration.ofMillis(100);
-
-  /** A member that misses an announcement misses the write, so it has as long as a stream lasts. */
-  private static final Duration TO_ANNOUNCE = Duration.ofSeconds(3);
 
   private static final long BETWEEN_CALLS = Duration.ofMillis(20).toNanos();
 
@@ -236,7 +234,7 @@ public final class Holders {
     if (announcements.isEmpty() || announcements.getLast().number < announcedBy) {
       var call = new Call(announcedBy, new ArrayList<>());
       announcements.add(call);
-      host.schedule(TO_ANNOUNCE, () -> endAnnouncementsUpTo(call.number));
+      host.schedule(StateTiming.ANNOUNCE, () -> endAnnouncementsUpTo(call.number));
     }
     announcements.getLast().waiting.add(then);
   }

@@ -3,7 +3,7 @@ package dev.troupe.state.peer;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
-import java.time.Duration;
+import dev.troupe.state.time.StateTiming;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -11,12 +11,6 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Who is in reach, and whether a cut has just healed. Any thread may ask. */
 public final class Reach {
-  /** P4: connected replicas converge within this time. */
-  private static final long CONVERGENCE = Duration.ofSeconds(3).toNanos();
-
-  /** On machines without a spare core it has taken 10 s, and that must cost no right answer. */
-  private static final long WITH_SLACK = Duration.ofSeconds(15).toNanos();
-
   private final Host<?> host;
   private final Set<String> inReach = ConcurrentHashMap.newKeySet();
   private final Map<String, NodeId> lastSeen = new HashMap<>();
@@ -38,10 +32,10 @@ public final class Reach {
   public void onUp(NodeId peer, View view) {
     NodeId earlier = lastSeen.put(peer.name(), peer);
     if (earlier == null ? view.members().containsKey(peer.name()) : earlier.equals(peer)) {
-      convergesAt = host.nanoTime() + CONVERGENCE;
+      convergesAt = host.nanoTime() + StateTiming.CONVERGENCE.toNanos();
     }
     if (peer.equals(earlier)) {
-      convergesAtTheLatest = host.nanoTime() + WITH_SLACK;
+      convergesAtTheLatest = host.nanoTime() + StateTiming.SLOW_CONVERGENCE.toNanos();
     }
     inReach.add(peer.name());
   }

@@ -7,7 +7,6 @@ import dev.troupe.process.NodeId;
 import dev.troupe.state.crdt.Fence;
 import dev.troupe.state.crdt.PresenceOwner;
 import dev.troupe.state.crdt.Row;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The view, who is in reach, and who is slow. This node is always in reach of itself. */
 public final class StatePeers {
-  /** How long a node may keep a request waiting before another is asked as well. */
-  public static final Duration PATIENCE = Duration.ofMillis(150);
-
   /** A shard's homes in reach, and their ids with the best to read from first. */
   private record Homes(List<Member> inReach, List<NodeId> byPreference) {}
 

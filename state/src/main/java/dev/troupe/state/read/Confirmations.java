@@ -2,6 +2,7 @@ package dev.troupe.state.read;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.state.peer.OnDemandTimer;
+import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -26,7 +27,7 @@ final class Confirmations {
   }
 
   void add(Mirror mirror, long lastTicket, Consumer<Boolean> done) {
-    var waiter = new Waiter(mirror, lastTicket, host.nanoTime() + HomeRead.TIMEOUT.toNanos(), done);
+    var waiter = new Waiter(mirror, lastTicket, host.nanoTime() + StateTiming.READ.toNanos(), done);
     mirror.waiters = mirror.waiters != null ? mirror.waiters : new ArrayDeque<>(2);
     mirror.waiters.add(waiter);
     all.add(waiter);

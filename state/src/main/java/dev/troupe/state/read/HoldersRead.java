@@ -7,6 +7,7 @@ import dev.troupe.state.peer.BatchingOutbox;
 import dev.troupe.state.peer.Holders;
 import dev.troupe.state.peer.Holders.Roll;
 import dev.troupe.state.peer.StatePeers;
+import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -16,8 +17,6 @@ import java.util.function.Consumer;
  * QueryAnswer#caughtUp caught up} if all have answered, or all but too few to have a write alone.
  */
 final class HoldersRead extends Fetch {
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
-
   private final Roll roll;
   private final boolean waitsForSlow;
   private QueryAnswer joined;
@@ -62,7 +61,7 @@ final class HoldersRead extends Fetch {
 
   @Override
   Duration timeout() {
-    return TIMEOUT;
+    return StateTiming.READ_HOLDERS;
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.troupe.state.message.Query;
 import dev.troupe.state.message.QueryAnswer;
 import dev.troupe.state.peer.BatchingOutbox;
 import dev.troupe.state.peer.StatePeers;
+import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A read: it takes the first answer of a home that has caught up, and moves on from a slow one. */
 final class HomeRead extends Fetch {
-  static final Duration TIMEOUT = Duration.ofSeconds(5);
-
   final boolean isRecovery = WorkClass.current() == WorkClass.RECOVERY;
   private final @Nullable String replica;
   private @Nullable QueryAnswer result;
@@ -51,7 +50,7 @@ final class HomeRead extends Fetch {
 
   @Override
   Duration timeout() {
-    return TIMEOUT;
+    return StateTiming.READ;
   }
 
   @Override

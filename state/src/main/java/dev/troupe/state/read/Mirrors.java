@@ -16,6 +16,7 @@ import dev.troupe.state.message.StateMessage.Updates;
 import dev.troupe.state.peer.BatchingOutbox;
 import dev.troupe.state.peer.OnDemandTimer;
 import dev.troupe.state.peer.StatePeers;
+import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -37,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Mirrors {
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(100);
-  private static final Duration SILENCE = Duration.ofSeconds(1);
   private static final Duration BEFORE_TRYING_AGAIN = Duration.ofMillis(500);
   private static final int WINDOW = 2048;
   private static final int WINDOW_PER_SOURCE = 64;
@@ -255,7 +255,7 @@ public final class Mirrors {
   private void leaveThoseSilentAt(long time) {
     sources.forEach(
         (node, source) -> {
-          if (time - source.lastHeard > SILENCE.toNanos()) {
+          if (time - source.lastHeard > StateTiming.FEED_SILENCE.toNanos()) {
             leave(node, source);
           }
         });

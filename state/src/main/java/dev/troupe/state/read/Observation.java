@@ -10,6 +10,7 @@ import dev.troupe.state.message.QueryAnswer;
 import dev.troupe.state.peer.BatchingOutbox;
 import dev.troupe.state.peer.Holders;
 import dev.troupe.state.peer.StatePeers;
+import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,12 +30,6 @@ import org.jspecify.annotations.Nullable;
  * still waited for if they are this node, or while an expected dot is missing.
  */
 final class Observation extends Fetch {
-  /** A write may go ahead with what it has by then, so this must leave it time to be delivered. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
-
-  /** A stream ends after 3 s of silence, and one that needs its node's answer outwaits that. */
-  private static final Duration TIMEOUT_WHILE_INCOMPLETE = Duration.ofSeconds(4);
-
   /** Those whose last answer was that they have no room. They are asked again. */
   private final List<NodeId> busy = new ArrayList<>(0);
 
@@ -143,7 +138,7 @@ final class Observation extends Fetch {
 
   @Override
   Duration timeout() {
-    return isIncomplete() ? TIMEOUT_WHILE_INCOMPLETE : TIMEOUT;
+    return isIncomplete() ? StateTiming.OBSERVE_WHILE_INCOMPLETE : StateTiming.OBSERVE;
   }
 
   /** A write may do without homes that are away, but not without those that are slow or busy. */

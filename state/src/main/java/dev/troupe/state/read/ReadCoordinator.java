@@ -13,6 +13,7 @@ import dev.troupe.state.peer.Holders;
 import dev.troupe.state.peer.OnDemandTimer;
 import dev.troupe.state.peer.StatePeers;
 import dev.troupe.state.peer.TimeoutCheck;
+import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -164,7 +165,7 @@ public final class ReadCoordinator {
       for (NodeId node : fetch.awaited) {
         long quiet =
             Math.min(now - fetch.askedAt, now - lastAnswer.getOrDefault(node, fetch.askedAt));
-        if (quiet > StatePeers.PATIENCE.toNanos()) {
+        if (quiet > StateTiming.HEDGE.toNanos()) {
           peers.setLate(node, true);
         }
       }

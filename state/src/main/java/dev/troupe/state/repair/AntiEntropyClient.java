@@ -13,6 +13,7 @@ import dev.troupe.state.peer.StatePeers;
 import dev.troupe.state.replica.StoreQueue;
 import dev.troupe.state.store.FactStore;
 import dev.troupe.state.store.Supply;
+import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -42,9 +43,6 @@ public final class AntiEntropyClient {
 
   private static final int SHARDS_PER_PULL = 32;
   static final int LEAST_WEIGHT_PER_PULL = 4096;
-
-  /** After this long an unanswered pull no longer keeps its shards from being pulled elsewhere. */
-  private static final Duration PATIENCE = Duration.ofMillis(500);
 
   /** So often a node that always has more to offer is asked for its oldest, whatever else waits. */
   private static final Duration BETWEEN_FREE_TURNS = Duration.ofSeconds(4);
@@ -326,7 +324,7 @@ public final class AntiEntropyClient {
     traffic.send(source.peer, pull);
     long number = source.pulls;
     host.schedule(
-        PATIENCE,
+        StateTiming.PULL,
         () -> {
           if (source.pulls == number && !source.answered && active.remove(source)) {
             startPulls();

@@ -12,6 +12,7 @@ import dev.troupe.state.peer.StatePeers;
 import dev.troupe.state.replica.JobQueue;
 import dev.troupe.state.replica.StoreQueue;
 import dev.troupe.state.store.FactStore;
+import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +31,6 @@ import java.util.Set;
  * nodes with different views could otherwise each let go because the other had a copy.
  */
 public final class HintedHandoff {
-  private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(750);
   private static final int ROWS_FORGOTTEN_PER_JOB = 512;
 
   private static final int FEW_WRITERS = 16;
@@ -82,7 +82,7 @@ public final class HintedHandoff {
     this.queue = queue;
     this.traffic = traffic;
     this.copies = copies;
-    nextRound = new OnDemandTimer(host, BETWEEN_ROUNDS, this::round);
+    nextRound = new OnDemandTimer(host, StateTiming.BETWEEN_OFFERS, this::round);
     earlyRound = new OnDemandTimer(host, AFTER_PEER_UP, this::takeStock);
   }
 

@@ -23,6 +23,7 @@ import dev.troupe.state.replica.Followed.Place;
 import dev.troupe.state.store.FactStore;
 import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.store.Slice;
+import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,7 +42,6 @@ import org.jspecify.annotations.Nullable;
  * a follower that applies them in order ends up with the replica's rows.
  */
 public final class ChangeFeeds {
-  private static final Duration BETWEEN_SIGNS_OF_LIFE = Duration.ofMillis(250);
   private static final Duration WHILE_CONGESTED = Duration.ofMillis(10);
   private static final int CONGESTED_BYTES = 256 << 10;
   private static final int FIRST_SLICE = 64;
@@ -74,7 +74,7 @@ public final class ChangeFeeds {
     backlog = new RowBacklog(host, peers);
     updates =
         new BatchingOutbox<>(host, (to, items) -> host.send(to, Lane.LIVE, new Updates(items)));
-    signOfLife = new OnDemandTimer(host, BETWEEN_SIGNS_OF_LIFE, this::showLife);
+    signOfLife = new OnDemandTimer(host, StateTiming.FEED_HEARTBEAT, this::showLife);
   }
 
   /** Carries out some requests, with one job of the store for all. */

@@ -1,5 +1,6 @@
 package dev.troupe.state.replica;
 
+import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
@@ -42,7 +43,7 @@ public final class StoreQueue {
   private static final Duration BEFORE_REOPENING = Duration.ofSeconds(2);
 
   /** Counted one by one, so that a pause of the whole node is not taken for a hang. */
-  private static final int SECONDS_TO_HANG = 20;
+  private static final long SECONDS_TO_HANG = Disk.HANGS_AFTER.toSeconds();
 
   /** Is told what becomes of the store. */
   public interface Listener {

@@ -1,11 +1,10 @@
 package dev.troupe.state.write;
 
-import dev.troupe.state.State;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.WriteOutcome.Why;
 import dev.troupe.state.author.Author;
 import dev.troupe.state.crdt.Stamp;
-import java.time.Duration;
+import dev.troupe.state.time.StateTiming;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -22,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * that entity on another node.
  */
 final class Attempt {
-  /** Early, since each thread that passes the outcome on may have to wait for a core. */
-  private static final Duration TO_END = State.WRITE_DEADLINE.minusMillis(750);
-
   /** How far it has come. */
   enum Stage {
     /** It waits for this node's earlier writes to the same thing. */
@@ -89,7 +85,7 @@ final class Attempt {
 
   /** When the caller is told the outcome at the latest. */
   long deadline() {
-    return madeAt + TO_END.toNanos();
+    return madeAt + StateTiming.WRITE_ENDS_WITHIN.toNanos();
   }
 
   /** Whether the caller has been told the outcome. */

@@ -7,6 +7,7 @@ import dev.troupe.state.WriteOutcome.Why;
 import dev.troupe.state.author.Author;
 import dev.troupe.state.crdt.Omissions;
 import dev.troupe.state.peer.OnDemandTimer;
+import dev.troupe.state.time.StateTiming;
 import dev.troupe.state.write.Attempt.Stage;
 import dev.troupe.state.write.Mutation.*;
 import java.time.Duration;
@@ -37,9 +38,6 @@ public final class WriteAdmission {
   private static final int SHARED_PRESENCE_WINDOW = 512;
 
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(50);
-
-  /** One that started any later would probably end as unknown, and a refusal is more useful. */
-  private static final Duration TO_START = State.WRITE_DEADLINE.minusMillis(1_500);
 
   private final Host<?> host;
   private final Mutator mutator;
@@ -174,7 +172,8 @@ public final class WriteAdmission {
   }
 
   private void start(Attempt attempt) {
-    if (!attempt.isTold() && host.nanoTime() - attempt.madeAt > TO_START.toNanos()) {
+    if (!attempt.isTold()
+        && host.nanoTime() - attempt.madeAt > StateTiming.WRITE_STARTS_WITHIN.toNanos()) {
       giveUp(attempt);
     }
     attempt.stage = Stage.RUNNING;

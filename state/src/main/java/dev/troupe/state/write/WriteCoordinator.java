@@ -17,6 +17,7 @@ import dev.troupe.state.message.WriteUrgency;
 import dev.troupe.state.peer.BatchingOutbox;
 import dev.troupe.state.peer.StatePeers;
 import dev.troupe.state.peer.TimeoutCheck;
+import dev.troupe.state.time.StateTiming;
 import dev.troupe.state.write.DeltaDelivery.Copy;
 import dev.troupe.state.write.DeltaDelivery.Status;
 import java.time.Duration;
@@ -44,9 +45,6 @@ import java.util.function.BiConsumer;
  */
 public final class WriteCoordinator {
   private static final Duration TIMEOUT = State.WRITE_DEADLINE;
-
-  /** How long a node that is silent like all the others, or busy but answering, is waited for. */
-  private static final Duration LONG_PATIENCE = Duration.ofSeconds(1);
 
   /** A slow home with more than this on its way is left to repair. */
   private static final int MAX_BACKLOG = 1 << 20;
@@ -127,7 +125,7 @@ public final class WriteCoordinator {
    */
   void write(Delta delta, boolean checked, long deadline, BiConsumer<WriteOutcome, Dots> done) {
     long now = host.nanoTime();
-    long left = Math.max(deadline - now, 2 * LONG_PATIENCE.toNanos());
+    long left = Math.max(deadline - now, 2 * StateTiming.SLOW_HEDGE.toNanos());
     start(new DeltaDelivery(delta, checked, now + left, done), WriteUrgency.PACED);
   }
 
@@ -393,7 +391,7 @@ public final class WriteCoordinator {
     Link link = links.get(copy.node.id());
     if (copy.status == Status.FAILED
         && copy.delivery.hopeful() < copies
-        && now - copy.sentAt > StatePeers.PATIENCE.toNanos()) {
+        && now - copy.sentAt > StateTiming.HEDGE.toNanos()) {
       // Nobody can take its place, and it may only have been starting or busy.
       copy.delivery.checked = false;
       send(copy);
@@ -401,8 +399,8 @@ public final class WriteCoordinator {
     if (copy.status != Status.AWAITED || link == null) {
       return;
     }
-    boolean silent = now - link.quietSince > StatePeers.PATIENCE.toNanos();
-    boolean overdue = now - copy.sentAt > LONG_PATIENCE.toNanos();
+    boolean silent = now - link.quietSince > StateTiming.HEDGE.toNanos();
+    boolean overdue = now - copy.sentAt > StateTiming.SLOW_HEDGE.toNanos();
     if (copy.delivery.onDisks() > 0 ? silent || overdue : silent && overdue) {
       copy.status = Status.SLOW;
       if (silent) {

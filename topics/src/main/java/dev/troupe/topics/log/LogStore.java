@@ -4,7 +4,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Retention;
-import java.time.Duration;
+import dev.troupe.topics.time.TopicTiming;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,15 +27,12 @@ public final class LogStore {
   /** The tier of the heaviest topics. */
   static final int HEAVY = 2;
 
-  /** Retries and suspended subscribers need the messages of so long ago. */
-  static final long RECENT = Duration.ofSeconds(10).toNanos();
-
   private static final int TIERS = 3;
 
   /** The last band has all that is not recent. */
   private static final int BANDS = 6;
 
-  private static final long BAND_WIDTH = RECENT / (BANDS - 1);
+  private static final long BAND_WIDTH = TopicTiming.RECENT / (BANDS - 1);
   private static final int RINGS = TIERS * BANDS;
 
   /** Each ring has a segment that is only partly used. */

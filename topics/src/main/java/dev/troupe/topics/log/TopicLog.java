@@ -3,8 +3,8 @@ package dev.troupe.topics.log;
 import dev.troupe.process.Bytes;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.time.TopicTiming;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -41,9 +41,6 @@ public final class TopicLog {
 
   /** So many of the newest are kept when the index is full. */
   static final int MOST_KEYS = MOST_MESSAGES * 3 / 4;
-
-  /** A key is known for so long even if its message is evicted, since a retry may still come. */
-  private static final long KEY_OUTLASTS_EVICTION = Duration.ofSeconds(15).toNanos();
 
   /** A slice ends once it has reached either figure. */
   private record Enough(int messages, int bytes) {}
@@ -273,7 +270,7 @@ public final class TopicLog {
     int itsTier = store.tierFor(bytes);
     boolean isHeavy = itsTier == LogStore.HEAVY;
     long oldestLasts = rows.getFirst().expiresAt() - now;
-    long recentOnesLast = store.age() - LogStore.RECENT;
+    long recentOnesLast = store.age() - TopicTiming.RECENT;
     if (rows.size() == 1
         || (!isHeavy && (oldestLasts >= recentOnesLast || !store.isLargest(itsTier)))) {
       return true;
@@ -339,7 +336,7 @@ public final class TopicLog {
     long publishedAt = index.expiresAt(offset) - store.age();
     return index.key(offset) != OffsetIndex.NO_KEY
         && now - publishedAt < store.age()
-        && (now - publishedAt < KEY_OUTLASTS_EVICTION || offset <= lostUpTo)
+        && (now - publishedAt < TopicTiming.KEY_OUTLASTS_EVICTION || offset <= lostUpTo)
         && store.hasRoomForKeysSince(publishedAt);
   }
 

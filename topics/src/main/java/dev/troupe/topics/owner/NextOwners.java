@@ -2,7 +2,7 @@ package dev.troupe.topics.owner;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.process.time.Clock;
-import java.time.Duration;
+import dev.troupe.topics.time.TopicTiming;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * late. It has a row for a topic at most, and only for a while. Thread-safe.
  */
 final class NextOwners {
-  /** A relay's look-up may take a minute, and name this node only then. */
-  private static final long REMEMBERED_FOR = Duration.ofSeconds(70).toNanos();
-
   private record Heir(NodeId node, long since) {}
 
   private final Clock clock;
@@ -38,6 +35,7 @@ final class NextOwners {
 
   void dropExpired() {
     long now = clock.now();
-    byId.values().removeIf(nextOwner -> now - nextOwner.since > REMEMBERED_FOR);
+    byId.values()
+        .removeIf(nextOwner -> now - nextOwner.since > TopicTiming.NEXT_OWNER_REMEMBERED_FOR);
   }
 }

@@ -15,6 +15,7 @@ import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.owner.RelayAttachments.Attachment;
+import dev.troupe.topics.time.TopicTiming;
 import dev.troupe.topics.wire.Frame;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicAnswer;
@@ -61,9 +62,6 @@ public final class OwnedTopic implements Resource, Outlet {
       return epoch == head.epoch() ? head.offset() : after;
     }
   }
-
-  /** A relay's look-up of the owner may stand in line for a minute. */
-  private static final long SETTLES_WITHIN = Duration.ofSeconds(70).toNanos();
 
   private static final long KEPT_AT_LEAST = Duration.ofSeconds(5).toNanos();
 
@@ -295,7 +293,7 @@ public final class OwnedTopic implements Resource, Outlet {
   TopicAnswer.Nodes attachedNodes() {
     boolean isSettled =
         surroundings.links().areSettled()
-            && surroundings.clock().now() - heldSince >= SETTLES_WITHIN;
+            && surroundings.clock().now() - heldSince >= TopicTiming.RELAYS_ATTACH_WITHIN;
     return lock.get(() -> new TopicAnswer.Nodes(attachedOrExpected(), isSettled && !isSealed));
   }
 

@@ -5,9 +5,9 @@ import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.log.TopicLog;
+import dev.troupe.topics.time.TopicTiming;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicAnswer;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,15 +23,6 @@ import org.jspecify.annotations.Nullable;
  * for its turn on the link, and its log is kept meanwhile.
  */
 final class SealedLogs {
-  /** A next owner that has been silent for so long will not come. */
-  private static final long PATIENCE = Duration.ofSeconds(10).toNanos();
-
-  /**
-   * An answer may be long on its way to a next owner that is in reach, and so may its next
-   * question.
-   */
-  private static final long PATIENCE_IN_REACH = Duration.ofSeconds(40).toNanos();
-
   /** Most topics have no more than this, and it spares them a round trip to go with the header. */
   private static final int BYTES_WITH_A_HEADER = 2 << 10;
 
@@ -137,7 +128,8 @@ final class SealedLogs {
   private boolean hasExpired(Sealed kept) {
     boolean isInReach = kept.nextOwner instanceof Link nextOwner && nextOwner.isOpen();
     return !kept.isAnswerOwed
-        && clock.now() - kept.lastAsked > (isInReach ? PATIENCE_IN_REACH : PATIENCE);
+        && clock.now() - kept.lastAsked
+            > (isInReach ? TopicTiming.SEALED_LOG_KEPT_IN_REACH : TopicTiming.SEALED_LOG_KEPT_FOR);
   }
 
   private static TopicAnswer headerOf(TopicLog log, List<NodeId> subscribing) {

@@ -2,6 +2,7 @@ package dev.troupe.topics.relay;
 
 import dev.troupe.names.Kept;
 import dev.troupe.process.Reason;
+import dev.troupe.topics.time.TopicTiming;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,12 +15,6 @@ import java.util.List;
  */
 final class Absentees {
   static final long REMEMBERED_FOR = Duration.ofSeconds(2).toNanos();
-
-  /**
-   * The node that starts a subscriber again tells the others within about a second if it is late.
-   * But that node may first stall for up to 4 s, and still be taken to be in reach.
-   */
-  private static final long MISSED_FOR = Duration.ofSeconds(6).toNanos();
 
   private record Absentee(String name, long since) {}
 
@@ -43,7 +38,8 @@ final class Absentees {
     while (!all.isEmpty() && now - all.getFirst().since() >= REMEMBERED_FOR) {
       overdue.add(all.removeFirst());
     }
-    while (!overdue.isEmpty() && now - overdue.getFirst().since() >= MISSED_FOR) {
+    while (!overdue.isEmpty()
+        && now - overdue.getFirst().since() >= TopicTiming.SUBSCRIBER_MISSED_FOR) {
       overdue.removeFirst();
     }
     return !all.isEmpty() || !overdue.isEmpty();

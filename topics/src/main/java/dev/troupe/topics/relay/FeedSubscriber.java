@@ -9,6 +9,7 @@ import dev.troupe.process.runtime.ReceiverRows;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Feed;
 import dev.troupe.topics.Update;
+import dev.troupe.topics.time.TopicTiming;
 import dev.troupe.topics.wire.TopicEntry;
 import java.util.List;
 import java.util.Objects;
@@ -119,7 +120,7 @@ final class FeedSubscriber extends RelaySubscriber implements Feed {
   /** Its readers cannot know that it is behind. */
   @Override
   void onStillLagging(long nanos, RelayDelivery delivery) {
-    if (nanos >= Upstream.SUSPEND_AFTER) {
+    if (nanos >= TopicTiming.SUSPEND_AFTER) {
       onSuspended(new Event.Suspended<>(relay().id, Reason.TIMEOUT), delivery);
     }
   }

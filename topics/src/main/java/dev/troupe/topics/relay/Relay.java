@@ -6,6 +6,7 @@ import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
+import dev.troupe.topics.time.TopicTiming;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicAnswer;
 import dev.troupe.topics.wire.TopicEntry;
@@ -304,7 +305,7 @@ final class Relay extends Upstream {
     group.waiters.removeIf(PageWaiter::isGone);
     if (group.putOffSince == null) {
       group.putOffSince = now;
-    } else if (now - group.putOffSince >= SUSPEND_AFTER) {
+    } else if (now - group.putOffSince >= TopicTiming.SUSPEND_AFTER) {
       group.putOffSince = now;
       var delayed = new Update.Delayed<>(id);
       inSlices(group.waiters, (waiter, delivery) -> waiter.onDelayed(delayed, delivery));

@@ -15,6 +15,7 @@ import dev.troupe.topics.Reader;
 import dev.troupe.topics.Subscription;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.reader.Cursor;
+import dev.troupe.topics.time.TopicTiming;
 import dev.troupe.topics.wire.TopicAnswer;
 import dev.troupe.topics.wire.TopicEntry;
 import dev.troupe.topics.wire.TopicLinks;
@@ -110,7 +111,8 @@ public final class RelayKind {
 
   /** Runs a task, as a signal, when a live reader whose feed was silent so long has to be told. */
   Alarm afterPatience(long silentMillis, Runnable task) {
-    long left = Upstream.SUSPEND_AFTER - TimeUnit.MILLISECONDS.toNanos(Math.max(0, silentMillis));
+    long left =
+        TopicTiming.SUSPEND_AFTER - TimeUnit.MILLISECONDS.toNanos(Math.max(0, silentMillis));
     return engine.clock().after(Math.max(0, left), () -> engine.execute(WorkClass.SIGNAL, task));
   }
 

@@ -13,6 +13,7 @@ import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
+import dev.troupe.topics.time.TopicTiming;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -33,11 +34,6 @@ final class StreamLink implements Link, Receiver {
 
   private static final int ACCEPTED_BYTES = 1 + 3 * Long.BYTES;
   private static final int MOST_OPEN_QUESTIONS = 65_536;
-
-  /**
-   * A next owner gives up once the previous owner has answered none of its questions for so long.
-   */
-  private static final long PATIENCE_OF_A_NEXT_OWNER = Duration.ofSeconds(30).toNanos();
 
   private static final long BETWEEN_LOOKS_FOR_ROOM = Duration.ofMillis(20).toNanos();
 
@@ -130,7 +126,7 @@ final class StreamLink implements Link, Receiver {
   public void ask(TopicQuestion question, Consumer<TopicAnswer> then) {
     long number = questions.incrementAndGet();
     boolean isOfANextOwner = question instanceof TopicQuestion.OfAnHeir;
-    long patience = isOfANextOwner ? PATIENCE_OF_A_NEXT_OWNER : PATIENCE;
+    long patience = isOfANextOwner ? TopicTiming.PATIENCE_OF_A_NEXT_OWNER : PATIENCE;
     int ofNextOwners = openOfNextOwners.addAndGet(isOfANextOwner ? 1 : 0);
     open.put(number, new Open(then, timeOut(number, patience), isOfANextOwner));
     boolean isOneTooMany = !isOfANextOwner && open.size() - ofNextOwners > MOST_OPEN_QUESTIONS;
@@ -259,7 +255,7 @@ final class StreamLink implements Link, Receiver {
   }
 
   private void onTimeout(long number) {
-    long left = nextOwnerAnsweredAt + PATIENCE_OF_A_NEXT_OWNER - engine.nanoTime();
+    long left = nextOwnerAnsweredAt + TopicTiming.PATIENCE_OF_A_NEXT_OWNER - engine.nanoTime();
     if (left > 0 && open.get(number) instanceof Open asked && asked.isOfANextOwner()) {
       open.replace(number, new Open(asked.then(), timeOut(number, left), true));
     } else {

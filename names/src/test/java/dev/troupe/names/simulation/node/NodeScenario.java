@@ -15,7 +15,7 @@ import dev.troupe.cluster.simulation.processes.World;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Named;
 import dev.troupe.names.route.Route;
-import dev.troupe.names.rpc.Timeouts;
+import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
@@ -60,7 +60,7 @@ public final class NodeScenario implements Scenario, World {
   private static final long TO_RECOVER = Duration.ofSeconds(8).toNanos();
 
   /** A try, and the round trips before and after it. */
-  private static final Duration TO_FIND = Timeouts.TRY.plusMillis(500);
+  private static final Duration TO_FIND = NamesTiming.TRY.plusMillis(500);
 
   private final Simulation simulation;
   private final boolean strands;

@@ -1,13 +1,12 @@
 package dev.troupe.names.rpc;
 
-import dev.troupe.process.runtime.SenderOutbox;
 import java.time.Duration;
 
 /**
- * The times of sending by name and of moving. They depend on each other and on the promises, and
- * {@code TimeoutsTest} checks how.
+ * The times of claiming, of sending by name and of moving. They depend on each other and on the
+ * promises, and {@code TimingTest} checks how.
  */
-public final class Timeouts {
+public final class NamesTiming {
   /** The longest that a sender waits for a try to commit, before that is called off. */
   public static final Duration TRY = Duration.ofSeconds(1);
 
@@ -38,8 +37,28 @@ public final class Timeouts {
   /** How long a monitor waits for a holder. Its signal is due after 5 s. */
   public static final Duration MONITOR_LOOK_UP = Duration.ofSeconds(4);
 
-  /** How long a process that has ended waits for its look-ups. Shared state needs it too. */
-  public static final Duration AFTER_THE_END = SenderOutbox.AFTER_THE_END;
+  /**
+   * A fast sender waits this long for the holder to be found, and only then runs into the bound.
+   */
+  public static final Duration WAIT_FOR_A_HOLDER = Duration.ofSeconds(5);
 
-  private Timeouts() {}
+  /** How long a node tries to win a name. With a tick to spare, a registration ends within 5 s. */
+  public static final Duration CLAIM = Duration.ofMillis(4800);
+
+  /** A request for an entity tries for so long: for a node to be lost, and then its next owner. */
+  public static final Duration SEARCH = Duration.ofSeconds(10);
+
+  /** The same for one that must sit out a partition. */
+  public static final Duration LONG_SEARCH = Duration.ofMinutes(1);
+
+  /**
+   * The ledger is trusted once all members have been in reach for so long. Its replicas converge
+   * within 3 s.
+   */
+  public static final Duration TO_CALM_DOWN = Duration.ofSeconds(4);
+
+  /** A drain aims to end within this, which is half of what a node has after SIGTERM. */
+  public static final Duration DRAIN = Duration.ofSeconds(30);
+
+  private NamesTiming() {}
 }

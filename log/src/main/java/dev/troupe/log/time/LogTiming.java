@@ -1,0 +1,35 @@
+package dev.troupe.log.time;
+
+import java.time.Duration;
+
+/**
+ * The times of the logs that must fit each other, and those of the streams. {@code TimingTest}
+ * checks how.
+ */
+public final class LogTiming {
+  /** The longest that a commit waits for others to share its messages and syncs. */
+  public static final Duration GROUP_COMMIT = Duration.ofMillis(5);
+
+  /** A round asks the other seats after so long, and twice the time that rounds usually take. */
+  public static final Duration SOONEST_HEDGE = Duration.ofMillis(10);
+
+  /** It does so after this long at the latest. */
+  public static final Duration LATEST_HEDGE = Duration.ofMillis(500);
+
+  /** The longest pause before a round that was refused tries again. */
+  public static final Duration SLOWEST_RETRY = Duration.ofMillis(250);
+
+  /** So long an opening or a commit may take. */
+  public static final Duration COMMIT = Duration.ofSeconds(5);
+
+  /** A read passes over a seat that has not answered after so long. */
+  public static final Duration READ_HEDGE = Duration.ofMillis(250);
+
+  /** So long a read may take. */
+  public static final Duration READ = Duration.ofSeconds(5);
+
+  /** A question to one seat is given up after so long. */
+  public static final Duration QUESTION = Duration.ofSeconds(5);
+
+  private LogTiming() {}
+}
