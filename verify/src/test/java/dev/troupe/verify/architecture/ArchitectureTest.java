@@ -172,6 +172,23 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** A name in a log, a stack trace or a search then means one thing. */
+  @Test
+  void noTwoClassesOfTheLibraryHaveTheSameName() {
+    var libraries = MODULES.subList(0, LIBRARIES).stream().map(ArchitectureTest::packagesOf);
+    List<String> names =
+        CLASSES.stream()
+            .filter(resideInAnyPackage(libraries.toArray(String[]::new)))
+            .filter(type -> !type.getPackageName().contains(".simulation"))
+            .filter(type -> type.isTopLevelClass() && !type.getName().endsWith("-info"))
+            // Applications use both this and that of topics.
+            .filter(type -> !type.getName().equals("dev.troupe.state.Subscription"))
+            .map(JavaClass::getSimpleName)
+            .toList();
+
+    assertThat(names).contains("Subscription").doesNotHaveDuplicates();
+  }
+
   /** Tidewire and the examples are granted nothing, so they see what any application does. */
   @Test
   void aModuleUsesOnlyWhatIsExportedToIt() throws IOException {
