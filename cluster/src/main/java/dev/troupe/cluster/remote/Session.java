@@ -8,6 +8,7 @@ import dev.troupe.cluster.stream.Channel;
 import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.stream.Stream;
 import dev.troupe.cluster.stream.StreamEnding;
+import dev.troupe.cluster.stream.Turns;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All that the processes of two nodes have to do with each other during one stream. */
 final class Session implements Receiver, HeldFrames.Owner {
+  private static final int BACKLOG_SHARE_BYTES = 512 << 10;
+
   /** The network's thread decodes a message of this size in well under a millisecond. */
   private static final int DECODED_AT_ONCE_BYTES = 32 << 10;
 
@@ -65,7 +68,7 @@ final class Session implements Receiver, HeldFrames.Owner {
     this.held = new HeldFrames(peers, this, problems);
     this.arrivals = new ArrivalChecks(this::send);
     this.throttle = new SenderThrottle(stream, peers.engine);
-    this.turns = new Turns(stream, peers.engine);
+    this.turns = new Turns(stream, Lane.LIVE, BACKLOG_SHARE_BYTES, peers.engine);
   }
 
   void send(SessionControl control) {

@@ -8,7 +8,9 @@ import dev.troupe.cluster.stream.Channel;
 import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.stream.Stream;
 import dev.troupe.cluster.stream.StreamEnding;
+import dev.troupe.cluster.stream.Turns;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.topics.Position;
@@ -27,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A link to another node. It lasts as long as one stream. */
 final class StreamLink implements Link, Receiver {
+  private static final int LIVE_SHARE_BYTES = 1 << 20;
+  private static final int BULK_SHARE_BYTES = 256 << 10;
+
+  /** About what goes with an answer's payload. */
+  private static final int ENVELOPE_BYTES = 64;
+
   private static final int MESSAGE_TAG = 0;
 
   /** The usual outcome skips the codec: ticket, epoch and offset follow, in 8 bytes each. */
@@ -56,7 +64,7 @@ final class StreamLink implements Link, Receiver {
   private final AtomicLong questions = new AtomicLong();
   private final Map<Long, Open> open = new ConcurrentHashMap<>();
   private final AtomicInteger openOfNextOwners = new AtomicInteger();
-  private final Map<Line, AnswerTurns> lines = new EnumMap<>(Line.class);
+  private final Map<Line, Turns> lines = new EnumMap<>(Line.class);
 
   /** What all links of this node are about to queue, so that they cannot count on the same room. */
   private final AtomicLong bytesPromised;
@@ -84,7 +92,9 @@ final class StreamLink implements Link, Receiver {
     this.onEnd = onEnd;
     nextOwnerAnsweredAt = engine.nanoTime();
     for (Line line : Line.values()) {
-      lines.put(line, new AnswerTurns(stream, line.lane, engine));
+      int share = line.lane == Lane.LIVE ? LIVE_SHARE_BYTES : BULK_SHARE_BYTES;
+      lines.put(
+          line, new Turns(stream, line.lane, share, task -> engine.execute(WorkClass.LIVE, task)));
     }
   }
 
@@ -158,7 +168,8 @@ final class StreamLink implements Link, Receiver {
 
   @Override
   public void enqueue(Line line, Turn turn) {
-    Objects.requireNonNull(lines.get(line)).add(turn);
+    Turns turns = Objects.requireNonNull(lines.get(line));
+    turns.add(() -> turns.count(ENVELOPE_BYTES + turn.take()));
   }
 
   @Override
