@@ -12,6 +12,7 @@ module dev.troupe.process {
   exports dev.troupe.process.supervision;
   exports dev.troupe.process.testing;
   exports dev.troupe.process.index to
+      dev.troupe.topics,
       dev.troupe.state;
   exports dev.troupe.process.message to
       dev.troupe.topics,
@@ -20,6 +21,7 @@ module dev.troupe.process {
       dev.troupe.names,
       dev.troupe.node;
   exports dev.troupe.process.runtime to
+      dev.troupe.log,
       dev.troupe.log,
       dev.troupe.topics,
       dev.troupe.cluster,
@@ -34,6 +36,7 @@ module dev.troupe.process {
       dev.troupe.names,
       dev.troupe.node;
   exports dev.troupe.process.time to
+      dev.troupe.log,
       dev.troupe.topics,
       dev.troupe.cluster,
       dev.troupe.state,

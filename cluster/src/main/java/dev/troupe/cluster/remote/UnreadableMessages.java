@@ -3,8 +3,8 @@ package dev.troupe.cluster.remote;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.process.NodeId;
-import java.util.HashSet;
-import java.util.Set;
+import dev.troupe.process.time.LogThrottle;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +21,7 @@ final class UnreadableMessages {
   private final NodeId peer;
   private final Codec codec;
   private final Consumer<SessionControl> out;
-  private final Set<String> logged = new HashSet<>();
+  private final LogThrottle throttle = new LogThrottle(Duration.ofNanos(Long.MAX_VALUE), MAX_LINES);
 
   UnreadableMessages(NodeId peer, Codec codec, Consumer<SessionControl> out) {
     this.peer = peer;
@@ -63,8 +63,8 @@ final class UnreadableMessages {
             .formatted(answer.type(), peer, answer.name()));
   }
 
-  private synchronized boolean warnOnce(String line) {
-    boolean isNew = logged.size() < MAX_LINES && logged.add(line);
+  private boolean warnOnce(String line) {
+    boolean isNew = throttle.admits(line, 0);
     if (isNew) {
       LOG.warn(line);
     }

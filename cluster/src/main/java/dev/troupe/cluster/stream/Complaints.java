@@ -1,7 +1,7 @@
 package dev.troupe.cluster.stream;
 
-import java.util.HashSet;
-import java.util.Set;
+import dev.troupe.process.time.LogThrottle;
+import java.time.Duration;
 import org.slf4j.Logger;
 
 /**
@@ -9,12 +9,8 @@ import org.slf4j.Logger;
  * at most twenty reasons. For one thread.
  */
 public final class Complaints {
-  private static final long PERIOD = 60_000 * Timing.MILLISECOND;
-  private static final int REASONS_PER_PERIOD = 20;
-
   private final Logger log;
-  private final Set<String> reasons = new HashSet<>();
-  private long periodStart;
+  private final LogThrottle throttle = new LogThrottle(Duration.ofMinutes(1), 20);
   private long suppressed;
 
   /** Complains to this log, as warnings. */
@@ -24,11 +20,7 @@ public final class Complaints {
 
   /** Logs "{@code what}: {@code reason}", unless that reason was given lately. */
   public void add(long nanoTime, String what, String reason) {
-    if (reasons.isEmpty() || nanoTime - periodStart > PERIOD) {
-      reasons.clear();
-      periodStart = nanoTime;
-    }
-    if (reasons.size() >= REASONS_PER_PERIOD || !reasons.add(reason)) {
+    if (!throttle.admits(reason, nanoTime)) {
       suppressed++;
       return;
     }

@@ -3,6 +3,7 @@ package dev.troupe.log.runtime;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.protocol.LogSettings;
 import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.time.LogThrottle;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,6 @@ import org.slf4j.LoggerFactory;
 /** What all logs on one node share. Thread-safe. */
 final class LogContext {
   private static final Logger LOG = LoggerFactory.getLogger(LogService.class);
-  private static final long BETWEEN_WARNINGS = Duration.ofSeconds(10).toNanos();
 
   final Engine engine;
   final LogProtocol protocol;
@@ -24,14 +24,13 @@ final class LogContext {
   final LongAdder failures = new LongAdder();
   private final Set<CompletableFuture<?>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
-  private long nextWarning;
+  private final LogThrottle warnings = new LogThrottle(Duration.ofSeconds(10));
 
   LogContext(Engine engine, LogProtocol protocol, LogSettings settings) {
     copies = settings.copies();
     abandonedAfter = settings.abandonedAfter();
     this.engine = engine;
     this.protocol = protocol;
-    nextWarning = engine.nanoTime();
   }
 
   /** Runs a step of the protocol. Each log has at most a few waiting. */
@@ -59,9 +58,7 @@ final class LogContext {
   /** In a step of the protocol. Logs fail in crowds, so few are told of. */
   void onFailure(String name, String why) {
     failures.increment();
-    long now = engine.nanoTime();
-    if (now - nextWarning >= 0) {
-      nextWarning = now + BETWEEN_WARNINGS;
+    if (warnings.admits(engine.nanoTime())) {
       LOG.warn(
           "Gave up '{}', since its saved state cannot be loaded or written: {}. It will be started again. That has happened {} times on this node",
           name,

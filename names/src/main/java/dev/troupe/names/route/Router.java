@@ -6,6 +6,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.time.Alarm;
+import dev.troupe.process.time.LogThrottle;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,18 +18,16 @@ import org.slf4j.LoggerFactory;
 public final class Router {
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
   private static final long MOST_WAITING_BYTES = 256 << 20;
-  private static final long BETWEEN_WARNINGS = Duration.ofSeconds(5).toNanos();
 
   final Engine engine;
   final NameResolver resolver;
   private final Map<String, Routes> byKind = new ConcurrentHashMap<>();
   private final AtomicLong undelivered = new AtomicLong();
-  private volatile long lastWarning;
+  private final LogThrottle warnings = new LogThrottle(Duration.ofSeconds(5));
 
   public Router(Engine engine, NameResolver resolver) {
     this.engine = engine;
     this.resolver = resolver;
-    lastWarning = engine.nanoTime() - BETWEEN_WARNINGS;
   }
 
   /** The routes to a kind of kept process; for the empty kind, to registered names. */
@@ -80,9 +79,7 @@ public final class Router {
       return;
     }
     long total = undelivered.incrementAndGet();
-    long now = engine.nanoTime();
-    if (now - lastWarning >= BETWEEN_WARNINGS) {
-      lastWarning = now;
+    if (warnings.admits(engine.nanoTime())) {
       LOG.warn(
           "No holder of {} could be reached in time, so a message was dropped; {} in all",
           route,

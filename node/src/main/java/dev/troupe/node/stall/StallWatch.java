@@ -2,13 +2,12 @@ package dev.troupe.node.stall;
 
 import dev.troupe.cluster.protocol.Loop;
 import dev.troupe.process.schedule.Scheduler;
+import dev.troupe.process.time.LogThrottle;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
@@ -47,7 +46,7 @@ public final class StallWatch implements AutoCloseable {
   private final AtomicLongArray counts = new AtomicLongArray(Cause.values().length);
 
   /** For each subject apart, since one thread that is stuck often holds up another. */
-  private final Map<String, Long> nextWarning = new HashMap<>();
+  private final LogThrottle warnings = new LogThrottle(BETWEEN_WARNINGS, Integer.MAX_VALUE);
 
   private BooleanSupplier lacksMemory = () -> false;
   private volatile boolean closed;
@@ -133,8 +132,7 @@ public final class StallWatch implements AutoCloseable {
 
   private void report(Stall stall, long now) {
     counts.incrementAndGet(stall.cause().ordinal());
-    if (now >= nextWarning.getOrDefault(stall.subject(), 0L)) {
-      nextWarning.put(stall.subject(), now + BETWEEN_WARNINGS.toNanos());
+    if (warnings.admits(stall.subject(), now)) {
       String account = stall.account().get();
       log.post(() -> LOG.warn(account));
     }
