@@ -28,7 +28,7 @@ message is dropped and its loss is signalled, which P1 allows.
 
 ## Sets and maps
 A `HashSet` bears collisions only if its elements are `Comparable`, and a secret mixed into `hashCode` leaves equal hash codes equal. Decoded sets and maps
-are now our own, on a secret hash of the content (`KeyedHash`). `CollisionsTest` decodes and searches 131,072 colliding elements of five kinds.
+are now our own, on a secret hash of the content (`ContentHash`). `CollisionsTest` decodes and searches 131,072 colliding elements of five kinds.
 
 ## The same fault in shared state
 We first missed that a subscriber's values were decoded on the thread of shared state. No ping waits for that thread, but a node whose thread is stuck for 15 s

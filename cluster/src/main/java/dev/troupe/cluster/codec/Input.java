@@ -52,15 +52,7 @@ public final class Input {
 
   /** The next varint. */
   public long readVarint() {
-    long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      int next = readByte();
-      value |= (long) (next & 0x7F) << shift;
-      if (next < 0x80) {
-        return value;
-      }
-    }
-    throw new DecodeException("A number is longer than 64 bits");
+    return Varints.read(this, Input::readByte);
   }
 
   /** A varint that counts things of at least one byte each, which must all be here. */

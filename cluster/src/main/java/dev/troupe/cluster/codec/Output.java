@@ -19,7 +19,6 @@ public final class Output {
 
   private static final int INITIAL_BYTES = 256;
   private static final int MAX_KEPT_BYTES = 1 << 20;
-  private static final int MAX_VARINT_BYTES = 10;
 
   private byte[] bytes;
   private int size;
@@ -83,14 +82,7 @@ public final class Output {
 
   /** Appends 1 to 10 bytes; the fewer, the smaller the unsigned value. */
   public Output writeVarint(long value) {
-    byte[] room = reserve(MAX_VARINT_BYTES);
-    int at = size;
-    long rest = value;
-    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-      room[at++] = (byte) (rest | 0x80);
-    }
-    room[at] = (byte) rest;
-    size = at + 1;
+    size = Varints.write(value, reserve(Varints.MAX_BYTES), size);
     return this;
   }
 

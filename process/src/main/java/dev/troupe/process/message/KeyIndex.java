@@ -3,7 +3,7 @@ package dev.troupe.process.message;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Distinct keys in the order in which they were given, found by their {@link KeyedHash}. */
+/** Distinct keys in the order in which they were given, found by their {@link ContentHash}. */
 final class KeyIndex {
   private static final int FREE = 0;
 
@@ -17,7 +17,7 @@ final class KeyIndex {
     slots = new long[given.length + given.length / 2 + 1];
     int count = 0;
     for (Object key : given) {
-      long hash = KeyedHash.of(key) >>> Integer.SIZE;
+      long hash = ContentHash.of(key) >>> Integer.SIZE;
       int slot = slotOf(key, hash, given);
       if (slots[slot] == FREE) {
         given[count++] = key;
@@ -39,7 +39,7 @@ final class KeyIndex {
   int positionOf(@Nullable Object key) {
     return key == null
         ? -1
-        : (int) slots[slotOf(key, KeyedHash.of(key) >>> Integer.SIZE, keys)] - 1;
+        : (int) slots[slotOf(key, ContentHash.of(key) >>> Integer.SIZE, keys)] - 1;
   }
 
   /** The slot that has the key, or else the free one where it belongs. */

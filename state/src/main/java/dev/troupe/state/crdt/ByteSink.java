@@ -1,5 +1,6 @@
 package dev.troupe.state.crdt;
 
+import dev.troupe.cluster.codec.Varints;
 import dev.troupe.process.Bytes;
 import java.util.Arrays;
 
@@ -15,12 +16,8 @@ public final class ByteSink {
 
   /** Writes a natural number, for {@link Varints#read}. */
   public ByteSink writeVarint(int number) {
-    reserve(Integer.BYTES + 1);
-    int rest = number;
-    for (; rest >= 0x80; rest >>>= 7) {
-      bytes[size++] = (byte) (rest | 0x80);
-    }
-    bytes[size++] = (byte) rest;
+    reserve(Varints.MAX_BYTES);
+    size = Varints.write(number, bytes, size);
     return this;
   }
 

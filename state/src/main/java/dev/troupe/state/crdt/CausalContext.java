@@ -1,6 +1,7 @@
 package dev.troupe.state.crdt;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.process.index.KeyedHash;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -53,7 +54,7 @@ public final class CausalContext {
     }
     unpack(writer);
     seen.add(writer, counter);
-    hash += Runs.hash(Runs.mix(writer), counter, counter + 1);
+    hash += Runs.hash(KeyedHash.scramble(writer), counter, counter + 1);
     liveCount++;
     return true;
   }
@@ -188,7 +189,7 @@ public final class CausalContext {
   private static long hashOf(Dots facts, long salt) {
     long sum = 0;
     for (int i = 0; i < facts.writerCount(); i++) {
-      sum += facts.countersAt(i).hash(Runs.mix(facts.writerAt(i) ^ salt));
+      sum += facts.countersAt(i).hash(KeyedHash.scramble(facts.writerAt(i) ^ salt));
     }
     return sum;
   }
@@ -201,8 +202,8 @@ public final class CausalContext {
     for (int i = 0; i < spent.length(); i++) {
       long writer = spent.writerAt(i);
       hashes[OutlineDigest.bucket(writer, buckets)] +=
-          Runs.hash(Runs.mix(writer), 0, spent.endAt(i))
-              + Runs.hash(Runs.mix(writer ^ REMOVED_SALT), 0, spent.endAt(i));
+          Runs.hash(KeyedHash.scramble(writer), 0, spent.endAt(i))
+              + Runs.hash(KeyedHash.scramble(writer ^ REMOVED_SALT), 0, spent.endAt(i));
     }
     return hashes;
   }
@@ -211,7 +212,7 @@ public final class CausalContext {
     for (int i = 0; i < facts.writerCount(); i++) {
       long writer = facts.writerAt(i);
       buckets[OutlineDigest.bucket(writer, buckets.length)] +=
-          facts.countersAt(i).hash(Runs.mix(writer ^ salt));
+          facts.countersAt(i).hash(KeyedHash.scramble(writer ^ salt));
     }
   }
 

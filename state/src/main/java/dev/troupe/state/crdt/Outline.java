@@ -1,5 +1,6 @@
 package dev.troupe.state.crdt;
 
+import dev.troupe.cluster.codec.Varints;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

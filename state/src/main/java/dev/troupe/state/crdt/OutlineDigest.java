@@ -1,6 +1,8 @@
 package dev.troupe.state.crdt;
 
+import dev.troupe.cluster.codec.Varints;
 import dev.troupe.process.Bytes;
+import dev.troupe.process.index.KeyedHash;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 
@@ -60,6 +62,6 @@ public final class OutlineDigest {
   }
 
   static int bucket(long writer, int buckets) {
-    return Math.floorMod(Runs.mix(writer), buckets);
+    return Math.floorMod(KeyedHash.scramble(writer), buckets);
   }
 }

@@ -1,5 +1,7 @@
 package dev.troupe.state.crdt;
 
+import dev.troupe.cluster.codec.Varints;
+import dev.troupe.process.index.KeyedHash;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -199,13 +201,7 @@ final class Runs {
    * The weights are differences, so a run of any length costs two steps.
    */
   static long hash(long salt, int start, int end) {
-    return mix(salt + end * 0x9e3779b97f4a7c15L) - mix(salt + start * 0x9e3779b97f4a7c15L);
-  }
-
-  /** The finalizer of SplitMix64. */
-  static long mix(long number) {
-    long mixed = (number ^ (number >>> 30)) * 0xbf58476d1ce4e5b9L;
-    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
-    return mixed ^ (mixed >>> 31);
+    return KeyedHash.scramble(salt + end * 0x9e3779b97f4a7c15L)
+        - KeyedHash.scramble(salt + start * 0x9e3779b97f4a7c15L);
   }
 }

@@ -1,9 +1,9 @@
 package dev.troupe.state.store;
 
+import dev.troupe.cluster.codec.Varints;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.crdt.ByteSink;
 import dev.troupe.state.crdt.Places;
-import dev.troupe.state.crdt.Varints;
 import dev.troupe.state.disk.Table;
 import java.nio.ByteBuffer;
 

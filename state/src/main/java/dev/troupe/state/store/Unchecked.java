@@ -1,9 +1,9 @@
 package dev.troupe.state.store;
 
+import dev.troupe.cluster.codec.Varints;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.crdt.ByteSink;
 import dev.troupe.state.crdt.Dots;
-import dev.troupe.state.crdt.Varints;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

@@ -2,11 +2,11 @@ package dev.troupe.state.upgrade;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.troupe.cluster.codec.Varints;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.crdt.Dots;
 import dev.troupe.state.crdt.Row;
 import dev.troupe.state.crdt.Stamp;
-import dev.troupe.state.crdt.Varints;
 import dev.troupe.state.disk.Table;
 import java.nio.ByteBuffer;
 import java.util.HashMap;

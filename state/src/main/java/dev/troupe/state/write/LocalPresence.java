@@ -4,6 +4,7 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
 import dev.troupe.process.index.Index;
+import dev.troupe.process.index.KeyedHash;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.crdt.Delta;
 import dev.troupe.state.crdt.DotAllocator;
@@ -55,7 +56,7 @@ public final class LocalPresence {
   private final StatePeers peers;
   private final WriteCoordinator writer;
   private final DotAllocator dotAllocator;
-  private final SecretHash topics;
+  private final long secret;
   private final Consumer<Pid<?>> watch;
 
   /** The first entry of each process that is watched. One table would take 0.2 s to grow. */
@@ -74,9 +75,13 @@ public final class LocalPresence {
     this.peers = peers;
     this.writer = writer;
     this.watch = watch;
-    long random = host.random().nextLong();
-    dotAllocator = new DotAllocator(random, true);
-    topics = new SecretHash(random);
+    secret = host.random().nextLong();
+    dotAllocator = new DotAllocator(secret, true);
+  }
+
+  /** Tells one process's few keys apart in eight bytes, even if an attacker has chosen them. */
+  private long topicOf(String key, Bytes root) {
+    return KeyedHash.add(KeyedHash.add(secret, root, secret), key, secret);
   }
 
   /** The id of its writer. */
@@ -95,7 +100,7 @@ public final class LocalPresence {
 
   Delta track(int shard, Mutation.Track track) {
     Pid<?> process = track.process();
-    long topic = topics.of(track.key(), track.root());
+    long topic = topicOf(track.key(), track.root());
     Bytes replaced = dots(process, shard, topic).encode();
     long serial = dotAllocator.next(shard);
     Entry first = tableOf(process).get(process);
@@ -122,7 +127,7 @@ public final class LocalPresence {
 
   /** It names the shard's unfinished removals too, since one may be an earlier try at this. */
   Delta untrack(int shard, Mutation.Untrack untrack) {
-    Dots dots = dots(untrack.process(), shard, topics.of(untrack.key(), untrack.root()));
+    Dots dots = dots(untrack.process(), shard, topicOf(untrack.key(), untrack.root()));
     drop(untrack.process(), shard, dots);
     Stream.of(toRemove.get(shard), removing.get(shard))
         .filter(Objects::nonNull)

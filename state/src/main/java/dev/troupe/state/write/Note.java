@@ -2,6 +2,7 @@ package dev.troupe.state.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.troupe.cluster.codec.Varints;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.crdt.ByteSink;
 import dev.troupe.state.crdt.Dots;
@@ -9,7 +10,6 @@ import dev.troupe.state.crdt.Fence.Point;
 import dev.troupe.state.crdt.Omissions;
 import dev.troupe.state.crdt.Places;
 import dev.troupe.state.crdt.Row;
-import dev.troupe.state.crdt.Varints;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.troupe.process.message;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.process.index.KeyedHash;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.temporal.Temporal;
@@ -22,30 +22,28 @@ import org.jspecify.annotations.Nullable;
  * <p>A record with an {@code equals} of its own is hashed by its {@code hashCode}, as nothing else
  * is known to agree with it.
  */
-final class KeyedHash {
-  private static final SecureRandom SECRETS = new SecureRandom();
-  private static final long FIRST_KEY = SECRETS.nextLong();
-  private static final long SECOND_KEY = SECRETS.nextLong();
+final class ContentHash {
+  private static final long KEY = new SecureRandom().nextLong();
 
-  private KeyedHash() {}
+  private ContentHash() {}
 
   static long of(@Nullable Object value) {
     return switch (value) {
       case null -> 0;
-      case String text -> ofText(text);
+      case String text -> KeyedHash.add(KEY, text, KEY);
       case Long number -> mix(1, number);
       case Double number -> mix(2, Double.doubleToLongBits(number));
       case Record record when RecordCode.of(record.getClass()).hasGeneratedEquals() ->
           ofRecord(record);
-      case Bytes bytes -> ofBytes(bytes.asBuffer());
+      case Bytes bytes -> KeyedHash.add(KEY, bytes, KEY);
       case UUID id -> mix(mix(3, id.getMostSignificantBits()), id.getLeastSignificantBits());
-      case BigInteger number -> ofBytes(ByteBuffer.wrap(number.toByteArray()));
+      case BigInteger number -> of(Bytes.copyOf(number.toByteArray()));
       case BigDecimal number -> mix(of(number.unscaledValue()), number.scale());
       case Duration time -> mix(mix(4, time.getSeconds()), time.getNano());
-      case Temporal time -> ofText(time.toString());
+      case Temporal time -> of(time.toString());
       case Optional<?> optional -> mix(5, of(optional.orElse(null)));
       case List<?> list -> ofList(list);
-      case Set<?> set -> mix(6, set.stream().mapToLong(KeyedHash::of).sum());
+      case Set<?> set -> mix(6, set.stream().mapToLong(ContentHash::of).sum());
       case Map<?, ?> map -> of(map.entrySet());
       case Map.Entry<?, ?> entry -> mix(of(entry.getKey()), of(entry.getValue()));
       default -> mix(7, value.hashCode());
@@ -77,30 +75,7 @@ final class KeyedHash {
     return hash;
   }
 
-  private static long ofText(String text) {
-    long hash = mix(9, text.length());
-    long word = 0;
-    for (int index = 0; index < text.length(); index++) {
-      word = word << Character.SIZE | text.charAt(index);
-      if (index % (Long.BYTES / Character.BYTES) == 0) {
-        hash = mix(hash, word);
-      }
-    }
-    return mix(hash, word);
-  }
-
-  private static long ofBytes(ByteBuffer bytes) {
-    long hash = mix(10, bytes.remaining());
-    while (bytes.hasRemaining()) {
-      hash = mix(hash, bytes.remaining() >= Long.BYTES ? bytes.getLong() : bytes.get());
-    }
-    return hash;
-  }
-
-  /** Folds the 128-bit product of the two, each hidden by a key, as wyhash does. */
   private static long mix(long hash, long word) {
-    long left = hash ^ FIRST_KEY;
-    long right = word ^ SECOND_KEY;
-    return Math.unsignedMultiplyHigh(left, right) ^ (left * right);
+    return KeyedHash.add(hash, word, KEY);
   }
 }
