@@ -22,7 +22,6 @@ module dev.troupe.process {
       dev.troupe.node;
   exports dev.troupe.process.runtime to
       dev.troupe.log,
-      dev.troupe.log,
       dev.troupe.topics,
       dev.troupe.cluster,
       dev.troupe.state,
