@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lookouts {
   /** The subscriber of one entry. It is called on a worker. */
-  interface Ward {
+  interface Listener {
     /** The entry has no other spelling so far. This comes once at most. */
     void onClear();
 
@@ -53,14 +53,14 @@ final class Lookouts {
   }
 
   /** Looks out for a place within {@code stem}, until the result is run. */
-  synchronized Runnable add(Bytes place, MirrorSubject stem, Ward ward) {
+  synchronized Runnable add(Bytes place, MirrorSubject stem, Listener listener) {
     Level level = Level.of(place, stem);
     Lookout lookout = byLevel.get(level) instanceof Lookout open ? open : begin(level);
-    lookout.wards.computeIfAbsent(place, _ -> new LinkedHashSet<>(2)).add(ward);
+    lookout.listeners.computeIfAbsent(place, _ -> new LinkedHashSet<>(2)).add(listener);
     if (lookout.hasSnapshot) {
-      gateway.processes().execute(lookout.verdict(place, ward));
+      gateway.processes().execute(lookout.verdict(place, listener));
     }
-    return () -> remove(lookout, place, ward);
+    return () -> remove(lookout, place, listener);
   }
 
   private Lookout begin(Level level) {
@@ -70,9 +70,9 @@ final class Lookouts {
     return lookout;
   }
 
-  private synchronized void remove(Lookout lookout, Bytes place, Ward ward) {
-    removeFrom(lookout.wards, place, ward);
-    if (lookout.wards.isEmpty()) {
+  private synchronized void remove(Lookout lookout, Bytes place, Listener listener) {
+    removeFrom(lookout.listeners, place, listener);
+    if (lookout.listeners.isEmpty()) {
       lookout.close();
     }
   }
@@ -84,7 +84,7 @@ final class Lookouts {
   /** Its fields are guarded by the lock of all lookouts, under which no application's code runs. */
   private final class Lookout implements Follower {
     private final Level level;
-    private final Map<Bytes, Set<Ward>> wards = new HashMap<>(2);
+    private final Map<Bytes, Set<Listener>> listeners = new HashMap<>(2);
     private final Map<Bytes, Set<Bytes>> othersByOwn = new HashMap<>(2);
     private boolean hasSnapshot;
 
@@ -121,7 +121,7 @@ final class Lookouts {
 
     @Override
     public void onStopped() {
-      // Its wards are stopped too.
+      // Its listeners are stopped too.
     }
 
     private void takeSnapshot(List<Row> rows) {
@@ -129,15 +129,16 @@ final class Lookouts {
       var verdicts = new ArrayList<Runnable>();
       synchronized (Lookouts.this) {
         if (!hasSnapshot) {
-          wards.forEach((place, all) -> all.forEach(ward -> verdicts.add(verdict(place, ward))));
+          listeners.forEach(
+              (place, all) -> all.forEach(listener -> verdicts.add(verdict(place, listener))));
         }
         hasSnapshot = true;
       }
       verdicts.forEach(gateway.processes()::execute);
     }
 
-    private Runnable verdict(Bytes place, Ward ward) {
-      return othersByOwn.containsKey(place) ? ward::onOtherSpelling : ward::onClear;
+    private Runnable verdict(Bytes place, Listener listener) {
+      return othersByOwn.containsKey(place) ? listener::onOtherSpelling : listener::onClear;
     }
 
     private void take(Bytes stored, boolean isThere) {
@@ -145,16 +146,16 @@ final class Lookouts {
       if (own.equals(stored)) {
         return;
       }
-      List<Ward> warned = List.of();
+      List<Listener> warned = List.of();
       synchronized (Lookouts.this) {
         if (isThere) {
           othersByOwn.computeIfAbsent(own, _ -> new HashSet<>(2)).add(stored);
-          warned = List.copyOf(wards.getOrDefault(own, Set.of()));
+          warned = List.copyOf(listeners.getOrDefault(own, Set.of()));
         } else {
           removeFrom(othersByOwn, own, stored);
         }
       }
-      warned.forEach(Ward::onOtherSpelling);
+      warned.forEach(Listener::onOtherSpelling);
     }
 
     private void onWorker(Runnable step) {
@@ -195,10 +196,10 @@ final class Lookouts {
 
     private void fail(Throwable failure) {
       synchronized (Lookouts.this) {
-        List<Ward> all = wards.values().stream().flatMap(Set::stream).toList();
-        wards.clear();
+        List<Listener> all = listeners.values().stream().flatMap(Set::stream).toList();
+        listeners.clear();
         close();
-        all.forEach(ward -> gateway.processes().execute(() -> ward.onFailed(failure)));
+        all.forEach(listener -> gateway.processes().execute(() -> listener.onFailed(failure)));
       }
     }
 

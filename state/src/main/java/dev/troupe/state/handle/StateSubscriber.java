@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * the application's constructors, and then calls {@code toMessage}.
  */
 final class StateSubscriber<C, M>
-    implements Subscription, Follower, Lookouts.Ward, Consumer<Pid<?>> {
+    implements Subscription, Follower, Lookouts.Listener, Consumer<Pid<?>> {
   private static final Logger LOG = LoggerFactory.getLogger(StateSubscriber.class);
   private static final int MAX_WAITING = MailboxLimit.DEFAULT.messages();
   private static final long MAX_WAITING_BYTES = MailboxLimit.DEFAULT.bytes();

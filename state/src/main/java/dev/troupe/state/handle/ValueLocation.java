@@ -233,10 +233,10 @@ record ValueLocation(
   }
 
   /** Has a subscriber warned of other spellings of this place, until the result is run. */
-  Runnable lookOutFor(Lookouts.Ward ward) {
+  Runnable lookOutFor(Lookouts.Listener listener) {
     return spellings
         .lookouts()
-        .add(place, new MirrorSubject(key, requireNonNull(stem), replica), ward);
+        .add(place, new MirrorSubject(key, requireNonNull(stem), replica), listener);
   }
 
   /** The other places at which this value is stored, or was not long ago. */

@@ -16,14 +16,14 @@ import java.util.function.BiConsumer;
 public final class BatchingOutbox<T> {
   private static final int FULL = 256;
 
-  private static final class Parcel<T> {
+  private static final class Batch<T> {
     final List<T> items = new ArrayList<>();
     int weight;
   }
 
   private final Host<?> host;
   private final BiConsumer<NodeId, List<T>> send;
-  private final Map<NodeId, Parcel<T>> parcels = new LinkedHashMap<>();
+  private final Map<NodeId, Batch<T>> batches = new LinkedHashMap<>();
   private final BatchTimer timer;
   private boolean flushDue;
 
@@ -48,14 +48,14 @@ public final class BatchingOutbox<T> {
   }
 
   private boolean isLeftWaiting(NodeId to, T item, int weight) {
-    Parcel<T> parcel = parcels.computeIfAbsent(to, _ -> new Parcel<>());
-    parcel.items.add(item);
-    parcel.weight += weight;
-    if (parcel.weight < FULL) {
+    Batch<T> batch = batches.computeIfAbsent(to, _ -> new Batch<>());
+    batch.items.add(item);
+    batch.weight += weight;
+    if (batch.weight < FULL) {
       return true;
     }
-    parcels.remove(to);
-    send.accept(to, List.copyOf(parcel.items));
+    batches.remove(to);
+    send.accept(to, List.copyOf(batch.items));
     return false;
   }
 
@@ -63,12 +63,12 @@ public final class BatchingOutbox<T> {
   public void flush() {
     flushDue = false;
     timer.onBatch();
-    parcels.forEach((to, parcel) -> send.accept(to, List.copyOf(parcel.items)));
-    parcels.clear();
+    batches.forEach((to, batch) -> send.accept(to, List.copyOf(batch.items)));
+    batches.clear();
   }
 
   /** Drops what was meant for a stream that has ended, so that it does not go on the next. */
   public void discard(NodeId to) {
-    parcels.remove(to);
+    batches.remove(to);
   }
 }

@@ -12,17 +12,17 @@ import org.jspecify.annotations.Nullable;
  * late. It has a row for a topic at most, and only for a while. Thread-safe.
  */
 final class NextOwners {
-  private record Heir(NodeId node, long since) {}
+  private record Move(NodeId node, long since) {}
 
   private final Clock clock;
-  private final Map<String, Heir> byId = new ConcurrentHashMap<>();
+  private final Map<String, Move> byId = new ConcurrentHashMap<>();
 
   NextOwners(Clock clock) {
     this.clock = clock;
   }
 
   void put(String id, NodeId nextOwner) {
-    byId.put(id, new Heir(nextOwner, clock.now()));
+    byId.put(id, new Move(nextOwner, clock.now()));
   }
 
   void forget(String id) {
@@ -30,7 +30,7 @@ final class NextOwners {
   }
 
   @Nullable NodeId of(String id) {
-    return byId.get(id) instanceof Heir nextOwner ? nextOwner.node : null;
+    return byId.get(id) instanceof Move nextOwner ? nextOwner.node : null;
   }
 
   void dropExpired() {
