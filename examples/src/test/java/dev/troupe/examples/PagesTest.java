@@ -31,6 +31,8 @@ import dev.troupe.process.testing.TestbedExtension;
 import dev.troupe.state.Kind;
 import dev.troupe.state.State;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -138,6 +140,23 @@ class PagesTest {
   }
 
   @Test
+  void aMapOfRegistersHoldsPlainValues() {
+    try (Node node = Node.builder().unsafeSingleCopy().start()) {
+      State state = node.awaitReady(Duration.ofSeconds(30)).state();
+
+      var cities = state.map("cities", String.class, Kind.register(String.class));
+      cities.at("ada").set("London").join();
+      Set<String> ofAda = cities.at("ada").read().join(); // Several after concurrent writes.
+      Map<String, Set<String>> ofAll = cities.read().join();
+      cities.remove("ada").join();
+
+      assertThat(ofAda).containsExactly("London");
+      assertThat(ofAll).isEqualTo(Map.of("ada", ofAda));
+      assertThat(cities.read().join()).isEmpty();
+    }
+  }
+
+  @Test
   void aFactoryStartsASessionOnANamedNode() {
     try (Node node = Node.builder().name("n2").start()) {
       Cluster cluster = node.cluster();
@@ -167,7 +186,10 @@ class PagesTest {
             case Registration.NoMajority<Say> _ -> "we are on the minority side";
           };
 
+      long token = desk.fencingToken(pid).join(); // Fails unless pid is on this node and holds it.
+
       assertThat(outcome).isEqualTo("ours");
+      assertThat(token).isPositive();
       assertEchoes(desk);
     }
   }
