@@ -32,6 +32,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The node stores nothing. Free space, or replace the disk."}
+      - alert: TroupeLogsFull
+        expr: troupe_logs_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Durable topics refuse messages. Free space, raise log-disk-mb, or add nodes."}
       - alert: TroupeWritesFailing
         expr: increase(troupe_writes_total{outcome!="acknowledged"}[2m]) > 0
         for: 5m
