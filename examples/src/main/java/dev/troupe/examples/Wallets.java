@@ -18,10 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 
-/**
- * Wallets that keep their balance through a restart of the node, pay each order only once, and get
- * their loans back.
- */
+/** Wallets that outlive a restart of the node, pay each order once, and get their loans back. */
 public final class Wallets {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final BlockingQueue<Account> REPAID = new LinkedBlockingQueue<>();

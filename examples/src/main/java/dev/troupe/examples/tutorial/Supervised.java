@@ -11,7 +11,7 @@ import dev.troupe.process.supervision.Strategy;
 import dev.troupe.process.supervision.SupervisorSpec;
 import java.time.Duration;
 
-/** The tutorial's third step: a process crashes, and its supervisor starts another. */
+/** The tutorial's second step: a process crashes, and its supervisor starts another. */
 public final class Supervised {
   static void main() {
     try (Node node = Node.start()) {
