@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 
 /**
  * Runs a job in a {@link Fork}, and collects its outcomes.
@@ -26,6 +27,9 @@ record Forks(
   /** What Surefire gives its JVM: assertions, and the {@code argLine} of the root's pom. */
   private static final List<String> OPTIONS =
       List.of("-ea", "-XX:+UseCompactObjectHeaders", "--enable-native-access=ALL-UNNAMED");
+
+  /** Held while a job's JVM is being started, and for good after {@link #killAll}. */
+  private static final Semaphore MAY_START = new Semaphore(1);
 
   Result run(Job job, List<Integer> cores) throws IOException, InterruptedException {
     long began = System.nanoTime();
@@ -52,8 +56,14 @@ record Forks(
     return new Result(job, (System.nanoTime() - began) / 1e9, outcomes, log);
   }
 
+  /** Kills all that this JVM has started. No job starts afterwards, since it would outlive it. */
+  static void killAll() {
+    MAY_START.acquireUninterruptibly();
+    ProcessHandle.current().children().forEach(Forks::kill);
+  }
+
   /** Kills a process and all that it has started. */
-  static void kill(ProcessHandle process) {
+  private static void kill(ProcessHandle process) {
     List<ProcessHandle> descendants = process.descendants().toList();
     process.destroyForcibly();
     descendants.forEach(ProcessHandle::destroyForcibly);
@@ -73,7 +83,12 @@ record Forks(
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log.toFile()));
     builder.environment().putAll(environment);
-    return builder.start();
+    MAY_START.acquireUninterruptibly();
+    try {
+      return builder.start();
+    } finally {
+      MAY_START.release();
+    }
   }
 
   private boolean endsInTime(Process jvm, List<Path> signsOfLife) throws InterruptedException {

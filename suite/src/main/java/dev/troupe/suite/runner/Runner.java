@@ -39,8 +39,7 @@ final class Runner {
 
     Path folder = Files.createDirectories(root.resolve("target/tests"));
     System.out.printf("Running on %s. Output: %s%n", confinement, folder);
-    Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> ProcessHandle.current().children().forEach(Forks::kill)));
+    Runtime.getRuntime().addShutdownHook(new Thread(Forks::killAll));
     Times times = Times.read(root.resolve("suite/times.tsv"));
     var forks = new Forks(confinement, Map.of(Suite.CORES, "" + cores), folder, PATIENCE);
     Report report = run(build, selection, new Schedule(times::of, confinement.cores()), forks);
