@@ -19,6 +19,7 @@ open module dev.troupe.cluster {
   exports dev.troupe.cluster.text;
   exports dev.troupe.cluster.view;
   exports dev.troupe.cluster.remote to
+      dev.troupe.topics,
       dev.troupe.state,
       dev.troupe.names,
       dev.troupe.node;

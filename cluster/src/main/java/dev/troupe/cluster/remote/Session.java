@@ -8,7 +8,6 @@ import dev.troupe.cluster.stream.Channel;
 import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.stream.Stream;
 import dev.troupe.cluster.stream.StreamEnding;
-import dev.troupe.cluster.stream.Turns;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;

@@ -1,4 +1,4 @@
-package dev.troupe.cluster.stream;
+package dev.troupe.cluster.remote;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;

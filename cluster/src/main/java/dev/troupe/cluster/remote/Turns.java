@@ -1,6 +1,7 @@
-package dev.troupe.cluster.stream;
+package dev.troupe.cluster.remote;
 
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.stream.Stream;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
