@@ -21,13 +21,17 @@ module dev.troupe.process {
       dev.troupe.names,
       dev.troupe.node;
   exports dev.troupe.process.runtime to
+      dev.troupe.topics,
+      dev.troupe.cluster,
+      dev.troupe.node;
+  exports dev.troupe.process.schedule to
       dev.troupe.log,
       dev.troupe.topics,
       dev.troupe.cluster,
       dev.troupe.state,
       dev.troupe.names,
       dev.troupe.node;
-  exports dev.troupe.process.schedule to
+  exports dev.troupe.process.spi to
       dev.troupe.log,
       dev.troupe.topics,
       dev.troupe.cluster,

@@ -2,7 +2,7 @@ package dev.troupe.names;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.Moves;
+import dev.troupe.process.spi.Moves;
 import java.util.concurrent.CompletableFuture;
 
 /**

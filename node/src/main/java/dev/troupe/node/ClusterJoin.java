@@ -13,7 +13,7 @@ import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.view.View;
 import dev.troupe.node.metrics.ClusterEvents;
 import dev.troupe.node.settings.Settings;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.Caller;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -104,7 +104,7 @@ final class ClusterJoin {
   }
 
   void await(Duration timeout) {
-    Engine.aboutToBlock();
+    Caller.aboutToBlock();
     try {
       CompletableFuture.anyOf(lifetime.whenStopped(), ready)
           .get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);

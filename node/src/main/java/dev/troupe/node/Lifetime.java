@@ -2,8 +2,8 @@ package dev.troupe.node;
 
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.node.stall.SideLog;
-import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.OwnThreads;
+import dev.troupe.process.spi.Caller;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.Optional;
@@ -162,7 +162,7 @@ final class Lifetime {
 
   /** Waits for a step of stopping. If it fails or takes too long, the next must follow anyway. */
   static void await(CompletableFuture<?> step, Duration timeout, String what) {
-    Engine.aboutToBlock();
+    Caller.aboutToBlock();
     try {
       step.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException _) {

@@ -18,6 +18,7 @@ import dev.troupe.process.LocalGroup;
 import dev.troupe.process.LocalName;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Processes;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
 import dev.troupe.process.SpawnOptions;
@@ -50,6 +51,7 @@ import org.jspecify.annotations.Nullable;
 /** Hands each call to the part that it is for. */
 final class RunningNode implements Node {
   private final Assembly parts;
+  private final Processes processes;
   private final Lifetime lifetime;
   private final Orders orders;
   private @Nullable Meters meters;
@@ -57,7 +59,8 @@ final class RunningNode implements Node {
   private RunningNode(Assembly parts, Lifetime lifetime) {
     this.parts = parts;
     this.lifetime = lifetime;
-    orders = new Orders(parts.engine.id().name(), parts.engine, lifetime);
+    processes = parts.engine;
+    orders = new Orders(processes.id().name(), parts.engine, lifetime);
   }
 
   static Node start(
@@ -281,67 +284,67 @@ final class RunningNode implements Node {
 
   @Override
   public NodeId id() {
-    return parts.engine.id();
+    return processes.id();
   }
 
   @Override
   public <T> Pid<T> spawn(Behavior<T> behavior, SpawnOptions options) {
-    return parts.engine.spawn(behavior, options);
+    return processes.spawn(behavior, options);
   }
 
   @Override
   public <T> Launch<T> launch(Behavior<T> behavior, SpawnOptions options) {
-    return parts.engine.launch(behavior, options);
+    return processes.launch(behavior, options);
   }
 
   @Override
   public <T> Pid<T> start(Behavior<T> behavior, SpawnOptions options, Duration timeout) {
-    return parts.engine.start(behavior, options, timeout);
+    return processes.start(behavior, options, timeout);
   }
 
   @Override
   public <T> void sendAll(Collection<? extends Pid<? super T>> receivers, T message) {
-    parts.engine.sendAll(receivers, message);
+    processes.sendAll(receivers, message);
   }
 
   @Override
   public void exit(Pid<?> target, Reason reason) {
-    parts.engine.exit(target, reason);
+    processes.exit(target, reason);
   }
 
   @Override
   public void kill(Pid<?> target) {
-    parts.engine.kill(target);
+    processes.kill(target);
   }
 
   @Override
   public CompletableFuture<Reason> whenDown(Recipient<?> target) {
-    return parts.engine.whenDown(target);
+    return processes.whenDown(target);
   }
 
   @Override
   public boolean isAlive(Pid<?> local) {
-    return parts.engine.isAlive(local);
+    return processes.isAlive(local);
   }
 
   @Override
   public <T> LocalName<T> localName(String name, Class<T> type) {
-    return parts.engine.localName(name, type);
+    return processes.localName(name, type);
   }
 
   @Override
   public <T> LocalGroup<T> localGroup(String name, Class<T> type) {
-    return parts.engine.localGroup(name, type);
+    return processes.localGroup(name, type);
   }
 
   @Override
   public long nanoTime() {
-    return parts.engine.nanoTime();
+    return processes.nanoTime();
   }
 
   @Override
   public void sleep(Duration duration) {
-    parts.engine.sleep(duration);
+    processes.sleep(duration);
   }
 
   @Override

@@ -3,7 +3,7 @@ package dev.troupe.cluster.codec;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.message.Flaw;
-import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.spi.AnyPid;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

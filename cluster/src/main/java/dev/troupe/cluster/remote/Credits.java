@@ -1,7 +1,8 @@
 package dev.troupe.cluster.remote;
 
-import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.MailboxFit;
 import dev.troupe.process.schedule.GatedLock;
+import dev.troupe.process.spi.AnyPid;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -75,7 +76,7 @@ final class Credits {
     /** Whether the brim of the node's budget lets this offer go. */
     boolean fitsNode(int weight) {
       used = true;
-      return !AnyPid.isBudgeted(weight) || isIdle || spentOnNode < mostBelowBrim;
+      return !MailboxFit.isBudgeted(weight) || isIdle || spentOnNode < mostBelowBrim;
     }
 
     boolean spend(int weight) {

@@ -4,9 +4,9 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.Output;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.Pid;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.Rank;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Caller;
 import java.util.Arrays;
 import java.util.List;
 
@@ -44,7 +44,7 @@ final class Envelope {
 
   /** The number of the running process, or 0. */
   static long sender() {
-    Pid<?> sender = Engine.currentProcess();
+    Pid<?> sender = Caller.currentProcess();
     return sender == null ? 0 : sender.number();
   }
 

@@ -1,7 +1,7 @@
 package dev.troupe.cluster.remote;
 
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.spi.AnyPid;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;

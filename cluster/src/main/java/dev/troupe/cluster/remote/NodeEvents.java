@@ -8,10 +8,10 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.message.Messages;
 import dev.troupe.process.message.Opaque;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.Watch;
 import dev.troupe.process.schedule.GatedLock;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.DeliveryEngine;
+import dev.troupe.process.spi.Watch;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,14 +60,14 @@ final class NodeEvents {
     }
   }
 
-  private final Engine engine;
+  private final DeliveryEngine engine;
   private final GatedLock lock = new GatedLock();
   private final Set<Subscription<?>> subscriptions = ConcurrentHashMap.newKeySet();
   private final Map<String, Member> byName = new TreeMap<>();
   private final List<Consumer<NodeId>> overdueListeners = new CopyOnWriteArrayList<>();
   private volatile List<Member> reachable = List.of();
 
-  NodeEvents(Engine engine) {
+  NodeEvents(DeliveryEngine engine) {
     this.engine = engine;
   }
 

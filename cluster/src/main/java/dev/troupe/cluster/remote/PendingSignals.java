@@ -1,7 +1,7 @@
 package dev.troupe.cluster.remote;
 
 import dev.troupe.process.WorkClass;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.TaskEngine;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -18,10 +18,10 @@ final class PendingSignals {
   private static final Logger LOG = LoggerFactory.getLogger(PendingSignals.class);
   private static final int SLICE = 256;
 
-  private final Engine engine;
+  private final TaskEngine engine;
   private final Deque<Iterator<Runnable>> waiting = new ArrayDeque<>();
 
-  PendingSignals(Engine engine) {
+  PendingSignals(TaskEngine engine) {
     this.engine = engine;
   }
 

@@ -9,8 +9,8 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.message.Traced;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.RemotingEngine;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,7 +22,7 @@ final class RemotePeers implements PidMapping {
   /** Where a node takes requests to start a process. No process has a negative number. */
   static final long REMOTE_SPAWNER = -1;
 
-  final Engine engine;
+  final RemotingEngine engine;
   final Codec codec;
   final NodeEvents events;
 
@@ -36,7 +36,7 @@ final class RemotePeers implements PidMapping {
   private final Map<String, Peer> byName = new ConcurrentHashMap<>();
   private final AtomicInteger made = new AtomicInteger();
 
-  RemotePeers(Engine engine, AnyPid<?> remoteSpawner) {
+  RemotePeers(RemotingEngine engine, AnyPid<?> remoteSpawner) {
     this.engine = engine;
     this.events = new NodeEvents(engine);
     this.remoteSpawner = remoteSpawner;

@@ -2,9 +2,9 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.Watch;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.MessagingEngine;
+import dev.troupe.process.spi.Watch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,7 @@ sealed class RemotePid<M> extends AnyPid<M> {
   }
 
   @Override
-  public Engine engine() {
+  public MessagingEngine engine() {
     return peer.peers.engine;
   }
 

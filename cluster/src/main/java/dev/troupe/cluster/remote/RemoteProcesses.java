@@ -16,8 +16,9 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.message.Messages;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Caller;
+import dev.troupe.process.spi.RemotingEngine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +40,7 @@ public final class RemoteProcesses implements Cluster {
    *
    * @param view gives the newest view, if there is one
    */
-  public RemoteProcesses(Engine engine, Streams streams, Supplier<@Nullable View> view) {
+  public RemoteProcesses(RemotingEngine engine, Streams streams, Supplier<@Nullable View> view) {
     this.self = streams.self();
     this.view = view;
     this.remoteSpawner = new RemoteSpawner(engine);
@@ -132,7 +133,7 @@ public final class RemoteProcesses implements Cluster {
       String node, Factory<A, M> factory, A argument, Duration timeout) {
     RemoteStart<M> start = starting(node, factory, argument, timeout);
     // The start itself is made by a worker, which would not know that its caller is dead.
-    return Engine.act(
+    return Caller.act(
         () ->
             CompletableFuture.supplyAsync(
                 () -> start.run(null, SpawnOptions.DEFAULT), peers.engine));

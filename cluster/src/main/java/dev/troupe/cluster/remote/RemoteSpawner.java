@@ -5,8 +5,8 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.UnstartedProcess;
+import dev.troupe.process.spi.RemotingEngine;
+import dev.troupe.process.spi.UnstartedProcess;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -18,10 +18,10 @@ import org.slf4j.LoggerFactory;
 final class RemoteSpawner {
   private static final Logger LOG = LoggerFactory.getLogger(RemoteSpawner.class);
 
-  private final Engine engine;
+  private final RemotingEngine engine;
   private final Map<String, Function<Bytes, Behavior<?>>> factories = new ConcurrentHashMap<>();
 
-  RemoteSpawner(Engine engine) {
+  RemoteSpawner(RemotingEngine engine) {
     this.engine = engine;
   }
 

@@ -2,8 +2,8 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.Watch;
 import dev.troupe.process.schedule.BriefLock;
+import dev.troupe.process.spi.Watch;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -2,8 +2,8 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Watch;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Watch;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +31,7 @@ final class WatcherTable {
     }
 
     @Override
-    protected void onDropped(String name) {
+    public void onDropped(String name) {
       out.accept(new SessionControl.Dropped(number, 0, name));
     }
   }

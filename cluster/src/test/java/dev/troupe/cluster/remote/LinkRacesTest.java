@@ -2,7 +2,7 @@ package dev.troupe.cluster.remote;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.spi.AnyPid;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;

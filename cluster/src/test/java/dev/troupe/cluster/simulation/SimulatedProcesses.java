@@ -3,10 +3,10 @@ package dev.troupe.cluster.simulation;
 import dev.troupe.cluster.remote.RemoteProcesses;
 import dev.troupe.process.Context;
 import dev.troupe.process.MailboxLimit;
-import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.EngineSettings;
 import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.spi.AnyPid;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

@@ -2,7 +2,7 @@ package dev.troupe.log.runtime;
 
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.protocol.LogSettings;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.process.time.LogThrottle;
 import java.time.Duration;
 import java.util.Set;
@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 final class LogContext {
   private static final Logger LOG = LoggerFactory.getLogger(LogService.class);
 
-  final Engine engine;
+  final TaskEngine engine;
   final LogProtocol protocol;
   final int copies;
   final Duration abandonedAfter;
@@ -26,7 +26,7 @@ final class LogContext {
   private volatile boolean isClosed;
   private final LogThrottle warnings = new LogThrottle(Duration.ofSeconds(10));
 
-  LogContext(Engine engine, LogProtocol protocol, LogSettings settings) {
+  LogContext(TaskEngine engine, LogProtocol protocol, LogSettings settings) {
     copies = settings.copies();
     abandonedAfter = settings.abandonedAfter();
     this.engine = engine;

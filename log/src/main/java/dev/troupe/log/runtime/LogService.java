@@ -15,7 +15,7 @@ import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.process.Behavior;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.state.author.Author;
 import dev.troupe.state.author.NoteLog;
 import dev.troupe.state.disk.RocksStorage;
@@ -51,7 +51,7 @@ public final class LogService implements Persistence, AutoCloseable {
       Disk disk,
       LogSettings settings,
       Codec codec,
-      Engine engine,
+      TaskEngine engine,
       Resources names,
       Supplier<LogRegistrar> registrar,
       LongSupplier wallMillis) {

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.troupe.log.wire.Reminder;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Timer;
-import dev.troupe.process.runtime.TrackedMessage;
+import dev.troupe.process.spi.TrackedMessage;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -157,7 +157,7 @@ final class Reminders {
     }
 
     @Override
-    protected @Nullable Object message() {
+    public @Nullable Object message() {
       long early = reminder.dueMillis() - kind.nowMillis();
       if (timer != null && !isDue && early > 0) {
         // Timers do not go by the time of day.
@@ -172,13 +172,13 @@ final class Reminders {
     }
 
     @Override
-    protected void onTaken() {
+    public void onTaken() {
       ringing = this;
       noteUnfinished(reminder.name(), true);
     }
 
     @Override
-    protected void onEnded(boolean isHandled) {
+    public void onEnded(boolean isHandled) {
       if (isHandled) {
         handled = reminder.name();
         ringing = this; // Its handler may have received another.

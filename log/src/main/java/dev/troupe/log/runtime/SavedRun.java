@@ -5,8 +5,8 @@ import dev.troupe.log.wire.Reminder;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
-import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.Pause;
+import dev.troupe.process.spi.Caller;
+import dev.troupe.process.spi.Pause;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,7 +51,7 @@ final class SavedRun<S> extends Pause implements Saved<S> {
 
   private final SavedKind<S> kind;
   private final HeldLog log;
-  private final @Nullable Pid<?> process = Engine.currentProcess();
+  private final @Nullable Pid<?> process = Caller.currentProcess();
   private volatile Value<S> value;
   private @Nullable Staged<S> staged;
 
@@ -129,13 +129,13 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   }
 
   @Override
-  protected CompletionStage<?> begin() {
+  public CompletionStage<?> begin() {
     List<Reminder> next = reminders instanceof Reminders some ? some.toCommit() : List.of();
     return log.commit(Objects.requireNonNull(staged).bytes, next);
   }
 
   @Override
-  protected void end() {
+  public void end() {
     Staged<S> over = Objects.requireNonNull(staged);
     staged = null;
     log.ifRunDies(null);
@@ -143,7 +143,7 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   }
 
   @Override
-  protected void cancel() {
+  public void cancel() {
     Staged<S> over = Objects.requireNonNull(staged);
     staged = null;
     value = over.before;
@@ -189,7 +189,7 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   }
 
   private void checkCaller() {
-    if (Engine.currentProcess() != process) {
+    if (Caller.currentProcess() != process) {
       throw new IllegalStateException(
           "Only the process '%s' itself may save its state, in one of its handlers"
               .formatted(id()));
@@ -204,7 +204,7 @@ final class SavedRun<S> extends Pause implements Saved<S> {
 
   /** As an effect, so that a run which is dead cannot touch what it shares with its successor. */
   private Staged<S> batch() {
-    return Engine.act(this::openBatch);
+    return Caller.act(this::openBatch);
   }
 
   private Staged<S> openBatch() {

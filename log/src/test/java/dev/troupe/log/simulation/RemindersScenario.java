@@ -16,7 +16,7 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.Caller;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -108,7 +108,7 @@ public final class RemindersScenario implements Scenario {
     Entity(WholeNode node, Saved<Diary> diary) {
       this.node = node;
       this.diary = diary;
-      Engine.act(diary::get); // Ends a run whose lease has run out while it loaded.
+      Caller.act(diary::get); // Ends a run whose lease has run out while it loaded.
       var set = diary.reminders().keySet().stream().map(Integer::valueOf).sorted().toList();
       var open = diary.get().open().stream().sorted().toList();
       simulation.guard(

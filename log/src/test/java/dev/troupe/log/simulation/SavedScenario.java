@@ -21,7 +21,7 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.Caller;
 import dev.troupe.process.supervision.RestartLimit;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -113,7 +113,7 @@ public final class SavedScenario implements Scenario {
       this.node = node;
       this.saved = saved;
       lineage = lineages.get(Integer.parseInt(saved.id()));
-      Engine.act(saved::get); // Ends a run whose lease has run out while it loaded.
+      Caller.act(saved::get); // Ends a run whose lease has run out while it loaded.
       long now = simulation.now();
       ifEmpty = lineage.ofEmptyState();
       tenure = new Tenure(node.toString(), now, now, value());

@@ -4,8 +4,8 @@ import dev.troupe.names.directory.Occupant;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.resource.Resource;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.IdleRequest;
-import dev.troupe.process.runtime.StopRequest;
+import dev.troupe.process.spi.IdleRequest;
+import dev.troupe.process.spi.StopRequest;
 import dev.troupe.process.supervision.RestartBudget;
 import java.util.List;
 import java.util.Optional;
@@ -67,18 +67,18 @@ public interface EntityProcess extends Occupant {
   /** Has it stop itself once it has handled what is in its mailbox, whatever work that leaves. */
   void stopAfterBacklog(Reason reason);
 
-  /** See {@link dev.troupe.process.runtime.Stops#workOf}. */
+  /** See {@link dev.troupe.process.spi.HostingEngine#workOf}. */
   int work();
 
   /**
-   * See {@link dev.troupe.process.runtime.Stops#whenFinished}. {@code whenFinished} runs as a step
-   * of the protocol.
+   * See {@link dev.troupe.process.spi.HostingEngine#stopWhenFinished}. {@code whenFinished} runs as
+   * a step of the protocol.
    */
   StopRequest stopWhenFinished(Reason reason, Consumer<StopRequest> whenFinished);
 
   /**
-   * See {@link dev.troupe.process.runtime.Stops#ifIdle}. {@code ifAlive} runs as a step of the
-   * protocol.
+   * See {@link dev.troupe.process.spi.HostingEngine#stopIfIdle}. {@code ifAlive} runs as a step of
+   * the protocol.
    */
   IdleRequest stopIfIdle(@Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive);
 

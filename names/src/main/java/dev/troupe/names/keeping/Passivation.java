@@ -2,7 +2,7 @@ package dev.troupe.names.keeping;
 
 import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.IdleRequest;
+import dev.troupe.process.spi.IdleRequest;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

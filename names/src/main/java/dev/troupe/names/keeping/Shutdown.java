@@ -6,7 +6,7 @@ import dev.troupe.names.rpc.NamesRpc;
 import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.StopRequest;
+import dev.troupe.process.spi.StopRequest;
 import dev.troupe.process.time.Clock;
 import java.time.Duration;
 import java.util.HashSet;

@@ -2,9 +2,9 @@ package dev.troupe.names.route;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Watch;
 import dev.troupe.process.schedule.Fields;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Watch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;

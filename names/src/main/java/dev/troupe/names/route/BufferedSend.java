@@ -2,8 +2,8 @@ package dev.troupe.names.route;
 
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.OutboxEntry;
-import dev.troupe.process.runtime.SenderOutbox;
+import dev.troupe.process.spi.OutboxEntry;
+import dev.troupe.process.spi.SenderOutbox;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -1,10 +1,10 @@
 package dev.troupe.names.route;
 
 import dev.troupe.names.rpc.NamesTiming;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.OwnThreads;
 import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.TaskEngine;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,7 +34,7 @@ final class HeavySenders {
     drawn.merge(caller(), (long) bytes + BYTES_PER_LETTER, Long::sum);
   }
 
-  void holdBack(Engine engine, AnyPid<?> successor) {
+  void holdBack(TaskEngine engine, AnyPid<?> successor) {
     if (drawn.getOrDefault(caller(), 0L) < ALLOWANCE_BYTES || !OwnThreads.mayHoldCaller()) {
       return;
     }

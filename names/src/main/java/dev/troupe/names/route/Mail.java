@@ -3,8 +3,8 @@ package dev.troupe.names.route;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.SenderOutbox;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.SenderOutbox;
 import java.util.concurrent.CompletableFuture;
 
 /** The ways to send by name, which differ in how the sender learns what became of its message. */

@@ -1,9 +1,9 @@
 package dev.troupe.names.route;
 
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.SenderOutbox;
-import dev.troupe.process.runtime.Watch;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.SenderOutbox;
+import dev.troupe.process.spi.Watch;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

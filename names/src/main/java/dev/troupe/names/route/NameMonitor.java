@@ -3,9 +3,8 @@ package dev.troupe.names.route;
 import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.SenderOutbox;
-import dev.troupe.process.runtime.Watch;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Watch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ final class NameMonitor<M> extends SingleUse<M> {
   private final class Place extends BufferedSend {
     Place() {
       super(
-          SenderOutbox.ofCaller(engine()),
+          engine().outboxOfCaller(),
           route(),
           WEIGHTLESS,
           engine().nanoTime() + NamesTiming.MONITOR_LOOK_UP.toNanos());

@@ -1,7 +1,7 @@
 package dev.troupe.names.route;
 
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.spi.AnyPid;
 import java.util.Comparator;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;

@@ -2,11 +2,12 @@ package dev.troupe.names.route;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Destination;
-import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.SenderOutbox;
-import dev.troupe.process.runtime.Watch;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Caller;
+import dev.troupe.process.spi.Destination;
+import dev.troupe.process.spi.HostingEngine;
+import dev.troupe.process.spi.SenderOutbox;
+import dev.troupe.process.spi.Watch;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +35,14 @@ public abstract class Route<M> extends Destination<M> {
   }
 
   @Override
-  public final Engine engine() {
+  public final HostingEngine engine() {
     return routes.router.engine;
   }
 
   @Override
   public final void deliver(M message, int bytes) {
     if (!deliverOffered(message, bytes)) {
-      new SendByName(SenderOutbox.ofCaller(engine()), new Mail.Plain(this), message, bytes).send();
+      new SendByName(engine().outboxOfCaller(), new Mail.Plain(this), message, bytes).send();
     }
   }
 
@@ -154,7 +155,7 @@ public abstract class Route<M> extends Destination<M> {
 
   @Override
   public final boolean isCaller() {
-    return Engine.currentProcess() instanceof AnyPid<?> caller && isHeldBy(caller);
+    return Caller.currentProcess() instanceof AnyPid<?> caller && isHeldBy(caller);
   }
 
   @Override
@@ -197,13 +198,13 @@ public abstract class Route<M> extends Destination<M> {
         binding.leave();
       }
     }
-    new SendByName(outbox != null ? outbox : SenderOutbox.ofCaller(engine()), mail, message, bytes)
+    new SendByName(outbox != null ? outbox : engine().outboxOfCaller(), mail, message, bytes)
         .send();
   }
 
   /** The number of the running process, or 0. */
   static long callersNumber() {
-    return Engine.currentProcess() instanceof Pid<?> pid ? pid.number() : 0;
+    return Caller.currentProcess() instanceof Pid<?> pid ? pid.number() : 0;
   }
 
   private void extendCallersTrail(Binding binding) {
@@ -236,7 +237,7 @@ public abstract class Route<M> extends Destination<M> {
 
   /** See {@link StopByName}. */
   protected final CompletableFuture<?> whenStopIsDue() {
-    return Engine.act(() -> StopByName.whenDue(this));
+    return Caller.act(() -> StopByName.whenDue(this));
   }
 
   /** Whether this process of this node holds the name. */

@@ -4,7 +4,7 @@ import dev.troupe.names.wire.Keys;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.HostingEngine;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.process.time.LogThrottle;
 import java.time.Duration;
@@ -19,13 +19,13 @@ public final class Router {
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
   private static final long MOST_WAITING_BYTES = 256 << 20;
 
-  final Engine engine;
+  final HostingEngine engine;
   final NameResolver resolver;
   private final Map<String, Routes> byKind = new ConcurrentHashMap<>();
   private final AtomicLong undelivered = new AtomicLong();
   private final LogThrottle warnings = new LogThrottle(Duration.ofSeconds(5));
 
-  public Router(Engine engine, NameResolver resolver) {
+  public Router(HostingEngine engine, NameResolver resolver) {
     this.engine = engine;
     this.resolver = resolver;
   }
@@ -58,11 +58,11 @@ public final class Router {
   }
 
   boolean isCongested() {
-    return engine.outboxes().waitingBytes() > MOST_WAITING_BYTES / 2;
+    return engine.outboxBytes() > MOST_WAITING_BYTES / 2;
   }
 
   boolean isFull() {
-    return engine.outboxes().waitingBytes() > MOST_WAITING_BYTES;
+    return engine.outboxBytes() > MOST_WAITING_BYTES;
   }
 
   /** Runs a task on a worker after a delay. */

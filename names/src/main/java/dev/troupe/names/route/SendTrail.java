@@ -2,8 +2,9 @@ package dev.troupe.names.route;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
-import dev.troupe.process.runtime.Attachment;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.Attachment;
+import dev.troupe.process.spi.Caller;
+import dev.troupe.process.spi.HostingEngine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +32,8 @@ public interface SendTrail {
   }
 
   /** The trail of the running process, if that is a kept one of this node. */
-  static @Nullable SendTrail ofCaller(Engine engine) {
-    if (Engine.currentProcess() instanceof Pid<?> caller && caller.node().equals(engine.id())) {
+  static @Nullable SendTrail ofCaller(HostingEngine engine) {
+    if (Caller.currentProcess() instanceof Pid<?> caller && caller.node().equals(engine.id())) {
       for (Attachment held : engine.attachmentsOf(caller)) {
         if (held instanceof SendTrail trail) {
           return trail;

@@ -1,8 +1,8 @@
 package dev.troupe.names.route;
 
-import dev.troupe.process.runtime.Destination;
-import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.Watch;
+import dev.troupe.process.spi.Destination;
+import dev.troupe.process.spi.MessagingEngine;
+import dev.troupe.process.spi.Watch;
 
 /** Stands for a name in one call, one tracked send or one monitor. Subclasses add what it does. */
 abstract class SingleUse<M> extends Destination<M> {
@@ -17,7 +17,7 @@ abstract class SingleUse<M> extends Destination<M> {
   }
 
   @Override
-  public final Engine engine() {
+  public final MessagingEngine engine() {
     return route.engine();
   }
 

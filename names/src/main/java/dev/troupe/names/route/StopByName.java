@@ -1,7 +1,6 @@
 package dev.troupe.names.route;
 
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.SenderOutbox;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -12,7 +11,7 @@ final class StopByName extends BufferedSend {
   private final CompletableFuture<?> turn = new CompletableFuture<>();
 
   private StopByName(Route<?> route) {
-    super(SenderOutbox.ofCaller(route.engine()), route, WEIGHTLESS, route.deadline());
+    super(route.engine().outboxOfCaller(), route, WEIGHTLESS, route.deadline());
   }
 
   /** Completes when it is the stop's turn. Its stages must be brief. */

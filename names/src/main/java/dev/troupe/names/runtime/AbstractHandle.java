@@ -9,7 +9,7 @@ import dev.troupe.names.route.Route;
 import dev.troupe.names.route.Routes;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.Caller;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +78,7 @@ abstract class AbstractHandle<M> extends Route<M> implements Named<M> {
   }
 
   final <T> CompletableFuture<T> request(boolean live, Consumer<NamesClient.Request<T>> task) {
-    return Engine.act(() -> finder.client().request(live, task));
+    return Caller.act(() -> finder.client().request(live, task));
   }
 
   final NamesProtocol protocol() {

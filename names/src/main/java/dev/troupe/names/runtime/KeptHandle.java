@@ -8,9 +8,9 @@ import dev.troupe.names.route.Routes;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AfterOwnEnd;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.AfterOwnEnd;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Caller;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -60,7 +60,7 @@ final class KeptHandle<M> extends AbstractHandle<M> implements Kept<M> {
     }
     SearchUrgency urgency = SearchUrgency.ofCaller();
     Placement placement = finder.placementOfKind().apply(Keys.kind(name()));
-    Pid<?> caller = Engine.currentProcess();
+    Pid<?> caller = Caller.currentProcess();
     BooleanSupplier hasLeft = () -> caller instanceof AnyPid<?> pid && pid.hasEndedAbnormally();
     return request(
         urgency != SearchUrgency.RECOVERY,
@@ -102,7 +102,7 @@ final class KeptHandle<M> extends AbstractHandle<M> implements Kept<M> {
                     answer ->
                         answer.ifPresentOrElse(
                             request::succeed, () -> fail(request, action, Reason.NO_CONNECTION))));
-    return Engine.currentProcess() instanceof AnyPid<?> caller && isHeldBy(caller)
+    return Caller.currentProcess() instanceof AnyPid<?> caller && isHeldBy(caller)
         ? AfterOwnEnd.of(caller, result)
         : result;
   }

@@ -12,12 +12,11 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.IdleRequest;
-import dev.troupe.process.runtime.StopRequest;
-import dev.troupe.process.runtime.Stops;
-import dev.troupe.process.runtime.UnstartedProcess;
 import dev.troupe.process.schedule.Fields;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.IdleRequest;
+import dev.troupe.process.spi.StopRequest;
+import dev.troupe.process.spi.UnstartedProcess;
 import dev.troupe.process.supervision.RestartBudget;
 import dev.troupe.state.author.Author;
 import java.lang.invoke.MethodHandles;
@@ -193,19 +192,19 @@ final class KeptRun extends Tenure implements EntityProcess, Author, SendTrail {
 
   @Override
   public int work() {
-    return new Stops(client.engine).workOf(pid());
+    return client.engine.workOf(pid());
   }
 
   @Override
   public StopRequest stopWhenFinished(Reason reason, Consumer<StopRequest> whenFinished) {
-    return new Stops(client.engine)
-        .whenFinished(pid(), reason, request -> client.post(() -> whenFinished.accept(request)));
+    return client.engine.stopWhenFinished(
+        pid(), reason, request -> client.post(() -> whenFinished.accept(request)));
   }
 
   @Override
   public IdleRequest stopIfIdle(@Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive) {
-    return new Stops(client.engine)
-        .ifIdle(pid(), ifUnused, stopsLater -> client.post(() -> ifAlive.accept(stopsLater)));
+    return client.engine.stopIfIdle(
+        pid(), ifUnused, stopsLater -> client.post(() -> ifAlive.accept(stopsLater)));
   }
 
   @Override

@@ -4,7 +4,7 @@ import dev.troupe.names.NameUnavailableException;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.process.Reason;
 import dev.troupe.process.WorkClass;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.HostingEngine;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,7 +44,7 @@ final class NamesClient {
   }
 
   final LongAdder namesLost = new LongAdder();
-  final Engine engine;
+  final HostingEngine engine;
 
   /** Its parts may be used only inside a task, unless they say that they are thread-safe. */
   final NamesProtocol protocol;
@@ -55,7 +55,7 @@ final class NamesClient {
   private volatile boolean closing;
   private volatile boolean closed;
 
-  NamesClient(Engine engine, NamesProtocol protocol, Transit transit) {
+  NamesClient(HostingEngine engine, NamesProtocol protocol, Transit transit) {
     this.engine = engine;
     this.protocol = protocol;
     this.transit = transit;

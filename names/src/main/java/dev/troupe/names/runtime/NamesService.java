@@ -30,7 +30,8 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.WorkClass;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.Caller;
+import dev.troupe.process.spi.HostingEngine;
 import dev.troupe.state.State;
 import java.time.Duration;
 import java.util.List;
@@ -96,7 +97,10 @@ public final class NamesService implements Names, Resources, AutoCloseable {
    * @param state keeps the ids of kept processes; null on a lone node that keeps nothing
    */
   public NamesService(
-      Hosts hosts, Engine engine, BiFunction<NodeId, Long, Pid<?>> pids, @Nullable State state) {
+      Hosts hosts,
+      HostingEngine engine,
+      BiFunction<NodeId, Long, Pid<?>> pids,
+      @Nullable State state) {
     this(
         shards -> state == null ? new NoLedger() : new StateLedger(state, shards),
         hosts,
@@ -112,7 +116,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   public NamesService(
       Function<IntSupplier, EntityLedger> ledgers,
       Hosts hosts,
-      Engine engine,
+      HostingEngine engine,
       BiFunction<NodeId, Long, Pid<?>> pids) {
     EntityLedger ledger = ledgers.apply(this::shards);
     protocol =
@@ -237,7 +241,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
         request ->
             KindRetirement.begin(
                 protocol.entityHost, protocol.locator, kind, problem -> end(request, problem));
-    return Engine.act(() -> client.request(task)).thenRun(() -> {});
+    return Caller.act(() -> client.request(task)).thenRun(() -> {});
   }
 
   /** The kinds that this node has declared, by name. */
@@ -327,7 +331,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   }
 
   private boolean areOutboxesEmpty() {
-    return client.engine.outboxes().waitingBytes() == 0;
+    return client.engine.outboxBytes() == 0;
   }
 
   @Override

@@ -3,8 +3,8 @@ package dev.troupe.names.runtime;
 import dev.troupe.names.directory.Occupant;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.Attachment;
-import dev.troupe.process.runtime.Labelled;
+import dev.troupe.process.spi.Attachment;
+import dev.troupe.process.spi.Labelled;
 import jdk.jfr.FlightRecorder;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import dev.troupe.names.route.SendTrail;
 import dev.troupe.names.rpc.NamesRpc;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
-import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.spi.AnyPid;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;

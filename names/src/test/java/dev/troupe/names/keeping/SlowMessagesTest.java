@@ -7,7 +7,7 @@ import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.Caller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class SlowMessagesTest {
   record Note(String text, int seconds) {
     Note {
-      if (Engine.currentProcess() == null) {
+      if (Caller.currentProcess() == null) {
         decoding.accept(seconds);
       }
     }

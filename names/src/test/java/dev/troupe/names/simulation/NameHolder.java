@@ -5,10 +5,10 @@ import dev.troupe.cluster.simulation.SimulatedProcesses;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Attachment;
 import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.Labelled;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Attachment;
+import dev.troupe.process.spi.Labelled;
 
 /** A real process that has been given a name, as the checks see it from outside. */
 record NameHolder(String name, SimulatedNode node, Pid<?> pid) {

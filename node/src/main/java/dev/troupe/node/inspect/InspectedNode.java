@@ -7,7 +7,7 @@ import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.health.Health;
 import dev.troupe.node.stall.Cause;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.InspectedEngine;
 import dev.troupe.state.service.StateService;
 import dev.troupe.topics.runtime.TopicsService;
 import java.time.Instant;
@@ -22,7 +22,7 @@ import java.util.function.ToLongFunction;
  * @param certificateExpiry absent without TLS
  */
 public record InspectedNode(
-    Engine engine,
+    InspectedEngine engine,
     Cluster cluster,
     Membership membership,
     StateService state,

@@ -1,7 +1,7 @@
 package dev.troupe.node.inspect;
 
 import dev.troupe.process.Pid;
-import dev.troupe.process.runtime.ProcessInfo;
+import dev.troupe.process.spi.ProcessInfo;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.troupe.node.inspect;
 
 import dev.troupe.process.Pid;
-import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.ProcessInfo;
+import dev.troupe.process.spi.InspectedEngine;
+import dev.troupe.process.spi.ProcessInfo;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
@@ -14,11 +14,11 @@ public final class ProcessCensus {
   private static final int PROCESSES_PER_STEP = 1024;
   private static final Duration BETWEEN_STEPS = Duration.ofMillis(1);
 
-  final Engine engine;
+  final InspectedEngine engine;
   private final Semaphore turn = new Semaphore(1);
 
   /** For one node. */
-  public ProcessCensus(Engine engine) {
+  public ProcessCensus(InspectedEngine engine) {
     this.engine = engine;
   }
 

@@ -1,7 +1,7 @@
 package dev.troupe.node.inspect;
 
-import dev.troupe.process.runtime.ProcessInfo;
-import dev.troupe.process.runtime.RestartTally;
+import dev.troupe.process.spi.ProcessInfo;
+import dev.troupe.process.spi.RestartTally;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.troupe.node.inspect;
 
 import dev.troupe.node.inspect.ProcessTree.Branch;
 import dev.troupe.process.Pid;
-import dev.troupe.process.runtime.ProcessInfo;
+import dev.troupe.process.spi.ProcessInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

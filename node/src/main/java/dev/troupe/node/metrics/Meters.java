@@ -9,7 +9,7 @@ import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.health.Ailment;
 import dev.troupe.node.inspect.InspectedNode;
 import dev.troupe.node.stall.Cause;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.InspectedEngine;
 import dev.troupe.state.StateMetrics;
 import dev.troupe.topics.runtime.TopicsService;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -58,7 +58,7 @@ public final class Meters implements MeterBinder {
     engine.gauge("mailbox.bytes", it -> it.counts().mailboxBytes());
     engine.counter("crashes", it -> it.counts().crashes());
     engine.counter("mailbox.overflows", it -> it.counts().overflows());
-    engine.counter("restarts", (Engine it) -> it.restarts().total());
+    engine.counter("restarts", (InspectedEngine it) -> it.restarts().total());
     var stalls = new Source<>(registry, subject::stalls);
     for (Cause cause : Cause.values()) {
       stalls.counter("stalls", it -> it.applyAsLong(cause), "cause", TagValues.of(cause));

@@ -1,7 +1,7 @@
 package dev.troupe.node.metrics;
 
 import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.Observer;
+import dev.troupe.process.spi.Observer;
 import io.micrometer.observation.ObservationRegistry;
 import org.jspecify.annotations.Nullable;
 

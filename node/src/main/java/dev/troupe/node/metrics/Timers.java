@@ -1,9 +1,9 @@
 package dev.troupe.node.metrics;
 
 import dev.troupe.process.message.Trace;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Destination;
-import dev.troupe.process.runtime.Observer;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Destination;
+import dev.troupe.process.spi.Observer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;

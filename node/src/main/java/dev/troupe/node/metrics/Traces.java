@@ -3,10 +3,10 @@ package dev.troupe.node.metrics;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Reason;
 import dev.troupe.process.message.Trace;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Destination;
-import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.Observer;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Destination;
+import dev.troupe.process.spi.Observer;
+import dev.troupe.process.spi.TaskEngine;
 import io.micrometer.observation.Observation;
 import io.micrometer.observation.ObservationRegistry;
 import io.micrometer.observation.transport.Kind;
@@ -39,9 +39,9 @@ final class Traces implements Observer {
 
   private final AtomicBoolean hasWarned = new AtomicBoolean();
   private final ObservationRegistry registry;
-  private final Engine engine;
+  private final TaskEngine engine;
 
-  Traces(ObservationRegistry registry, Engine engine) {
+  Traces(ObservationRegistry registry, TaskEngine engine) {
     this.registry = registry;
     this.engine = engine;
   }

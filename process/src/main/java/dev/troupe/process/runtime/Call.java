@@ -7,6 +7,11 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
 import dev.troupe.process.message.Traced;
 import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Destination;
+import dev.troupe.process.spi.Observed;
+import dev.troupe.process.spi.Observer;
+import dev.troupe.process.spi.Watch;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.process.time.Clock;
 import java.time.Duration;
@@ -79,7 +84,7 @@ final class Call<R> extends PseudoPid<R> {
 
   /** {@code listener} runs on the thread that settles the call, so it must be brief. */
   private Call(Destination<?> target, Style style, Consumer<Outcome<R>> listener) {
-    super(target.engine());
+    super(EngineCore.of(target.engine()));
     this.target = target;
     isBlocking = style == Style.BLOCKING;
     endsWithCaller = style != Style.FUTURE;
@@ -100,7 +105,7 @@ final class Call<R> extends PseudoPid<R> {
     if (call.caller == call.target || target.isCaller()) {
       throw call.failure(Reason.CALLING_SELF);
     }
-    WaitDeadline patience = WaitDeadline.of(call.engine, Clock.nanos(timeout));
+    WaitDeadline patience = WaitDeadline.of(call.engine.clock, Clock.nanos(timeout));
     call.send(target, bound, request, true);
     if (patience.inProcess()) {
       Turn.ofCaller().await(wait, patience);
@@ -164,6 +169,7 @@ final class Call<R> extends PseudoPid<R> {
   }
 
   /** The number of the process that waits for the reply; or its own, if a plain thread does. */
+  @Override
   long callerNumber() {
     return caller == null ? number() : caller.number;
   }
@@ -239,7 +245,7 @@ final class Call<R> extends PseudoPid<R> {
       // A call can fail at once while the other node already holds watches on the caller. Unless
       // the request goes out all the same, a watcher there would miss a message without a signal.
       if (outcome.get() == null || to instanceof Pid) {
-        turn.send(to, message);
+        turn.send(engine, to, message);
       }
     } catch (RuntimeException | Error refused) {
       if (outcome.compareAndSet(null, new Outcome.Failed<>(Reason.Crashed.by(refused)))) {

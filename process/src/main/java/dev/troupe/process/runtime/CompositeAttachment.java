@@ -2,6 +2,8 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.Attachment;
+import dev.troupe.process.spi.SenderOutbox;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,9 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.message.Traced;
+import dev.troupe.process.spi.ProcessInfo;
 import dev.troupe.process.time.Clock;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -37,8 +38,8 @@ final class CrashReports {
   }
 
   /** Returns the reason that the process dies with. */
-  Reason crashed(Process<?> process, @Nullable MailboxEntry handling, Throwable thrown) {
-    String occasion = handling == null ? "" : " handling " + typeOf(handling);
+  Reason crashed(ProcessInfo process, @Nullable String handling, Throwable thrown) {
+    String occasion = handling == null ? "" : " handling " + handling;
     String place = nameOf(process) + " crashed" + occasion;
     Throwable shown = thrown;
     String remark = "";
@@ -63,7 +64,7 @@ final class CrashReports {
   }
 
   /** Never throws. For a crash that could not be reported when it happened. */
-  void ranOutOfMemory(Process<?> process, Class<?> kind) {
+  void ranOutOfMemory(Pid<?> process, Class<?> kind) {
     try {
       LOG.error(
           "Process {} ({}) crashed, and the heap was too full to say more",
@@ -74,7 +75,7 @@ final class CrashReports {
     }
   }
 
-  void stopped(Process<?> process, Reason reason) {
+  void stopped(ProcessInfo process, Reason reason) {
     crashes.increment();
     FlightEvents.crashed(process, reason);
     report(
@@ -83,35 +84,35 @@ final class CrashReports {
         null);
   }
 
-  void highMark(Mailbox<?> mailbox, MailboxLimit limit) {
+  void highMark(ProcessInfo process, MailboxLimit limit) {
     report(
-        new Kind(Level.WARN, nameOf(mailbox) + " passed its mailbox's high mark"),
+        new Kind(Level.WARN, nameOf(process) + " passed its mailbox's high mark"),
         () ->
             "%s is falling behind: %s are past the high mark, half of %s. Senders that use offer() now hold back"
-                .formatted(introduce(mailbox), backlog(mailbox), limit),
+                .formatted(introduce(process), backlog(process), limit),
         null);
   }
 
-  void overflow(Mailbox<?> mailbox, MailboxLimit limit) {
+  void overflow(ProcessInfo process, MailboxLimit limit) {
     overflows.increment();
-    FlightEvents.overflowed(mailbox);
+    FlightEvents.overflowed(process);
     report(
-        new Kind(Level.ERROR, nameOf(mailbox) + " ended with MAILBOX_OVERFLOW"),
+        new Kind(Level.ERROR, nameOf(process) + " ended with MAILBOX_OVERFLOW"),
         () ->
             "%s ends with MAILBOX_OVERFLOW: %s are past %s, and are lost. Send with offer(), or raise the limit"
-                .formatted(introduce(mailbox), backlog(mailbox), limit),
+                .formatted(introduce(process), backlog(process), limit),
         null);
   }
 
-  void overBudget(Mailbox<?> mailbox, long budgetBytes) {
+  void overBudget(ProcessInfo process, long budgetBytes) {
     overflows.increment();
-    FlightEvents.overflowed(mailbox);
+    FlightEvents.overflowed(process);
     report(
         new Kind(
-            Level.ERROR, nameOf(mailbox) + " ended with MAILBOX_OVERFLOW for the node's budget"),
+            Level.ERROR, nameOf(process) + " ended with MAILBOX_OVERFLOW for the node's budget"),
         () ->
             "%s ends with MAILBOX_OVERFLOW: the node's mailboxes are past their budget of %d bytes, and with %s it is among the furthest behind. Send with offer(), or raise the budget"
-                .formatted(introduce(mailbox), budgetBytes, backlog(mailbox)),
+                .formatted(introduce(process), budgetBytes, backlog(process)),
         null);
   }
 
@@ -146,30 +147,18 @@ final class CrashReports {
     LOG.atLevel(kind.level()).setCause(cause).log(text.get());
   }
 
-  private static String introduce(Mailbox<?> mailbox) {
+  private static String introduce(ProcessInfo process) {
     String supervisor =
-        mailbox instanceof Process<?> process && process.parent != null
-            ? "supervised by " + process.parent
-            : "unsupervised";
-    return "Process %s (%s, %s)".formatted(mailbox, nameOf(mailbox), supervisor);
+        process.parent() != null ? "supervised by " + process.parent() : "unsupervised";
+    return "Process %s (%s, %s)".formatted(process.pid(), nameOf(process), supervisor);
   }
 
-  private static String nameOf(Mailbox<?> mailbox) {
-    return mailbox.kind().getName();
+  private static String nameOf(ProcessInfo process) {
+    return process.behavior().getName();
   }
 
-  private static String backlog(Mailbox<?> mailbox) {
-    return mailbox.backlog() + " messages of " + mailbox.backlogBytes() + " bytes";
-  }
-
-  private static String typeOf(MailboxEntry entry) {
-    Object content = entry.content instanceof ProcessTimer timer ? timer.content : entry.content;
-    content = content instanceof CountedNotice counted ? counted.notice() : content;
-    return switch (content) {
-      case MailboxTask _ -> "a callback";
-      case TrackedMessage trackedMessage -> trackedMessage.toString();
-      default -> Traced.unwrap(content).getClass().getName();
-    };
+  private static String backlog(ProcessInfo process) {
+    return process.backlog() + " messages of " + process.backlogBytes() + " bytes";
   }
 
   /** A stack overflow strikes at a different place each time, so its place tells nothing. */

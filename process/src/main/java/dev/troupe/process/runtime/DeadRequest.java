@@ -1,5 +1,8 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.spi.IdleRequest;
+import dev.troupe.process.spi.StopRequest;
+
 /** A request to a process that has ended already. */
 enum DeadRequest implements StopRequest, IdleRequest {
   INSTANCE;

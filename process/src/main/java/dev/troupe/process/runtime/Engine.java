@@ -1,68 +1,55 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
 import dev.troupe.process.Launch;
 import dev.troupe.process.LocalGroup;
 import dev.troupe.process.LocalName;
 import dev.troupe.process.MailboxLimit;
-import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
-import dev.troupe.process.Processes;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.Undelivered;
-import dev.troupe.process.WorkClass;
 import dev.troupe.process.message.Traced;
 import dev.troupe.process.schedule.Scheduler;
 import dev.troupe.process.schedule.TaskScheduler;
-import dev.troupe.process.schedule.TaskThread;
-import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Attachment;
+import dev.troupe.process.spi.Destination;
+import dev.troupe.process.spi.HostingEngine;
+import dev.troupe.process.spi.IdleRequest;
+import dev.troupe.process.spi.InspectedEngine;
+import dev.troupe.process.spi.MailboxRoom;
+import dev.troupe.process.spi.MailboxTask;
+import dev.troupe.process.spi.ProcessInfo;
+import dev.troupe.process.spi.RemotingEngine;
+import dev.troupe.process.spi.RestartTally;
+import dev.troupe.process.spi.StopRequest;
+import dev.troupe.process.spi.UnstartedProcess;
 import dev.troupe.process.time.Clock;
 import dev.troupe.process.time.SystemClock;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node's processes, and the ways in for the modules that extend them. Thread-safe. */
-public final class Engine implements Processes, Executor, AutoCloseable {
-  private static final Duration CLOSING_PATIENCE = Duration.ofSeconds(10);
+public final class Engine extends EngineCore
+    implements RemotingEngine, HostingEngine, InspectedEngine {
 
-  /** Totals since the start, and what is there now. */
-  public record Counts(int processes, long mailboxBytes, long crashes, long overflows) {}
-
-  public final EngineSettings settings;
-  final Clock clock;
-  final TaskScheduler scheduler;
-  final ProcessTable table;
-  final CrashReports reports;
-  final MailboxBudget budget;
-  final Overdrafts overdrafts;
-  final SenderOutboxes outboxes = new SenderOutboxes(this);
   private final LocalNames names = new LocalNames(this);
   private final LocalGroups groups = new LocalGroups(this);
   private final RestartTally restarts = new RestartTally();
-  private volatile boolean closed;
-  private @Nullable Observer observer;
 
   private Engine(EngineSettings settings, Clock clock, TaskScheduler scheduler) {
-    FullHeap.prepare();
-    this.settings = settings;
-    this.clock = clock;
-    this.scheduler = scheduler;
-    this.table = new ProcessTable(scheduler);
-    this.reports = new CrashReports(clock);
-    this.budget = new MailboxBudget(settings.mailboxBudgetBytes(), this);
-    this.overdrafts = new Overdrafts(this, settings.mailboxBudgetBytes());
+    super(settings, clock, scheduler);
   }
 
   /** Starts an engine in real time. */
@@ -81,80 +68,6 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return new Engine(settings, clock, scheduler);
   }
 
-  /** Has all that processes do timed or traced. Call it before the first one is spawned. */
-  public void observeWith(Observer observer) {
-    this.observer = observer;
-  }
-
-  /** Null unless timers or traces have been turned on. */
-  public @Nullable Observer observer() {
-    return observer;
-  }
-
-  /** The process that the calling thread is running, if any. */
-  public static @Nullable Pid<?> currentProcess() {
-    return Turn.ofCaller().process;
-  }
-
-  /** How many messages wait for the process that the calling thread is running, or else 0. */
-  public static int backlogOfCaller() {
-    return Turn.ofCaller().process instanceof Process<?> process ? process.backlog() : 0;
-  }
-
-  /**
-   * Runs a brief effect on others as a send would run: if the calling thread's process is dead, or
-   * an attachment objects, this throws instead. The effect is given that process's attachment of a
-   * type, or null if there is none.
-   */
-  public static <A, T> T actWith(Class<A> type, Function<@Nullable A, T> effect) {
-    Turn turn = Turn.ofCaller();
-    turn.enter();
-    try {
-      if (turn.process != null) {
-        for (Attachment held : turn.process.attachments()) {
-          if (type.isInstance(held)) {
-            return effect.apply(type.cast(held));
-          }
-        }
-      }
-      return effect.apply(null);
-    } finally {
-      turn.leave();
-    }
-  }
-
-  /** Like {@link #actWith}, for an effect that needs no attachment. */
-  public static <T> T act(Supplier<T> effect) {
-    Turn turn = Turn.ofCaller();
-    turn.enter();
-    try {
-      return effect.get();
-    } finally {
-      turn.leave();
-    }
-  }
-
-  /**
-   * Whether a process died of a move or a death on another node, through links, or of a call out of
-   * reach. Of a remote one, whose node's closing counts too, only the pid in its link's exit tells.
-   */
-  public static boolean isVictimOfAnotherNode(Pid<?> pid) {
-    return pid instanceof AnyPid<?> any && any.isVictimOfAnotherNode();
-  }
-
-  /** Lets other processes go on at once while the calling thread, perhaps a worker, blocks. */
-  public static void aboutToBlock() {
-    TaskThread worker = TaskThread.current();
-    if (worker != null) {
-      worker.detach();
-    }
-  }
-
-  @Override
-  public NodeId id() {
-    return settings.id();
-  }
-
   @Override
   public <T> Pid<T> spawn(Behavior<T> behavior, SpawnOptions options) {
     return new Spawning<>(this, null, behavior, options, null).spawn();
@@ -170,13 +83,13 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return new Spawning<>(this, null, behavior, options, null).start(timeout);
   }
 
-  /** The same without running it. */
+  @Override
   public <T> UnstartedProcess<T> prepare(
       Behavior<T> behavior, SpawnOptions options, Attachment attachment) {
     return new Spawning<>(this, null, behavior, options, attachment).prepare(null);
   }
 
-  /** Makes a process without running it. {@code parent} is to link to it, from any node. */
+  @Override
   public <T> UnstartedProcess<T> prepare(
       Behavior<T> behavior, @Nullable MailboxLimit mailbox, @Nullable Pid<?> parent) {
     var options = new SpawnOptions(false, false, null, mailbox);
@@ -184,7 +97,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
         .prepare(parent == null ? null : AnyPid.of(parent));
   }
 
-  /** A pid that never dies. {@code handler} runs in each sender, so it must be brief. */
+  @Override
   public <T> AnyPid<T> endpoint(Consumer<T> handler) {
     return new PseudoPid<>(this) {
       @Override
@@ -195,51 +108,74 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     };
   }
 
-  /**
-   * Delivers a message of about {@code bytes} that the application's code has yet to make. That
-   * code runs in the receiver's turn, so a thread with deadlines may call this. An {@link
-   * #endpoint} has no turns, and its message is made at once.
-   */
+  @Override
   @SuppressWarnings("unchecked") // A mailbox entry unwraps it.
   public <M> void deliverLazily(AnyPid<M> local, Supplier<? extends M> message, int bytes) {
     local.deliver(
         local instanceof Process<?> ? (M) new LazyMessage(message, message) : message.get(), bytes);
   }
 
-  /** Whether a pid is a process of this node, as opposed to one that takes a single reply. */
+  @Override
   public boolean hasMailbox(Pid<?> pid) {
     return pid instanceof Process<?> process && process.engine == this;
   }
 
-  /** How much more all mailboxes together take before offers are refused. */
+  @Override
   public long roomInBudget() {
     return Math.max(0, settings.mailboxBudgetBytes() / 2 - budget.usedBytes());
   }
 
-  /** The same for heavy offers to busy processes whose mailboxes are empty. */
+  @Override
   public long roomBelowBrim() {
     return budget.roomBelowBrim(1);
   }
 
-  /** The most that all mailboxes together may hold. */
+  @Override
   public long mailboxBudgetBytes() {
     return settings.mailboxBudgetBytes();
   }
 
-  /** About how much they hold now. */
+  @Override
   public long mailboxBytes() {
     return budget.usedBytes();
   }
 
-  /** What a local process has room for. A dead one takes anything. */
+  @Override
   public MailboxRoom roomIn(Pid<?> local) {
     Process<?> process = process(local);
     return process != null && process.isAlive() ? process.room() : MailboxRoom.ENDLESS;
   }
 
   @Override
+  public <M> void send(Destination<M> target, M message) {
+    Turn.ofCaller().send(this, target, message);
+  }
+
+  @Override
+  public <M> boolean trySend(Destination<M> target, M message, int bytes) {
+    return Turn.ofCaller().trySend(target, message, bytes);
+  }
+
+  @Override
+  public <M> boolean offer(Destination<M> target, M message, Duration patience) {
+    return Offers.offer(this, target, message, patience);
+  }
+
+  @Override
+  public <M, R> R call(
+      Destination<M> target, Function<Pid<R>, ? extends M> request, Duration timeout) {
+    return Call.blocking(target, request, timeout);
+  }
+
+  @Override
+  public <M, R> CompletableFuture<R> ask(
+      Destination<M> target, Function<Pid<R>, ? extends M> request, Duration timeout) {
+    return Call.withFuture(target, request, timeout);
+  }
+
+  @Override
   public <T> void sendAll(Collection<? extends Pid<? super T>> receivers, T message) {
-    Turn.ofCaller().sendAll(receivers, message);
+    Multicast.send(Turn.ofCaller(), receivers, message);
   }
 
   @Override
@@ -264,7 +200,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return process != null && process.isAlive();
   }
 
-  /** Ends a local process at once. */
+  @Override
   public void evict(Pid<?> local, Reason reason) {
     AnyPid.of(local).terminate(reason);
   }
@@ -280,70 +216,30 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   }
 
   @Override
-  public long nanoTime() {
-    return clock.now();
-  }
-
-  @Override
-  public void sleep(Duration duration) {
-    Turn.ofCaller().sleep(this, Clock.nanos(duration));
-  }
-
-  /**
-   * Blocks the calling thread, which must hold no lock, until {@code wait} is opened or {@code
-   * nanos} have passed. A process waits by this node's clock, and a kill cuts its wait short with a
-   * {@link dev.troupe.process.KilledError}.
-   */
-  public void await(Wait wait, long nanos) {
-    Turn.ofCaller().await(wait, WaitDeadline.of(this, nanos));
-  }
-
-  /** Runs {@code task} soon, outside any process. What it sends has the caller's class. */
-  @Override
-  public void execute(Runnable task) {
-    EngineTask.inheriting(task).submitTo(scheduler);
-  }
-
-  /** The same in a given class. A mass of work does a brief slice, and then queues its next. */
-  public void execute(WorkClass workClass, Runnable task) {
-    EngineTask.of(workClass, task).submitTo(scheduler);
-  }
-
-  /** The clock that this node's timers follow. */
-  public Clock clock() {
-    return clock;
-  }
-
-  /** The local pid with this number. If there is none any more, a dead pid that equals it. */
   @SuppressWarnings("unchecked") // Numbers are untyped; a wrong message crashes its receiver.
   public <M> AnyPid<M> pid(long number) {
     LocalPid<?> found = table.find(number);
     return found != null ? (AnyPid<M>) found : PseudoPid.dead(this, number);
   }
 
-  /** Like {@link #pid}, for a pid whose {@link AnyPid#process} has the number {@code caller}. */
+  @Override
   public AnyPid<?> replyPid(long number, long caller) {
     LocalPid<?> found = table.find(number);
     return found != null ? found : PseudoPid.deadReply(this, number, pid(caller));
   }
 
-  /** The process that made the call with this number. Any other number stands for itself. */
-  public long callerOf(long number) {
-    return table.find(number) instanceof Call<?> call ? call.callerNumber() : number;
-  }
-
-  /** A dead pid, for a signal that has no process to name. */
+  @Override
   public <M> AnyPid<M> nobody() {
     return PseudoPid.dead(this, 0);
   }
 
-  /** Gives a local process an attachment. Returns false if the process is dead. */
+  @Override
   public boolean attach(Pid<?> local, Attachment attachment) {
     Process<?> process = process(local);
     return process != null && process.attach(attachment);
   }
 
-  /** Takes an attachment back. If the process is dying, it may be released all the same. */
+  @Override
   public void detach(Pid<?> local, Attachment attachment) {
     Process<?> process = process(local);
     if (process != null) {
@@ -351,15 +247,43 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     }
   }
 
-  /** What a local process holds now. */
+  @Override
   public List<Attachment> attachmentsOf(Pid<?> local) {
     Process<?> process = process(local);
     return process != null ? process.attachments() : List.of();
   }
 
-  /** What this node's senders have waiting. */
-  public SenderOutboxes outboxes() {
-    return outboxes;
+  @Override
+  public long outboxBytes() {
+    return outboxes.waitingBytes();
+  }
+
+  @Override
+  public StopRequest stopWhenFinished(
+      Pid<?> local, Reason reason, Consumer<StopRequest> whenFinished) {
+    Process<?> process = process(local);
+    return process != null ? new GracefulStop(process, reason, whenFinished) : DeadRequest.INSTANCE;
+  }
+
+  @Override
+  public int workOf(Pid<?> local) {
+    return process(local) instanceof Process<?> process ? process.work() : 0;
+  }
+
+  @Override
+  public IdleRequest stopIfIdle(
+      Pid<?> local, @Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive) {
+    Process<?> process = process(local);
+    return process != null ? new IdleStop(process, ifUnused, ifAlive) : DeadRequest.INSTANCE;
+  }
+
+  @Override
+  public <M> CompletableFuture<Integer> sendLater(
+      CompletableFuture<List<Pid<M>>> receivers,
+      M message,
+      boolean isOutOfReach,
+      Supplier<? extends RuntimeException> unsent) {
+    return Broadcast.sendLater(this, receivers, message, isOutOfReach, unsent);
   }
 
   /** Tells a local process of a message that it sent in vain. */
@@ -370,7 +294,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     }
   }
 
-  /** Has a local process stop itself once it has handled what is in its mailbox now. */
+  @Override
   public void stopAfterBacklog(Pid<?> local, Reason reason) {
     Process<?> process = process(local);
     if (process != null) {
@@ -385,7 +309,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return process != null && process.isFinishing();
   }
 
-  /** Visits the live processes without disturbing them. */
+  @Override
   public void forEachProcess(Consumer<ProcessInfo> visitor) {
     table.forEach(
         pid -> {
@@ -395,84 +319,42 @@ public final class Engine implements Processes, Executor, AutoCloseable {
         });
   }
 
-  /** One local process, or null if it is dead. */
+  @Override
   public @Nullable ProcessInfo describe(Pid<?> local) {
     Process<?> process = process(local);
     return process != null && process.isAlive() ? process.describe() : null;
   }
 
-  /** What a local process is linked to. */
+  @Override
   public List<Pid<?>> linksOf(Pid<?> local) {
     Process<?> process = process(local);
     return process != null ? process.links() : List.of();
   }
 
-  /** Whether a local process gets messages under this cluster-wide name. */
+  @Override
   public boolean holds(Pid<?> local, String name) {
     return process(local) instanceof Process<?> process && process.holds(name);
   }
 
-  /** The names that a local process goes by. */
+  @Override
   public List<String> labelsOf(Pid<?> local) {
     Process<?> process = process(local);
     return process != null ? process.labels() : List.of();
   }
 
-  /** Where supervisors note their restarts. */
+  @Override
   public RestartTally restarts() {
     return restarts;
   }
 
-  /** Figures for metrics. Calls that await a reply count as processes. */
+  @Override
   public Counts counts() {
     return new Counts(
         table.size(), budget.usedBytes(), reports.crashes.sum(), reports.overflows.sum());
   }
 
-  /**
-   * Waits, in real time, until every process is idle or blocked in the runtime. Returns false if
-   * one still runs, or blocks elsewhere, when {@code timeout} has passed.
-   */
-  public boolean awaitQuiet(Duration timeout) {
-    return awaitInRealTime(scheduler::isQuiet, timeout);
-  }
-
-  /** Ends every process with {@link Reason#SHUTDOWN}, and then the workers. */
   @Override
-  public void close() {
-    if (closed) {
-      return;
-    }
-    closed = true;
-    aboutToBlock();
-    table.forEach(pid -> evict(pid, Reason.SHUTDOWN));
-    awaitInRealTime(() -> table.size() == 0 && scheduler.isDrained(), CLOSING_PATIENCE);
-    scheduler.close();
-    reports.flush();
-    clock.close();
-  }
-
-  /** Whether {@link #close} has been called. */
-  public boolean isClosed() {
-    return closed;
-  }
-
-  /** The process behind a pid of this node, or null if that is long dead. */
-  @Nullable Process<?> process(Pid<?> pid) {
-    if (!(pid instanceof LocalPid<?> local) || local.engine != this) {
-      throw new IllegalArgumentException(pid + " is not a process of node " + id());
-    }
-    return local instanceof Process<?> process ? process : null;
-  }
-
-  private static boolean awaitInRealTime(BooleanSupplier condition, Duration timeout) {
-    long deadline = System.nanoTime() + Clock.nanos(timeout);
-    for (long pause = 10_000; !condition.getAsBoolean(); pause = Math.min(pause * 2, 1_000_000)) {
-      if (System.nanoTime() - deadline > 0) {
-        return false;
-      }
-      LockSupport.parkNanos(pause);
-    }
-    return true;
+  <M> Context<M> contextOf(Process<M> process) {
+    return new ProcessContext<>(process);
   }
 }

@@ -1,6 +1,9 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.schedule.Priority;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.DeliveryEngine;
+import dev.troupe.process.spi.HandlerShortcut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -21,34 +24,35 @@ public final class FanOut<M> {
 
   private static final int BATCH = 32;
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final M message;
   private final int bytes;
   private final MailboxEntry shared;
-  private ReceiverRows.@Nullable Shortcut shortcut;
+  private @Nullable HandlerShortcut shortcut;
   private int count;
   private @Nullable Pass pass;
   private @Nullable List<Mailbox<?>> dozing;
 
   /** For a message that has been checked, and whose estimated size is {@code bytes}. */
-  public FanOut(Engine engine, M message, int bytes) {
-    this.engine = engine;
+  public FanOut(DeliveryEngine engine, M message, int bytes) {
+    this.engine = EngineCore.of(engine);
     this.message = message;
     this.bytes = bytes;
     this.shared = MailboxEntry.message(message, bytes);
   }
 
   /**
-   * For a message that the application's code has yet to make, as in {@link Engine#deliverLazily}.
-   * The receivers must be {@linkplain Engine#hasMailbox processes with mailboxes}.
+   * For a message that the application's code has yet to make, as in {@link
+   * DeliveryEngine#deliverLazily}. The receivers must be {@linkplain DeliveryEngine#hasMailbox
+   * processes with mailboxes}.
    *
    * @param source weighs about {@code bytes}, and counts once against the node's budget
-   * @param make may be a {@link ReceiverRows.Shortcut} too, which is then tried for those who are
-   *     lent
+   * @param make may be a {@link HandlerShortcut} too, which is then tried for those who are lent
    */
-  public static FanOut<Object> lazy(Engine engine, Object source, Supplier<?> make, int bytes) {
+  public static FanOut<Object> lazy(
+      DeliveryEngine engine, Object source, Supplier<?> make, int bytes) {
     var fanOut = new FanOut<Object>(engine, new LazyMessage(source, make), bytes);
-    if (make instanceof ReceiverRows.Shortcut shortcut && engine.observer() == null) {
+    if (make instanceof HandlerShortcut shortcut && engine.observer() == null) {
       fanOut.shortcut = shortcut; // An observer must see each message handled.
     }
     return fanOut;

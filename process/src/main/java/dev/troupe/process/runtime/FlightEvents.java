@@ -1,6 +1,6 @@
 package dev.troupe.process.runtime;
 
-import dev.troupe.process.Reason;
+import dev.troupe.process.spi.ProcessInfo;
 import jdk.jfr.Category;
 import jdk.jfr.DataAmount;
 import jdk.jfr.Event;
@@ -13,7 +13,7 @@ import jdk.jfr.StackTrace;
 final class FlightEvents {
   private FlightEvents() {}
 
-  static void crashed(Mailbox<?> process, Object cause) {
+  static void crashed(ProcessInfo process, Object cause) {
     if (FlightRecorder.isInitialized()) {
       var event = new Crash();
       event.reason = cause.toString();
@@ -21,22 +21,12 @@ final class FlightEvents {
     }
   }
 
-  static void overflowed(Mailbox<?> process) {
+  static void overflowed(ProcessInfo process) {
     if (FlightRecorder.isInitialized()) {
       var event = new Overflow();
       event.messages = process.backlog();
       event.bytes = process.backlogBytes();
       event.commitFor(process);
-    }
-  }
-
-  static void restarted(String supervisor, Object child, Reason reason) {
-    if (FlightRecorder.isInitialized()) {
-      var event = new Restart();
-      event.supervisor = supervisor;
-      event.child = child.toString();
-      event.reason = reason.toString();
-      event.commit();
     }
   }
 
@@ -46,9 +36,9 @@ final class FlightEvents {
     String pid = "";
     String behavior = "";
 
-    void commitFor(Mailbox<?> process) {
-      pid = process.toString();
-      behavior = process.kind().getName();
+    void commitFor(ProcessInfo process) {
+      pid = process.pid().toString();
+      behavior = process.behavior().getName();
       commit();
     }
   }
@@ -64,15 +54,5 @@ final class FlightEvents {
   private static final class Overflow extends OfProcess {
     int messages;
     @DataAmount long bytes;
-  }
-
-  @Name("troupe.Restart")
-  @Label("Child Restarted")
-  @Category("Troupe")
-  @StackTrace(false)
-  private static final class Restart extends Event {
-    String supervisor = "";
-    String child = "";
-    String reason = "";
   }
 }

@@ -2,6 +2,8 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Destination;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class FutureWatch extends Tie {
   private final CompletableFuture<Reason> down = new CompletableFuture<>();
-  private final Engine engine;
+  private final EngineCore engine;
   private final Destination<?> target;
   private final @Nullable Process<?> maker = Turn.ofCaller().process;
 
-  FutureWatch(Engine engine, Destination<?> target) {
+  FutureWatch(EngineCore engine, Destination<?> target) {
     this.engine = engine;
     this.target = target;
   }

@@ -1,6 +1,8 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.HostingEngine;
+import dev.troupe.process.spi.StopRequest;
 import java.util.function.Consumer;
 
 /**
@@ -18,7 +20,7 @@ final class GracefulStop extends PendingStop implements StopRequest {
   private volatile boolean calledOff;
   private boolean hasFinished;
 
-  /** See {@link Stops#whenFinished}. */
+  /** See {@link HostingEngine#stopWhenFinished}. */
   GracefulStop(Process<?> process, Reason reason, Consumer<StopRequest> whenFinished) {
     super(process);
     this.reason = reason;

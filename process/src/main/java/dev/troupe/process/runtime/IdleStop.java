@@ -1,6 +1,8 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.HostingEngine;
+import dev.troupe.process.spi.IdleRequest;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,7 @@ final class IdleStop extends PendingStop implements IdleRequest {
   private final Consumer<Optional<Reason>> ifAlive;
   private final int handledBefore;
 
-  /** See {@link Stops#ifIdle}. */
+  /** See {@link HostingEngine#stopIfIdle}. */
   IdleStop(Process<?> process, @Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive) {
     super(process);
     this.ifUnused = ifUnused;

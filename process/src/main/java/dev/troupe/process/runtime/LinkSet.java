@@ -2,6 +2,7 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.Reason;
 import dev.troupe.process.index.Index;
+import dev.troupe.process.spi.AnyPid;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,7 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.LocalGroup;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.Attachment;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The process groups of one node. An empty group takes no memory. */
 final class LocalGroups {
-  private final Engine engine;
+  private final EngineCore engine;
   private final Map<String, Roster> rosters = new HashMap<>();
 
-  LocalGroups(Engine engine) {
+  LocalGroups(EngineCore engine) {
     this.engine = engine;
   }
 
@@ -94,7 +95,9 @@ final class LocalGroups {
         if (roster == null || !roster.remove(pid)) {
           return false;
         }
-        engine.detach(pid, roster);
+        if (engine.process(pid) instanceof Process<?> process) {
+          process.detach(roster);
+        }
         return true;
       }
     }

@@ -3,6 +3,11 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.LocalName;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.Attachment;
+import dev.troupe.process.spi.Destination;
+import dev.troupe.process.spi.Labelled;
+import dev.troupe.process.spi.MessagingEngine;
+import dev.troupe.process.spi.Watch;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The names of one node. A name without a holder takes no memory. */
 final class LocalNames {
-  private final Engine engine;
+  private final EngineCore engine;
   private final Map<String, Hold> holds = new ConcurrentHashMap<>();
 
-  LocalNames(Engine engine) {
+  LocalNames(EngineCore engine) {
     this.engine = engine;
   }
 
@@ -76,14 +81,14 @@ final class LocalNames {
     }
 
     @Override
-    public Engine engine() {
+    public MessagingEngine engine() {
       return engine;
     }
 
     @Override
     public Destination<M> bind() {
       Process<M> holder = holder();
-      return holder != null ? holder : engine.nobody();
+      return holder != null ? holder : PseudoPid.dead(engine, 0);
     }
 
     @Override

@@ -2,6 +2,9 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.MessagingEngine;
+import dev.troupe.process.spi.Watch;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -14,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 abstract class LocalPid<M> extends AnyPid<M> {
   private static final List<Object> GATES = Stream.generate(Object::new).limit(64).toList();
 
-  final Engine engine;
+  final EngineCore engine;
 
   /** Set once, by the table, before anyone else sees this pid. */
   long number;
@@ -25,13 +28,18 @@ abstract class LocalPid<M> extends AnyPid<M> {
   /** Somebody is at the lock, without having passed a gate. Racy: a mistake lets one more by. */
   private volatile boolean wanted;
 
-  LocalPid(Engine engine) {
+  LocalPid(EngineCore engine) {
     this.engine = engine;
   }
 
   @Override
-  public final Engine engine() {
+  public final MessagingEngine engine() {
     return engine;
+  }
+
+  @Override
+  public final boolean isLocal() {
+    return true;
   }
 
   @Override
@@ -41,6 +49,11 @@ abstract class LocalPid<M> extends AnyPid<M> {
 
   @Override
   public final long number() {
+    return number;
+  }
+
+  /** The number of the process that it acts for. That is its own, unless it is a call. */
+  long callerNumber() {
     return number;
   }
 
@@ -96,7 +109,7 @@ abstract class LocalPid<M> extends AnyPid<M> {
 
   /** Keeps offers to busy processes from filling their node. */
   private boolean nodeAdmits(int bytes) {
-    return !isBudgeted(bytes)
+    return MailboxBudget.ignores((long) bytes + MailboxEntry.OVERHEAD_BYTES)
         || !(this instanceof Process<?> process)
         || process.awaitsMail()
         || !process.isAlive()

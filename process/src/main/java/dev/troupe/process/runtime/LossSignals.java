@@ -1,6 +1,9 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Watch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Signals a message that was dropped before the holder of its name was found. That matters only if
@@ -11,10 +14,10 @@ final class LossSignals {
   private LossSignals() {}
 
   static void signal(Process<?> sender, String name) {
-    Engine engine = sender.engine;
+    EngineCore engine = sender.engine;
     for (Watch watch : sender.watchers()) {
       watch.onDropped(name);
-      signalIfHolder(sender, engine.pid(engine.callerOf(watch.owner())), name);
+      signalIfHolder(sender, engine.table.find(engine.callerOf(watch.owner())), name);
     }
     for (AnyPid<?> other : sender.linkedOrWatched()) {
       other.onDropped(sender.number, name);
@@ -22,7 +25,7 @@ final class LossSignals {
     }
   }
 
-  private static void signalIfHolder(Process<?> sender, AnyPid<?> other, String name) {
+  private static void signalIfHolder(Process<?> sender, @Nullable AnyPid<?> other, String name) {
     if (other != sender && other instanceof Process<?> holder && holder.holds(name)) {
       cut(holder, sender);
       cut(sender, holder);

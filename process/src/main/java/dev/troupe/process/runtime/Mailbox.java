@@ -9,6 +9,8 @@ import dev.troupe.process.schedule.Rank;
 import dev.troupe.process.schedule.Task;
 import dev.troupe.process.schedule.TaskThread;
 import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.spi.MailboxRoom;
+import dev.troupe.process.spi.ProcessInfo;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
@@ -73,7 +75,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   private @Nullable MailboxEntry oldest;
 
   /** A new mailbox counts as scheduled. */
-  Mailbox(Engine engine, MailboxLimit limit) {
+  Mailbox(EngineCore engine, MailboxLimit limit) {
     super(engine);
     this.limit = limit;
   }
@@ -89,6 +91,8 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
         ? Traced.unwrap(entry.content).getClass()
         : Void.class;
   }
+
+  abstract ProcessInfo describe();
 
   /** Takes a turn, which begins with {@code first} if there is one. */
   abstract void run(TaskThread worker, @Nullable MailboxEntry first);
@@ -373,12 +377,12 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     engine.budget.add(entry, bytesOf(before));
     if (isPastHighMark(after)) {
       if (overflows(after)) {
-        engine.reports.overflow(this, limit);
+        engine.reports.overflow(describe(), limit);
         terminate(Reason.MAILBOX_OVERFLOW);
         return false;
       }
       if (!isPastHighMark(before)) {
-        engine.reports.highMark(this, limit);
+        engine.reports.highMark(describe(), limit);
       }
     }
     return true;

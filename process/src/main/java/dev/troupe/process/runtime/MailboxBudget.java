@@ -58,7 +58,7 @@ final class MailboxBudget {
 
   private final long limitGrains;
   private final long mailForASlice;
-  private final Engine engine;
+  private final EngineCore engine;
 
   /** The newest complete one; null in calm. It and the next six change under this object's lock. */
   private volatile @Nullable MailboxCensus census;
@@ -75,7 +75,7 @@ final class MailboxBudget {
   private long nextCensusAtBytes;
   private boolean reviewIsDue;
 
-  MailboxBudget(long limitBytes, Engine engine) {
+  MailboxBudget(long limitBytes, EngineCore engine) {
     this.limitGrains = limitBytes >> GRAIN_BITS;
     this.mailForASlice = Math.clamp(limitBytes / 64, 1, SLICE_BYTES / 12);
     this.engine = engine;
@@ -263,7 +263,7 @@ final class MailboxBudget {
     for (MailboxCensus.Entry victim : victims) {
       boolean isCatchingUp = victim.process().budgetedBytes() < victim.bytes() / 2;
       if (!isCatchingUp) {
-        engine.reports.overBudget(victim.process(), limit);
+        engine.reports.overBudget(victim.process().describe(), limit);
         victim.process().terminate(Reason.MAILBOX_OVERFLOW);
       }
     }

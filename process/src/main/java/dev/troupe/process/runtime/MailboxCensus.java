@@ -31,7 +31,7 @@ final class MailboxCensus {
   /** One mailbox when the census began. */
   record Entry(Process<?> process, boolean behind, long bytes) {}
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final long limit;
   private final AtomicLong bytesMeanwhile = new AtomicLong();
 
@@ -55,7 +55,7 @@ final class MailboxCensus {
 
   private long weight;
 
-  MailboxCensus(Engine engine, long limit) {
+  MailboxCensus(EngineCore engine, long limit) {
     this.engine = engine;
     this.limit = limit;
     seen = SeenParts.ofManyMessages(limit);

@@ -7,6 +7,8 @@ import dev.troupe.process.message.Messages;
 import dev.troupe.process.message.Trace;
 import dev.troupe.process.message.Traced;
 import dev.troupe.process.schedule.Rank;
+import dev.troupe.process.spi.MailboxTask;
+import dev.troupe.process.spi.TrackedMessage;
 import org.jspecify.annotations.Nullable;
 
 /** One entry of a mailbox: a message, or a notice from the runtime, which weighs nothing. */
@@ -89,6 +91,23 @@ final class MailboxEntry {
   @Nullable Signal signal() {
     Object notice = content instanceof CountedNotice counted ? counted.notice() : content;
     return (notice != content || !isMessage()) && notice instanceof Signal signal ? signal : null;
+  }
+
+  /** The tracked message that it or its timer carries, if any. */
+  @Nullable TrackedMessage tracked() {
+    Object carried = content instanceof ProcessTimer timer ? timer.content : content;
+    return !isMessage() && carried instanceof TrackedMessage tracked ? tracked : null;
+  }
+
+  /** What a crash report calls it. */
+  String typeName() {
+    Object carried = content instanceof ProcessTimer timer ? timer.content : content;
+    carried = carried instanceof CountedNotice counted ? counted.notice() : carried;
+    return switch (carried) {
+      case MailboxTask _ -> "a callback";
+      case TrackedMessage tracked -> tracked.toString();
+      default -> Traced.unwrap(carried).getClass().getName();
+    };
   }
 
   boolean isLive() {

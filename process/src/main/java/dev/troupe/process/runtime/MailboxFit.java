@@ -1,6 +1,7 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.spi.AnyPid;
 
 /** Whether a mailbox can take one more message of some weight, from a sender that can wait. */
 public enum MailboxFit {
@@ -44,5 +45,10 @@ public enum MailboxFit {
     return !(process instanceof Mailbox<?> mailbox)
         || (mailbox.backlog() <= mailbox.limit.messages() / 4
             && mailbox.backlogBytes() <= mailbox.limit.bytes() / 4);
+  }
+
+  /** Whether a message of this weight would count against its node's budget even if alone. */
+  public static boolean isBudgeted(int bytes) {
+    return !MailboxBudget.ignores((long) bytes + MailboxEntry.OVERHEAD_BYTES);
   }
 }

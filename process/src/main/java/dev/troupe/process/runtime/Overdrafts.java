@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.spi.Attachment;
 import dev.troupe.process.time.ProcessTiming;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,13 +35,13 @@ final class Overdrafts {
     }
   }
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final long mostBytes;
 
   /** Changed only under this object's lock. */
   private final Map<Mailbox<?>, Account> accounts = new ConcurrentHashMap<>();
 
-  Overdrafts(Engine engine, long budgetBytes) {
+  Overdrafts(EngineCore engine, long budgetBytes) {
     this.engine = engine;
     mostBytes = Math.min(MOST_BYTES, budgetBytes / 4);
   }

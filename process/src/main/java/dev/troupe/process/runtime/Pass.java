@@ -2,6 +2,7 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.schedule.Task;
 import dev.troupe.process.schedule.TaskThread;
+import dev.troupe.process.spi.HandlerShortcut;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,9 @@ final class Pass implements Task {
 
   private static final int USUAL = 8;
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final MailboxEntry entry;
-  private final ReceiverRows.@Nullable Shortcut shortcut;
+  private final @Nullable HandlerShortcut shortcut;
 
   /** For each receiver the {@link ReceiverRows} that it is in, or else the process itself. */
   private @Nullable Object[] receivers = new Object[USUAL];
@@ -31,7 +32,7 @@ final class Pass implements Task {
   private int size;
   private int next;
 
-  Pass(Engine engine, MailboxEntry entry, ReceiverRows.@Nullable Shortcut shortcut) {
+  Pass(EngineCore engine, MailboxEntry entry, @Nullable HandlerShortcut shortcut) {
     this.engine = engine;
     this.entry = entry;
     this.shortcut = shortcut;

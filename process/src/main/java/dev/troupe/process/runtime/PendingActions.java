@@ -1,6 +1,8 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.MailboxTask;
+import dev.troupe.process.spi.Pause;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

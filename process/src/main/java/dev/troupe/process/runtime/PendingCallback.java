@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.spi.MailboxTask;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,7 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.Behavior;
 import dev.troupe.process.CallFailedException;
+import dev.troupe.process.Context;
 import dev.troupe.process.Down;
 import dev.troupe.process.Exit;
 import dev.troupe.process.MailboxLimit;
@@ -12,6 +13,17 @@ import dev.troupe.process.message.Messages;
 import dev.troupe.process.message.Traced;
 import dev.troupe.process.schedule.Rank;
 import dev.troupe.process.schedule.TaskThread;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Attachment;
+import dev.troupe.process.spi.HandlerShortcut;
+import dev.troupe.process.spi.Labelled;
+import dev.troupe.process.spi.MailboxTask;
+import dev.troupe.process.spi.Observed;
+import dev.troupe.process.spi.Observer;
+import dev.troupe.process.spi.OutboxOwner;
+import dev.troupe.process.spi.Pause;
+import dev.troupe.process.spi.ProcessInfo;
+import dev.troupe.process.spi.TrackedMessage;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.Stream;
@@ -20,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a behaviour: takes mailbox entries from the mailbox, a bounded turn at a time, and calls it.
  */
-final class Process<M> extends ProcessLifecycle<M> {
+final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
 
   /** What a dead process holds in place of its state, since its pid may be kept for long. */
   private static final Behavior<Object> DEAD = (_, _) -> {};
@@ -44,7 +56,7 @@ final class Process<M> extends ProcessLifecycle<M> {
   /** Wraps around; only differences mean anything. */
   private int handled;
 
-  Process(Engine engine, Behavior<M> behavior, MailboxLimit limit, @Nullable AnyPid<?> parent) {
+  Process(EngineCore engine, Behavior<M> behavior, MailboxLimit limit, @Nullable AnyPid<?> parent) {
     super(engine, limit, parent);
     this.behavior = behavior;
   }
@@ -87,7 +99,7 @@ final class Process<M> extends ProcessLifecycle<M> {
   void run(
       TaskThread worker,
       @Nullable MailboxEntry first,
-      ReceiverRows.@Nullable Shortcut shortcut,
+      @Nullable HandlerShortcut shortcut,
       @Nullable Object @Nullable [] rows,
       int row) {
     Turn mine = Turn.of(worker);
@@ -185,7 +197,8 @@ final class Process<M> extends ProcessLifecycle<M> {
   }
 
   /** From any thread, which may get an old value. */
-  boolean isFinishing() {
+  @Override
+  public boolean isFinishing() {
     return pendingActions instanceof PendingActions held && held.isFinishing();
   }
 
@@ -214,14 +227,15 @@ final class Process<M> extends ProcessLifecycle<M> {
   }
 
   void idle() throws Exception {
-    behavior.onIdle(new ProcessContext<>(this));
+    behavior.onIdle(engine.contextOf(this));
   }
 
   /**
    * From any thread. A script has no callbacks, and would never take the notice. A behaviour that
    * ignores such notices may yet become one that does not, so it gets them until they are a burden.
    */
-  void tell(Undelivered dropped) {
+  @Override
+  public void tell(Undelivered dropped) {
     var undelivered =
         new Undelivered(dropped.recipient(), Traced.unwrap(dropped.message()), dropped.reason());
     Behavior<M> current = behavior;
@@ -242,6 +256,13 @@ final class Process<M> extends ProcessLifecycle<M> {
         || (pendingActions instanceof PendingActions held && !held.peekPostponed(1).isEmpty());
   }
 
+  @Override
+  public void signalDropped(List<String> names) {
+    if (isAlive()) {
+      names.forEach(name -> LossSignals.signal(this, name));
+    }
+  }
+
   /** What it holds by the node's estimate. */
   long budgetedBytes() {
     return backlogBytes() + engine.budget.exits.bytesOf(this);
@@ -256,6 +277,7 @@ final class Process<M> extends ProcessLifecycle<M> {
     return found;
   }
 
+  @Override
   ProcessInfo describe() {
     return new ProcessInfo(this, kind(), parent, backlog(), backlogBytes(), handled, isRunning());
   }
@@ -293,7 +315,7 @@ final class Process<M> extends ProcessLifecycle<M> {
       TaskThread worker,
       Turn mine,
       @Nullable MailboxEntry first,
-      ReceiverRows.@Nullable Shortcut shortcut,
+      @Nullable HandlerShortcut shortcut,
       @Nullable Object @Nullable [] rows,
       int row) {
     Reason end;
@@ -307,7 +329,7 @@ final class Process<M> extends ProcessLifecycle<M> {
           return partFrom(mine, reason);
         }
       } else if (!started && mayAct()) {
-        start(new ProcessContext<>(this));
+        start(engine.contextOf(this));
       }
       if (pauses(mine)) {
         return null;
@@ -327,10 +349,10 @@ final class Process<M> extends ProcessLifecycle<M> {
         if (handedOver != null && shortcut != null && rows != null) {
           onActivity();
           if (!shortcut.take(rows, row, behavior)) {
-            onMessage(entry, new ProcessContext<>(this));
+            onMessage(entry, engine.contextOf(this));
           }
         } else {
-          handle(entry, new ProcessContext<>(this));
+          handle(entry, engine.contextOf(this));
         }
         if (pendingActions instanceof PendingActions held) {
           held.afterHandler(entry);
@@ -342,7 +364,7 @@ final class Process<M> extends ProcessLifecycle<M> {
       reorder();
       end = stopReason();
       if (end != null && !end.isOrderly() && isAlive()) {
-        engine.reports.stopped(this, end);
+        engine.reports.stopped(describe(), end);
       }
     } catch (Throwable thrown) {
       end = crashed(mine, thrown);
@@ -361,14 +383,14 @@ final class Process<M> extends ProcessLifecycle<M> {
   private boolean pauses(Turn mine) {
     Pause requested = pause();
     if (requested != null) {
-      mine.pausedUntil = requested.beginInTurn();
+      mine.pausedUntil = mine.beginPause(requested);
     } else {
       mine.releaseStaged();
     }
     return requested != null;
   }
 
-  private void start(ProcessContext<M> self) throws Exception {
+  private void start(Context<M> self) throws Exception {
     behavior.onStart(self);
     if (stopReason() != null) {
       return;
@@ -385,7 +407,7 @@ final class Process<M> extends ProcessLifecycle<M> {
   }
 
   @SuppressWarnings("unchecked") // Only a Pid<M> or a Context<M> puts messages here.
-  private void onMessage(MailboxEntry entry, ProcessContext<M> self) throws Exception {
+  private void onMessage(MailboxEntry entry, Context<M> self) throws Exception {
     M message = (M) entry.open();
     if (engine.observer() instanceof Observer observer) {
       Observed.handle(
@@ -399,7 +421,7 @@ final class Process<M> extends ProcessLifecycle<M> {
     }
   }
 
-  private void handle(MailboxEntry entry, ProcessContext<M> self) throws Exception {
+  private void handle(MailboxEntry entry, Context<M> self) throws Exception {
     if (entry.isMessage()) {
       onActivity();
       if (!(entry.content instanceof CountedNotice(Object notice))) {
@@ -437,7 +459,7 @@ final class Process<M> extends ProcessLifecycle<M> {
   }
 
   @SuppressWarnings("unchecked") // A Context<M> set the timer.
-  private void ring(ProcessTimer timer, ProcessContext<M> self) throws Exception {
+  private void ring(ProcessTimer timer, Context<M> self) throws Exception {
     if (timer.content instanceof MailboxTask mailboxTask) {
       mailboxTask.run();
     } else if (timer.content instanceof TrackedMessage trackedMessage) {
@@ -449,7 +471,7 @@ final class Process<M> extends ProcessLifecycle<M> {
   }
 
   @SuppressWarnings("unchecked") // Whoever has sent it vouches for the type.
-  private void answer(TrackedMessage trackedMessage, ProcessContext<M> self) throws Exception {
+  private void answer(TrackedMessage trackedMessage, Context<M> self) throws Exception {
     if (trackedMessage.message() instanceof Object message) {
       boolean isHandled = false;
       onActivity();
@@ -476,7 +498,7 @@ final class Process<M> extends ProcessLifecycle<M> {
     Reason end = reason;
     try {
       if (started) {
-        behavior.onStop(new ProcessContext<>(this), reason);
+        behavior.onStop(engine.contextOf(this), reason);
       }
     } catch (Throwable thrown) {
       end = crashed(mine, thrown);
@@ -533,7 +555,11 @@ final class Process<M> extends ProcessLifecycle<M> {
 
   private Reason report(Turn mine, Throwable thrown) {
     // What a handler throws after it was killed is only the echo of the kill.
-    return isAlive() ? engine.reports.crashed(this, mine.handling, thrown) : Reason.KILLED;
+    if (!isAlive()) {
+      return Reason.KILLED;
+    }
+    String handling = mine.handling == null ? null : mine.handling.typeName();
+    return engine.reports.crashed(describe(), handling, thrown);
   }
 
   /**

@@ -14,6 +14,12 @@ import dev.troupe.process.Signal;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.Timer;
 import dev.troupe.process.message.Messages;
+import dev.troupe.process.spi.AfterOwnEnd;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Destination;
+import dev.troupe.process.spi.MailboxTask;
+import dev.troupe.process.spi.Observed;
+import dev.troupe.process.spi.TrackedMessage;
 import dev.troupe.process.time.Clock;
 import java.time.Duration;
 import java.util.Collection;
@@ -61,7 +67,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
 
   @Override
   public <T> void sendAll(Collection<? extends Pid<? super T>> receivers, T message) {
-    turn().sendAll(receivers, message);
+    Multicast.send(turn(), receivers, message);
   }
 
   @Override
@@ -71,7 +77,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
       Duration timeout,
       Callback<Outcome<R>> onOutcome) {
     requireCallbacks("call()");
-    Callback<Outcome<R>> then = Observed.callback(process, onOutcome);
+    Callback<Outcome<R>> then = Observed.callback(process.engine.observer(), process, onOutcome);
     var callback = new PendingCallback(process, true);
     Call.<Q, R>withListener(
         Destination.of(target),
@@ -86,7 +92,8 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
       CompletionStage<T> stage, Callback<T> onValue, Callback<Throwable> onFailure) {
     requireCallbacks("the future's get()");
     StackHeadroom.require();
-    Callback<MailboxTask> inTrace = Observed.callback(process, MailboxTask::run);
+    Callback<MailboxTask> inTrace =
+        Observed.callback(process.engine.observer(), process, MailboxTask::run);
     var callback = new PendingCallback(process, false);
     stage.whenComplete(
         (value, failure) ->
@@ -166,7 +173,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   @Override
   public void continueWith(M content) {
     Turn turn = turn();
-    M message = Observed.outgoing(process.engine, content);
+    M message = Observed.outgoing(process.engine.observer(), content);
     var entry = MailboxEntry.message(message, turn.weigh(message));
     turn.act(() -> process.pendingActions().continueWith(entry));
   }
@@ -188,8 +195,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
       throw new IllegalStateException("Only onMessage can postpone, and only once");
     }
     MailboxEntry entry =
-        TrackedMessage.in(Objects.requireNonNull(turn.handling))
-                instanceof TrackedMessage trackedMessage
+        Objects.requireNonNull(turn.handling).tracked() instanceof TrackedMessage trackedMessage
             ? MailboxEntry.notice(trackedMessage)
             : MailboxEntry.message(message, turn.weigh(message));
     turn.handling = null;
@@ -209,7 +215,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
       timer.takeUp();
     }
     M message = entry == null ? null : messageIn(entry);
-    if (entry != null && TrackedMessage.in(entry) instanceof TrackedMessage trackedMessage) {
+    if (entry != null && entry.tracked() instanceof TrackedMessage trackedMessage) {
       trackedMessage.onTaken();
       trackedMessage.onEnded(true);
     }
@@ -273,12 +279,12 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   private @Nullable MailboxEntry select(Predicate<MailboxEntry> matches, Duration timeout) {
     Turn turn = turn();
     StackHeadroom.require();
-    StagedEffects.flush();
+    turn.flush();
     process.reorder();
     MailboxEntry entry;
     turn.receiving = true;
     try {
-      entry = process.select(matches, WaitDeadline.of(process.engine, Clock.nanos(timeout)));
+      entry = process.select(matches, WaitDeadline.of(process.engine.clock, Clock.nanos(timeout)));
     } finally {
       turn.receiving = false;
     }
@@ -295,7 +301,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   private @Nullable M messageIn(MailboxEntry entry) {
     if (entry.isMessage()) {
       return entry.content instanceof CountedNotice ? null : (M) entry.open();
-    } else if (TrackedMessage.in(entry) instanceof TrackedMessage trackedMessage) {
+    } else if (entry.tracked() instanceof TrackedMessage trackedMessage) {
       return (M) trackedMessage.message();
     }
     return entry.content instanceof ProcessTimer timer && !(timer.content instanceof MailboxTask)

@@ -9,6 +9,11 @@ import dev.troupe.process.WorkClass;
 import dev.troupe.process.message.Messages;
 import dev.troupe.process.schedule.Fields;
 import dev.troupe.process.schedule.TaskThread;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Attachment;
+import dev.troupe.process.spi.Moves;
+import dev.troupe.process.spi.SenderOutbox;
+import dev.troupe.process.spi.Watch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
@@ -64,7 +69,7 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
    */
   volatile boolean stoppingInOrder;
 
-  ProcessLifecycle(Engine engine, MailboxLimit limit, @Nullable AnyPid<?> parent) {
+  ProcessLifecycle(EngineCore engine, MailboxLimit limit, @Nullable AnyPid<?> parent) {
     super(engine, limit);
     this.parent = parent;
   }
@@ -154,7 +159,7 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
   }
 
   /** Whether the process lives and none of its attachments objects. One that does ends it. */
-  final boolean mayAct() {
+  public final boolean mayAct() {
     Attachment held = attached;
     Reason objection = held == null ? null : held.veto();
     if (objection != null) {
@@ -188,7 +193,7 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
     return held == null ? null : held.outbox();
   }
 
-  final synchronized boolean attach(Attachment attachment) {
+  public final synchronized boolean attach(Attachment attachment) {
     if (fate != null) {
       return false;
     }
@@ -196,7 +201,7 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
     return true;
   }
 
-  final synchronized void detach(Attachment attachment) {
+  public final synchronized void detach(Attachment attachment) {
     attached = CompositeAttachment.without(attached, attachment);
   }
 
@@ -316,7 +321,7 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
    */
   private synchronized @Nullable MailboxEntry breakLink(
       AnyPid<?> other, Reason reason, boolean counts) {
-    boolean beganElsewhere = !other.node().equals(node()) || Engine.isVictimOfAnotherNode(other);
+    boolean beganElsewhere = !other.node().equals(node()) || AnyPid.isVictimOfAnotherNode(other);
     if (!removeLink(other)) {
       return null;
     }

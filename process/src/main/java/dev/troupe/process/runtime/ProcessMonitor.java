@@ -6,6 +6,8 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.message.Opaque;
 import dev.troupe.process.schedule.Fields;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Destination;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,15 @@
 package dev.troupe.process.runtime;
 
+import static dev.troupe.process.spi.PidNumbers.LABELLED;
+import static dev.troupe.process.spi.PidNumbers.MARK;
+import static dev.troupe.process.spi.PidNumbers.NEXT_LABELLED_USE;
+import static dev.troupe.process.spi.PidNumbers.NEXT_USE;
+import static dev.troupe.process.spi.PidNumbers.SLOT_BITS;
+import static dev.troupe.process.spi.PidNumbers.STRIPE_BITS;
+import static dev.troupe.process.spi.PidNumbers.markOf;
+
 import dev.troupe.process.schedule.TaskScheduler;
+import dev.troupe.process.spi.PidNumbers;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
@@ -8,25 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a local pid by its number, for the network and for operators. It costs one array slot each.
- *
- * <p>A number is a stripe, a slot in that stripe, and how often the slot has been used before. So
- * slots are used again, and numbers never. Number 0 is nobody's.
- *
- * <p>Half of the stripes are for processes that are born with a label. Their numbers hold 20 bits
- * of its hash: five pick the stripe, and the rest lie below the count of uses. So any node can tell
- * from a number alone that a process was not born with a given label.
+ * {@link PidNumbers} says how a number finds its slot.
  */
 final class ProcessTable {
-  private static final int STRIPE_BITS = 6;
-  private static final int SLOT_BITS = 26;
-  private static final int LABELLED = 1 << (STRIPE_BITS - 1);
   private static final int CHUNK_BITS = 10;
-  private static final long NEXT_USE = 1L << (STRIPE_BITS + SLOT_BITS);
-  private static final int HASH_BITS = 20;
-  private static final long NEXT_LABELLED_USE = NEXT_USE << (HASH_BITS - (STRIPE_BITS - 1));
-
-  /** The bits of a number that its label decides. */
-  private static final long MARK = (NEXT_LABELLED_USE - NEXT_USE) | (2 * LABELLED - 1);
 
   private final Stripe[] stripes = new Stripe[1 << STRIPE_BITS];
   private final TaskScheduler scheduler;
@@ -44,17 +38,6 @@ final class ProcessTable {
   void add(LocalPid<?> pid, String label) {
     long mark = markOf(label);
     stripeOf(mark).add(pid, mark);
-  }
-
-  /** What the numbers of all processes that are born with this label have in common. */
-  static long markOf(String label) {
-    long hash = (label.hashCode() * 0x9E37_79B9_7F4A_7C15L) >>> (Long.SIZE - HASH_BITS);
-    return hash / LABELLED * NEXT_USE | LABELLED | hash % LABELLED;
-  }
-
-  /** The mark of the label that a process was born with, or 0 if it had none. */
-  static long markIn(long number) {
-    return number > 0 && (number & LABELLED) != 0 ? number & MARK : 0;
   }
 
   void remove(LocalPid<?> pid) {

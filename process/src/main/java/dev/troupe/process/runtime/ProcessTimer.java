@@ -2,6 +2,7 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.Timer;
 import dev.troupe.process.message.Opaque;
+import dev.troupe.process.spi.MailboxTask;
 import dev.troupe.process.time.Alarm;
 import org.jspecify.annotations.Nullable;
 

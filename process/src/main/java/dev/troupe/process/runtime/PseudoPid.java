@@ -1,22 +1,23 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.AnyPid;
 
 /** A local pid with no process behind it. It takes part in no link and heeds no exit signal. */
 class PseudoPid<M> extends LocalPid<M> {
-  PseudoPid(Engine engine) {
+  PseudoPid(EngineCore engine) {
     super(engine);
   }
 
   /** Stands for a process that is gone. */
-  static <M> PseudoPid<M> dead(Engine engine, long number) {
+  static <M> PseudoPid<M> dead(EngineCore engine, long number) {
     return new PseudoPid<M>(engine).buriedAs(number);
   }
 
   /**
    * Stands for a call that is over. It keeps its caller, so that it is encoded as it always was.
    */
-  static PseudoPid<?> deadReply(Engine engine, long number, AnyPid<?> caller) {
+  static PseudoPid<?> deadReply(EngineCore engine, long number, AnyPid<?> caller) {
     return new PseudoPid<>(engine) {
       @Override
       public AnyPid<?> process() {

@@ -1,14 +1,15 @@
 package dev.troupe.process.runtime;
 
-import dev.troupe.process.Behavior;
 import dev.troupe.process.Pid;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.HandlerShortcut;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A flat array with a row for each receiver that a forwarder has lent; see {@link FanOut#past}. A
- * row is the process, and then the objects that its {@link Shortcut} needs. So their cache misses
- * overlap, where a handler would meet them one after the other.
+ * row is the process, and then the objects that its {@link HandlerShortcut} needs. So their cache
+ * misses overlap, where a handler would meet them one after the other.
  *
  * <p>Only a turn of its process writes a row.
  */
@@ -18,22 +19,6 @@ public final class ReceiverRows {
 
   /** The most rows of one array. Among more receivers, a turn of the forwarder costs little. */
   public static final int MOST = 24;
-
-  /** Does what a behaviour's {@code onMessage} would do with one message, but more cheaply. */
-  public interface Shortcut {
-    /**
-     * Runs as a handler of the process whose row begins at {@code row}.
-     *
-     * @return false to have {@code onMessage} called after all
-     */
-    boolean take(@Nullable Object[] rows, int row, Behavior<?> behavior) throws Exception;
-
-    /**
-     * Brings the rest of a row into the cache, outside any turn; see {@link
-     * ReceiverRows#readAhead}.
-     */
-    int readAhead(@Nullable Object[] rows, int row);
-  }
 
   private ReceiverRows() {}
 
@@ -46,7 +31,7 @@ public final class ReceiverRows {
     @Nullable Object[] rows = new Object[WIDTH * receivers.size()];
     for (int row = 0; row < rows.length; row += WIDTH) {
       Pid<?> receiver = receivers.get(row / WIDTH);
-      if (!forwarder.engine().hasMailbox(receiver)) {
+      if (!(receiver instanceof Process<?> process && process.engine == forwarder.engine())) {
         return null;
       }
       rows[row] = receiver;

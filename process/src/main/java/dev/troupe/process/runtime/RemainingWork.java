@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.spi.MailboxTask;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

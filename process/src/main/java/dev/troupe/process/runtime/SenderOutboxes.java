@@ -1,6 +1,10 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.schedule.OwnThreads;
+import dev.troupe.process.spi.Attachment;
+import dev.troupe.process.spi.OutboxOwner;
+import dev.troupe.process.spi.SenderOutbox;
+import dev.troupe.process.spi.TaskEngine;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,11 +17,14 @@ import org.jspecify.annotations.Nullable;
  * since a chain of callbacks moves from one to another. But one callback must not hold up all
  * others, so an entry that may be for anybody takes its place there only when it is resolved.
  */
-public final class SenderOutboxes {
+final class SenderOutboxes {
+  /** As much as a congested stream takes from one sender. */
+  private static final long HIGH_MARK = 256 << 10;
+
   /** As much as a congested stream takes from all senders. */
   private static final long SHARED_HIGH_MARK = 32 << 20;
 
-  private final Engine engine;
+  private final TaskEngine engine;
   private final SenderOutbox shared;
 
   /** Only those that have entries. */
@@ -25,22 +32,14 @@ public final class SenderOutboxes {
 
   private final AtomicLong waitingBytes = new AtomicLong();
 
-  SenderOutboxes(Engine engine) {
+  SenderOutboxes(TaskEngine engine) {
     this.engine = engine;
-    shared = new SenderOutbox(engine, null, this, SHARED_HIGH_MARK);
+    shared = new SenderOutbox(engine, new ThreadOwner(this), SHARED_HIGH_MARK, waitingBytes);
   }
 
   /** The weight of the messages that wait in all outboxes, those of processes too. */
-  public long waitingBytes() {
+  long waitingBytes() {
     return waitingBytes.get();
-  }
-
-  boolean isShared(SenderOutbox outbox) {
-    return outbox == shared;
-  }
-
-  void count(long bytes) {
-    waitingBytes.addAndGet(bytes);
   }
 
   /** The calling thread's, if it has entries. */
@@ -50,20 +49,39 @@ public final class SenderOutboxes {
         : byThread.get(OwnThreads.includeCaller() ? this : Thread.currentThread());
   }
 
+  SenderOutbox newFor(OutboxOwner owner) {
+    return new SenderOutbox(engine, owner, HIGH_MARK, waitingBytes);
+  }
+
   SenderOutbox ofThread() {
     if (OwnThreads.includeCaller()) {
       return shared;
     }
     return inUse() instanceof SenderOutbox own
         ? own
-        : new SenderOutbox(engine, null, Thread.currentThread(), SenderOutbox.HIGH_MARK);
+        : newFor(new ThreadOwner(Thread.currentThread()));
   }
 
-  boolean put(Object key, SenderOutbox outbox) {
-    return byThread.putIfAbsent(key, outbox) == null;
-  }
+  private final class ThreadOwner implements OutboxOwner {
+    private final Object key;
 
-  void remove(Object key) {
-    byThread.remove(key);
+    ThreadOwner(Object key) {
+      this.key = key;
+    }
+
+    @Override
+    public boolean attach(Attachment outbox) {
+      return byThread.putIfAbsent(key, (SenderOutbox) outbox) == null;
+    }
+
+    @Override
+    public void detach(Attachment outbox) {
+      byThread.remove(key);
+    }
+
+    @Override
+    public boolean isShared() {
+      return key == SenderOutboxes.this;
+    }
   }
 }

@@ -8,6 +8,10 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Attachment;
+import dev.troupe.process.spi.Labelled;
+import dev.troupe.process.spi.UnstartedProcess;
 import dev.troupe.process.time.Clock;
 import java.time.Duration;
 import java.util.Objects;
@@ -22,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param spawner the process that asks, if one does
  */
 record Spawning<T>(
-    Engine engine,
+    EngineCore engine,
     @Nullable Process<?> spawner,
     Behavior<T> behavior,
     SpawnOptions options,
@@ -46,25 +50,26 @@ record Spawning<T>(
   UnstartedProcess<T> prepare(@Nullable AnyPid<?> parent) {
     var process = new Process<>(engine, behavior, mailboxLimit(), parent);
     admit(process);
-    return new UnstartedProcess<>(process);
+    return new PreparedSpawn<>(process);
   }
 
   Launch<T> launch() {
     var started = new CompletableFuture<Pid<T>>();
     // The stages of the future are application code, so they get a task of their own.
     return new Launch<>(
-        spawn((pid, failure) -> engine.execute(() -> complete(started, pid, failure))), started);
+        spawn((pid, failure) -> engine.execute(() -> Startup.complete(started, pid, failure))),
+        started);
   }
 
   Pid<T> start(Duration timeout) {
     var started = new CompletableFuture<Pid<T>>();
-    WaitDeadline patience = WaitDeadline.of(engine, Clock.nanos(timeout));
+    WaitDeadline patience = WaitDeadline.of(engine.clock, Clock.nanos(timeout));
     var inTime = new Wait();
     var atLast = new Wait();
     Process<T> process =
         spawn(
             (pid, failure) -> {
-              complete(started, pid, failure);
+              Startup.complete(started, pid, failure);
               inTime.open();
               atLast.open();
             });
@@ -74,7 +79,7 @@ record Spawning<T>(
       process.terminate(Reason.KILLED);
     }
     if (!started.isDone()) {
-      Turn.ofCaller().await(atLast, WaitDeadline.of(engine, EXIT_CLEANUP_NANOS));
+      Turn.ofCaller().await(atLast, WaitDeadline.of(engine.clock, EXIT_CLEANUP_NANOS));
     }
     if (tooSlow) {
       throw new CallFailedException("The start of " + process, Reason.TIMEOUT);
@@ -131,15 +136,6 @@ record Spawning<T>(
     if (options.name() instanceof LocalNames.Name<?> name && !name.claim(process)) {
       process.terminate(Reason.SHUTDOWN);
       throw new IllegalStateException("The " + name + " is taken");
-    }
-  }
-
-  static <T> void complete(
-      CompletableFuture<Pid<T>> started, Pid<T> pid, @Nullable CallFailedException failure) {
-    if (failure == null) {
-      started.complete(pid);
-    } else {
-      started.completeExceptionally(failure);
     }
   }
 }

@@ -1,7 +1,10 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.CallFailedException;
+import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.AnyPid;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,5 +63,14 @@ final class Startup {
     listener.accept(
         new CallFailedException(
             "The start of " + process, reason, process.isVictimOfAnotherNode()));
+  }
+
+  static <T> void complete(
+      CompletableFuture<Pid<T>> started, Pid<T> pid, @Nullable CallFailedException failure) {
+    if (failure == null) {
+      started.complete(pid);
+    } else {
+      started.completeExceptionally(failure);
+    }
   }
 }

@@ -2,6 +2,8 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Watch;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,16 +2,25 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.KilledError;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Timer;
 import dev.troupe.process.message.Messages;
 import dev.troupe.process.schedule.Fields;
 import dev.troupe.process.schedule.Rank;
 import dev.troupe.process.schedule.TaskThread;
 import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Attachment;
+import dev.troupe.process.spi.Caller;
+import dev.troupe.process.spi.Destination;
+import dev.troupe.process.spi.Observed;
+import dev.troupe.process.spi.Pause;
+import dev.troupe.process.spi.SenderOutbox;
+import dev.troupe.process.spi.StagedEffects;
+import dev.troupe.process.spi.TrackedMessage;
+import dev.troupe.process.time.Clock;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
@@ -26,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * raises a flag and then checks that the process lives; a killer marks it dead and then waits for
  * the flag to fall. So every effect is either refused or complete before the exit cleanup.
  */
-final class Turn {
+final class Turn extends Caller {
   private static final Turn OUTSIDE = new Turn(null);
   private static final VarHandle ACTING =
       Fields.handle(MethodHandles.lookup(), "acting", boolean.class);
@@ -105,12 +114,33 @@ final class Turn {
     return now - overtimeSince < OVERTIME_NANOS;
   }
 
+  void addEffort(int receivers) {
+    if (process != null) {
+      effort += receivers;
+    }
+  }
+
+  @Override
+  protected @Nullable Pid<?> running() {
+    return process;
+  }
+
+  @Override
+  protected int waitingMessages() {
+    return process == null ? 0 : process.backlog();
+  }
+
+  @Override
+  protected List<Attachment> attachments() {
+    return process == null ? List.of() : process.attachments();
+  }
+
   boolean isActing() {
     return acting;
   }
 
-  /** Begins an effect on others, which must not block. */
-  void enter() {
+  @Override
+  protected void enter() {
     Process<?> self = process;
     if (self == null) {
       return;
@@ -125,7 +155,8 @@ final class Turn {
     }
   }
 
-  void leave() {
+  @Override
+  protected void leave() {
     if (process != null && --depth == 0) {
       ACTING.setRelease(this, false);
     }
@@ -151,6 +182,55 @@ final class Turn {
     }
   }
 
+  @Override
+  protected void request(Pause pause) {
+    Objects.requireNonNull(process).pendingActions().pause = pause;
+  }
+
+  /** Releases what is staged and begins the pause, as one effect. */
+  CompletionStage<?> beginPause(Pause pause) {
+    enter();
+    try {
+      releaseInAnEffect();
+      return pause.begin();
+    } finally {
+      leave();
+    }
+  }
+
+  @Override
+  protected void takeNow(Pause pause) {
+    if (process instanceof Process<?> self && self.pause() == pause) {
+      var over = new Wait();
+      var done = beginPause(pause).toCompletableFuture();
+      var _ = done.whenComplete((_, _) -> over.open());
+      while (!done.isDone()) {
+        self.engine.await(over, Long.MAX_VALUE / 4);
+      }
+      self.pendingActions().endPause();
+    }
+  }
+
+  @Override
+  protected void stage(StagedEffects effects) {
+    // Without pending actions, no handler's end is seen.
+    var _ = Objects.requireNonNull(process).pendingActions();
+    staging = effects;
+  }
+
+  @Override
+  protected void flush() {
+    while (process instanceof Process<?> self && self.pause() instanceof Pause pause) {
+      takeNow(pause);
+    }
+    releaseStaged();
+  }
+
+  @Override
+  protected Timer deliverIn(Duration delay, TrackedMessage message) {
+    return ProcessTimer.once(Objects.requireNonNull(process), Clock.nanos(delay), message);
+  }
+
   void releaseStaged() {
     if (staging != null) {
       act(this::releaseInAnEffect);
@@ -158,7 +238,7 @@ final class Turn {
   }
 
   /** Between {@link #enter} and {@link #leave}. */
-  void releaseInAnEffect() {
+  private void releaseInAnEffect() {
     if (staging instanceof StagedEffects staged) {
       staging = null;
       staged.release();
@@ -183,8 +263,8 @@ final class Turn {
         : Messages.weigh(message);
   }
 
-  <M> void send(Destination<M> target, M content) {
-    M message = Observed.outgoing(target.engine(), content);
+  <M> void send(EngineCore engine, Destination<M> target, M content) {
+    M message = Observed.outgoing(engine.observer(), content);
     target.awaitRoom();
     SenderOutbox outbox = outbox(target);
     deliver(target, message, weigh(message), outbox);
@@ -229,77 +309,6 @@ final class Turn {
     return process == null ? 0 : process.number();
   }
 
-  @SuppressWarnings("unchecked") // Each receiver accepts M or a supertype.
-  <M> void sendAll(Collection<? extends Pid<? super M>> receivers, M content) {
-    // A copy, so that no application code runs in the middle of the effect.
-    Object[] all = receivers.toArray();
-    M message =
-        all.length > 0 && all[0] instanceof AnyPid<?> first
-            ? Observed.outgoing(first.engine(), content)
-            : content;
-    int bytes = weigh(message);
-    List<AnyPid<M>> remote = null;
-    for (Object receiver : all) {
-      if (!(receiver instanceof LocalPid)) {
-        remote = remote != null ? remote : new ArrayList<>();
-        remote.add(
-            receiver instanceof AnyPid<?> pid ? (AnyPid<M>) pid : AnyPid.of((Pid<M>) receiver));
-      }
-    }
-    if (process != null) {
-      effort += all.length;
-    }
-    if (remote != null) {
-      remote.forEach(Destination::awaitRoom);
-    }
-    SenderOutbox outbox = all.length == 0 ? null : outbox((AnyPid<?>) all[0]);
-    enter();
-    try {
-      // Remote first: if the message cannot be encoded, nobody gets it.
-      if (remote != null && outbox != null) {
-        remote.removeIf(receiver -> outbox.takes(receiver, message, bytes));
-      }
-      if (remote != null && !remote.isEmpty()) {
-        remote.getFirst().deliverAll(sender(), remote, message, bytes);
-      }
-      deliverLocally(
-          outbox == null ? all : localsNotTaken(outbox, all, message, bytes), message, bytes);
-    } finally {
-      leave();
-    }
-    if (outbox != null) {
-      outbox.pace();
-    }
-    if (remote != null && !remote.isEmpty()) {
-      remote.getFirst().paceAll(remote);
-    }
-    if (all.length > 0 && all[all.length - 1] instanceof Mailbox<?> last) {
-      last.pace();
-    }
-  }
-
-  @SuppressWarnings("unchecked") // As above.
-  private static <M> Object[] localsNotTaken(
-      SenderOutbox outbox, Object[] receivers, M message, int bytes) {
-    return Arrays.stream(receivers)
-        .filter(it -> it instanceof LocalPid && !outbox.takes((LocalPid<M>) it, message, bytes))
-        .toArray();
-  }
-
-  @SuppressWarnings("unchecked") // As above.
-  static <M> void deliverLocally(Object[] receivers, M message, int bytes) {
-    FanOut<M> fanOut = null;
-    for (Object receiver : receivers) {
-      if (receiver instanceof LocalPid<?> local) {
-        fanOut = fanOut != null ? fanOut : new FanOut<>(local.engine, message, bytes);
-        fanOut.to((LocalPid<M>) local);
-      }
-    }
-    if (fanOut != null) {
-      fanOut.finish();
-    }
-  }
-
   /** Sends an exit signal, which may end the sender too. */
   void signal(AnyPid<?> target, Consumer<AnyPid<?>> signal) {
     SenderOutbox outbox = outbox(target);
@@ -336,8 +345,8 @@ final class Turn {
     self.requireAlive();
   }
 
-  void sleep(Engine engine, long nanos) {
-    await(new Wait(), WaitDeadline.of(engine, nanos));
+  void sleep(Clock clock, long nanos) {
+    await(new Wait(), WaitDeadline.of(clock, nanos));
   }
 
   /** Another thread has killed {@code victim}: gets its handler out of whatever it waits for. */
@@ -352,6 +361,6 @@ final class Turn {
 
   /** What the caller's sends must pass through just now, if anything. */
   @Nullable SenderOutbox outbox(Destination<?> target) {
-    return process != null ? process.outbox() : target.engine().outboxes.inUse();
+    return process != null ? process.outbox() : EngineCore.of(target.engine()).outboxes.inUse();
   }
 }

@@ -10,10 +10,10 @@ import dev.troupe.process.time.Clock;
  * in real time, since under a virtual clock it may be the one that moves the time.
  */
 record WaitDeadline(Clock clock, boolean inProcess, long deadline) {
-  static WaitDeadline of(Engine engine, long nanos) {
+  static WaitDeadline of(Clock clock, long nanos) {
     boolean inProcess = TaskThread.current() != null;
     return new WaitDeadline(
-        engine.clock, inProcess, (inProcess ? engine.clock.now() : System.nanoTime()) + nanos);
+        clock, inProcess, (inProcess ? clock.now() : System.nanoTime()) + nanos);
   }
 
   boolean isOver() {

@@ -11,7 +11,7 @@ import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.WorkClass;
-import dev.troupe.process.runtime.Labelled;
+import dev.troupe.process.spi.Labelled;
 import dev.troupe.process.supervision.Children.State;
 import java.time.Duration;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package dev.troupe.process.supervision;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.AnyPid;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ public enum Restart implements Predicate<Reason> {
   /** Asks a rule about a death. Another node's orderly end is to it like a lost connection. */
   static boolean isDue(Predicate<? super Reason> rule, @Nullable Pid<?> child, Reason reason) {
     boolean othersShutdown =
-        reason.isOrderly() && child != null && Engine.isVictimOfAnotherNode(child);
+        reason.isOrderly() && child != null && AnyPid.isVictimOfAnotherNode(child);
     return rule.test(othersShutdown ? Reason.NO_CONNECTION : reason);
   }
 }

@@ -2,7 +2,7 @@ package dev.troupe.process.supervision;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.AnyPid;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,7 @@ public final class RestartBudget {
   public static boolean isLoss(@Nullable Pid<?> child, Reason reason) {
     return reason == Reason.NO_CONNECTION
         || reason == Reason.NAME_LOST
-        || (child != null && Engine.isVictimOfAnotherNode(child));
+        || (child != null && AnyPid.isVictimOfAnotherNode(child));
   }
 
   /** Counts a restart at {@code now}, in nanoseconds. Returns false if it is one too many. */

@@ -5,7 +5,7 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Exit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.Labelled;
+import dev.troupe.process.spi.Labelled;
 import dev.troupe.process.supervision.ChildResult.Plain;
 import dev.troupe.process.supervision.Children.State;
 import java.time.Duration;

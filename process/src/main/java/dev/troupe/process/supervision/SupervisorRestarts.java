@@ -2,7 +2,7 @@ package dev.troupe.process.supervision;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.RestartTally;
+import dev.troupe.process.spi.HostingEngine;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +37,7 @@ final class SupervisorRestarts {
     long now = supervisor.processes().nanoTime();
     int inARow = history.countRestart(now, limit);
     if (loss ? budget.spendOnLoss(now, inARow) : budget.spend(now)) {
-      RestartTally.of(supervisor.pid()).add(name, child, failure);
+      ((HostingEngine) supervisor.processes()).restarts().add(name, child, failure);
       return Optional.empty();
     }
     // Reasons nest as the failure climbs the tree, so the root's names the first cause.

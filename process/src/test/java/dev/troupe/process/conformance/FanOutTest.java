@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Pid;
-import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.EngineSettings;
 import dev.troupe.process.runtime.FanOut;
+import dev.troupe.process.spi.AnyPid;
 import dev.troupe.process.testing.Testbed;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;

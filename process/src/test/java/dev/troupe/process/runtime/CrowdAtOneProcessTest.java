@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.Watch;
 import dev.troupe.process.testing.Testbed;
 import java.util.List;
 import java.util.stream.Stream;

@@ -8,6 +8,7 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.StopRequest;
 import dev.troupe.process.testing.Probe;
 import dev.troupe.process.testing.Testbed;
 import java.util.List;
@@ -140,7 +141,7 @@ class GracefulStopTest {
   }
 
   private StopRequest requestStop() {
-    StopRequest request = new Stops(engine).whenFinished(worker, Reason.SHUTDOWN, _ -> {});
+    StopRequest request = engine.stopWhenFinished(worker, Reason.SHUTDOWN, _ -> {});
     request.submit();
     testbed.settle();
     return request;

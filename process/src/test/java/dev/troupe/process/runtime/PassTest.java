@@ -6,6 +6,7 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.schedule.Priority;
+import dev.troupe.process.spi.Caller;
 import dev.troupe.process.testing.Testbed;
 import dev.troupe.process.time.ManualClock;
 import java.util.ArrayList;
@@ -115,7 +116,7 @@ class PassTest {
           engine.spawn(
               (self, _) -> {
                 assertThat(Thread.interrupted()).isFalse();
-                assertThat(Engine.currentProcess()).isSameAs(self.pid());
+                assertThat(Caller.currentProcess()).isSameAs(self.pid());
                 served.countDown();
               }));
     }

@@ -7,6 +7,7 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.Pause;
 import dev.troupe.process.testing.Testbed;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +73,7 @@ class PauseTest {
   @Test
   void aRequestToStopWaitsForTheCallback() {
     send("save");
-    new Stops(engine).whenFinished(saver, Reason.SHUTDOWN, _ -> {}).submit();
+    engine.stopWhenFinished(saver, Reason.SHUTDOWN, _ -> {}).submit();
     testbed.advance(ofSeconds(5));
 
     finishSave();
@@ -142,19 +143,19 @@ class PauseTest {
     }
 
     @Override
-    protected CompletionStage<?> begin() {
+    public CompletionStage<?> begin() {
       events.add("begin");
       begun.add(new CompletableFuture<>());
       return begun.getLast();
     }
 
     @Override
-    protected void end() {
+    public void end() {
       saved.complete("saved");
     }
 
     @Override
-    protected void cancel() {
+    public void cancel() {
       events.add("cancel");
     }
   }

@@ -2,6 +2,7 @@ package dev.troupe.process.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.process.spi.PidNumbers;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -21,7 +22,7 @@ class ProcessTableTest {
 
       assertThat(numbers.add(pid.number())).isTrue();
       assertThat(pid.number()).isPositive();
-      assertThat(ProcessTable.markIn(pid.number())).isEqualTo(ProcessTable.markOf(label));
+      assertThat(PidNumbers.markIn(pid.number())).isEqualTo(PidNumbers.markOf(label));
       assertThat(engine.table.find(pid.number())).isSameAs(pid);
       engine.table.remove(pid);
     }
@@ -31,7 +32,7 @@ class ProcessTableTest {
   void fewLabelsShareAMark() {
     long marks =
         IntStream.range(0, 10_000)
-            .mapToLong(id -> ProcessTable.markOf("user/" + id))
+            .mapToLong(id -> PidNumbers.markOf("user/" + id))
             .distinct()
             .count();
 
@@ -40,6 +41,6 @@ class ProcessTableTest {
 
   @Test
   void aProcessWithoutALabelHasNoMark() {
-    assertThat(ProcessTable.markIn(engine.spawn((_, _) -> {}).number())).isZero();
+    assertThat(PidNumbers.markIn(engine.spawn((_, _) -> {}).number())).isZero();
   }
 }

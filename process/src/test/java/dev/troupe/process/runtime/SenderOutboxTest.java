@@ -11,6 +11,11 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.schedule.OwnThreads;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Attachment;
+import dev.troupe.process.spi.Labelled;
+import dev.troupe.process.spi.OutboxEntry;
+import dev.troupe.process.spi.UnstartedProcess;
 import dev.troupe.process.testing.Testbed;
 import dev.troupe.process.time.ProcessTiming;
 import java.util.ArrayList;
@@ -52,8 +57,7 @@ class SenderOutboxTest {
                 int way = random.nextInt(12);
                 switch (way) {
                   case 0 -> self.sendAll(all, number);
-                  case 1 ->
-                      Broadcast.sendLater(engine, members, number, false, RuntimeException::new);
+                  case 1 -> engine.sendLater(members, number, false, RuntimeException::new);
                   case 2 -> new ByName(receivers.get(to), false, number).send();
                   case 3, 4, 5, 6 -> new ByName(receivers.get(to), true, number).send();
                   default -> all.get(to).send(number);
@@ -72,7 +76,7 @@ class SenderOutboxTest {
 
     assertThat(receivers).map(receiver -> receiver.heard).isEqualTo(expected);
     assertThat(down).isCompletedWithValue(Reason.NORMAL);
-    assertThat(engine.outboxes().waitingBytes()).isZero();
+    assertThat(engine.outboxBytes()).isZero();
   }
 
   @Test
@@ -151,7 +155,7 @@ class SenderOutboxTest {
 
     assertThat(down).isCompletedWithValue(Reason.NAME_LOST);
     assertThat(first.heard).isEmpty();
-    assertThat(engine.outboxes().waitingBytes()).isZero();
+    assertThat(engine.outboxBytes()).isZero();
   }
 
   @ParameterizedTest
@@ -164,7 +168,7 @@ class SenderOutboxTest {
             _ -> {
               for (; sent.get() < 8; sent.incrementAndGet()) {
                 new ByName(first, true, row).send();
-                SenderOutbox.ofCaller(engine).pace();
+                engine.outboxOfCaller().pace();
               }
             });
     assertThat(sent).hasValue(4);
@@ -202,7 +206,7 @@ class SenderOutboxTest {
     testbed.settle();
 
     assertThat(first.heard).containsExactly(1, 2);
-    assertThat(engine.outboxes().waitingBytes()).isZero();
+    assertThat(engine.outboxBytes()).isZero();
   }
 
   private CompletableFuture<Reason> run(Consumer<Context<Object>> sends) {
@@ -275,7 +279,7 @@ class SenderOutboxTest {
 
     ByName(Receiver to, boolean isEntitysName, Object message) {
       super(
-          SenderOutbox.ofCaller(engine),
+          engine.outboxOfCaller(),
           isEntitysName ? to.name : null,
           message instanceof Bytes row ? row.length() : 16);
       this.to = to;
@@ -288,12 +292,13 @@ class SenderOutboxTest {
     }
 
     void find() {
-      outbox.update(
-          () -> {
-            if (isUnresolved()) {
-              resolve(AnyPid.of(to.pid), false);
-            }
-          });
+      outbox()
+          .update(
+              () -> {
+                if (isUnresolved()) {
+                  resolve(AnyPid.of(to.pid), false);
+                }
+              });
     }
 
     @Override
@@ -304,7 +309,7 @@ class SenderOutboxTest {
     @Override
     protected void onDropped(Reason reason) {
       drops.add(reason);
-      outbox.signalLoss(to.name);
+      outbox().signalLoss(to.name);
     }
   }
 }

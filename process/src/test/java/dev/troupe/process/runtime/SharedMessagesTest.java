@@ -8,6 +8,9 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Script;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Caller;
+import dev.troupe.process.spi.ProcessInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -163,7 +166,7 @@ class SharedMessagesTest {
           engine.spawn(
               Script.of(
                   self -> {
-                    Engine.aboutToBlock();
+                    Caller.aboutToBlock();
                     inside.countDown();
                     unblock.await();
                     self.receive(Duration.ofMinutes(1)).ifPresent(_ -> handled.incrementAndGet());

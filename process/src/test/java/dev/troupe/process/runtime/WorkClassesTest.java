@@ -12,6 +12,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.schedule.Priority;
+import dev.troupe.process.spi.AnyPid;
 import dev.troupe.process.time.ManualClock;
 import java.time.Duration;
 import java.util.ArrayList;

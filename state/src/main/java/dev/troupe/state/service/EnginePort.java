@@ -4,10 +4,10 @@ import dev.troupe.cluster.codec.PidMapping;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Broadcast;
-import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.Watch;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Caller;
+import dev.troupe.process.spi.DeliveryEngine;
+import dev.troupe.process.spi.Watch;
 import dev.troupe.state.author.Author;
 import dev.troupe.state.gateway.ProcessPort;
 import java.util.List;
@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param afterClose runs the application's code once the engine has closed. A node that was removed
  *     hands over after that, so this code must still keep off the protocol's thread
  */
-record EnginePort(Engine engine, PidMapping pids, Executor afterClose) implements ProcessPort {
+record EnginePort(DeliveryEngine engine, PidMapping pids, Executor afterClose)
+    implements ProcessPort {
 
   /** One of these is kept for every process that is present, so it is as small as can be. */
   private static final class Death extends Watch implements Runnable {
@@ -87,12 +88,12 @@ record EnginePort(Engine engine, PidMapping pids, Executor afterClose) implement
       M message,
       boolean isOutOfReach,
       Supplier<? extends RuntimeException> unsent) {
-    return Broadcast.sendLater(engine, receivers, message, isOutOfReach, unsent);
+    return engine.sendLater(receivers, message, isOutOfReach, unsent);
   }
 
   @Override
   public <T> T asCaller(Function<@Nullable Author, T> write) {
-    return Engine.actWith(Author.class, write);
+    return Caller.actWith(Author.class, write);
   }
 
   @Override

@@ -8,7 +8,7 @@ import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.state.State;
 import dev.troupe.state.author.Author;
 import dev.troupe.state.author.NoteLog;
@@ -76,7 +76,12 @@ public final class StateService implements AutoCloseable {
 
   /** Installs the protocol over any storage, for the processes of an engine. */
   public StateService(
-      Hosts hosts, Storage storage, int copies, Codec codec, Engine engine, PidMapping pids) {
+      Hosts hosts,
+      Storage storage,
+      int copies,
+      Codec codec,
+      DeliveryEngine engine,
+      PidMapping pids) {
     this(hosts, storage, copies, codec, new EnginePort(engine, pids, Runnable::run));
   }
 
@@ -90,7 +95,7 @@ public final class StateService implements AutoCloseable {
       BooleanSupplier mayOpen,
       int copies,
       Codec codec,
-      Engine engine,
+      DeliveryEngine engine,
       PidMapping pids) {
     var processes = new EnginePort(engine, pids, Thread::startVirtualThread);
     return new StateService(

@@ -1,8 +1,8 @@
 package dev.troupe.topics.admission;
 
 import dev.troupe.process.WorkClass;
-import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.BriefLock;
+import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicLinks;
@@ -40,7 +40,7 @@ public final class NodeAdmission implements AdmissionControl {
 
   private static final long BEFORE_ANOTHER_PING = Duration.ofMillis(10).toNanos();
 
-  private final Engine engine;
+  private final TaskEngine engine;
   private final TopicLinks links;
   private final BriefLock lock = new BriefLock();
   private final AdmissionWindow window;
@@ -58,7 +58,7 @@ public final class NodeAdmission implements AdmissionControl {
   /** By name, each node's quickest round trip, so that distance does not count as a queue. */
   private final Map<String, Long> quickest = new HashMap<>();
 
-  public NodeAdmission(Engine engine, TopicLinks links) {
+  public NodeAdmission(TaskEngine engine, TopicLinks links) {
     this.engine = engine;
     this.links = links;
     window =

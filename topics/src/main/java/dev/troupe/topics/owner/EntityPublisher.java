@@ -2,10 +2,11 @@ package dev.troupe.topics.owner;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.process.message.Trace;
-import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.Observer;
-import dev.troupe.process.runtime.StagedEffects;
 import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.spi.Caller;
+import dev.troupe.process.spi.DeliveryEngine;
+import dev.troupe.process.spi.Observer;
+import dev.troupe.process.spi.StagedEffects;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
@@ -33,7 +34,7 @@ final class EntityPublisher<E> implements Publisher<E> {
 
   private final OwnedTopic topic;
   private final Outlet outlet;
-  private final Engine engine;
+  private final DeliveryEngine engine;
   private final Codec codec;
   private final Submissions submissions;
   private final Clock clock;
@@ -114,7 +115,7 @@ final class EntityPublisher<E> implements Publisher<E> {
     if (findEarlier(key, now) instanceof Position first) {
       return new Receipt.Accepted(first, true);
     }
-    if (Engine.backlogOfCaller() > MOST_BACKLOG) {
+    if (Caller.backlog() > MOST_BACKLOG) {
       return new Receipt.Overloaded();
     }
     return topic.refusal(now) instanceof Receipt.Overloaded refusal
@@ -161,7 +162,7 @@ final class EntityPublisher<E> implements Publisher<E> {
 
   /** Like a send, this is refused to an entity that has been killed or has lost its lease. */
   private static <T> T act(Supplier<T> effect) {
-    return Engine.act(effect);
+    return Caller.act(effect);
   }
 
   /** A handler that waited for what it has staged would wait for ever. */

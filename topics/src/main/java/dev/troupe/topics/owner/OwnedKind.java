@@ -9,7 +9,7 @@ import dev.troupe.names.resource.Release;
 import dev.troupe.names.resource.Resource;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.WorkClass;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Exporter;
 import dev.troupe.topics.Numbering;
@@ -45,7 +45,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
    * @param random makes epochs and seeds
    */
   public record Parts(
-      Engine engine,
+      DeliveryEngine engine,
       Codec codec,
       TopicLinks links,
       LogStore store,

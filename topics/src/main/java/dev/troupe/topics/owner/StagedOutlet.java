@@ -1,8 +1,9 @@
 package dev.troupe.topics.owner;
 
 import dev.troupe.process.Pid;
-import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.StagedEffects;
+import dev.troupe.process.spi.Caller;
+import dev.troupe.process.spi.StagedEffects;
+import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.TopicUnavailableException;
@@ -22,15 +23,15 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   private record Message(@Nullable Key key, Frame frame) {}
 
   private final OwnedTopic topic;
-  private final Engine engine;
-  private final @Nullable Pid<?> entity = Engine.currentProcess();
+  private final TaskEngine engine;
+  private final @Nullable Pid<?> entity = Caller.currentProcess();
   private final List<Message> messages = new ArrayList<>();
   private final Map<Key, Position> byKey = new HashMap<>();
   private final List<CompletableFuture<Position>> waiting = new ArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
 
   /** Inside the new process. */
-  StagedOutlet(OwnedTopic topic, Engine engine) {
+  StagedOutlet(OwnedTopic topic, TaskEngine engine) {
     this.topic = topic;
     this.engine = engine;
   }
@@ -69,7 +70,7 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   }
 
   @Override
-  protected void release() {
+  public void release() {
     long now = engine.clock().now();
     messages.forEach(message -> topic.publish(message.key(), message.frame(), now));
     topic.commit();
@@ -79,7 +80,7 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   }
 
   @Override
-  protected void discard() {
+  public void discard() {
     var failure =
         new TopicUnavailableException(
             "A handler of %s has failed, and so has published nothing".formatted(topic.name()));
@@ -96,7 +97,7 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   }
 
   private void requireEntity() {
-    if (Engine.currentProcess() != entity) {
+    if (Caller.currentProcess() != entity) {
       throw new IllegalStateException(
           "Use the Publisher of %s only inside its entity's handlers".formatted(topic.name()));
     }

@@ -1,7 +1,7 @@
 package dev.troupe.topics.relay;
 
-import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.ReceiverRows;
+import dev.troupe.process.spi.AnyPid;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;

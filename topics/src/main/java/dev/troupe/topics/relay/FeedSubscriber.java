@@ -2,10 +2,10 @@ package dev.troupe.topics.relay;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.FanOut;
 import dev.troupe.process.runtime.ReceiverRows;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Caller;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Feed;
 import dev.troupe.topics.Update;
@@ -48,7 +48,7 @@ final class FeedSubscriber extends RelaySubscriber implements Feed {
   @Override
   public <E, R> void lend(
       List<? extends Pid<R>> readers, Function<Update<E>, ? extends R> toMessage) {
-    if (Engine.currentProcess() != process) {
+    if (Caller.currentProcess() != process) {
       throw new IllegalStateException(
           "Only a handler of %s can lend to its feed".formatted(process));
     }

@@ -1,7 +1,7 @@
 package dev.troupe.topics.relay;
 
 import dev.troupe.process.NodeId;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.TopicUnavailableException;
@@ -21,14 +21,14 @@ public final class HeadRequest implements PageWaiter {
 
   private static final long PATIENCE = Duration.ofSeconds(4).toNanos();
 
-  private final Engine engine;
+  private final TaskEngine engine;
   private final CompletableFuture<Reply> reply = new CompletableFuture<>();
   private final Alarm timeout;
 
   /** The relay's last attempt to attach when the request came. */
   long attachment;
 
-  HeadRequest(Engine engine, TopicName topic) {
+  HeadRequest(TaskEngine engine, TopicName topic) {
     this.engine = engine;
     timeout = engine.clock().after(PATIENCE, () -> engine.execute(() -> fail(topic, reply)));
     if (engine.isClosed()) {

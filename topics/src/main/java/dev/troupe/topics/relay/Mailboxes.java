@@ -1,7 +1,7 @@
 package dev.troupe.topics.relay;
 
-import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.MailboxFit;
+import dev.troupe.process.spi.AnyPid;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**

@@ -2,6 +2,7 @@ package dev.troupe.topics.relay;
 
 import dev.troupe.process.Behavior;
 import dev.troupe.process.runtime.ReceiverRows;
+import dev.troupe.process.spi.HandlerShortcut;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Sink;
 import dev.troupe.topics.Update;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Opening(
     RelayKind kind, String topic, TopicEntry entry, Function<?, ?> toMessage, boolean asEvent)
-    implements Supplier<Object>, ReceiverRows.Shortcut {
+    implements Supplier<Object>, HandlerShortcut {
   private static final int CURSOR = 1;
   private static final int SINK = 2;
   private static final int HINTS = 3;

@@ -1,6 +1,6 @@
 package dev.troupe.topics.relay;
 
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.topics.log.TopicLog;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -13,14 +13,14 @@ final class PageBudget {
   /** A page also has one message at least, however large that is. */
   private static final int SMALLEST = 4 << 10;
 
-  private final Engine engine;
+  private final DeliveryEngine engine;
 
   /** Pages are halved for each such share of the mailboxes' budget that is held, but the first. */
   private final int shares;
 
   private final AtomicLong held = new AtomicLong();
 
-  PageBudget(Engine engine, int shares) {
+  PageBudget(DeliveryEngine engine, int shares) {
     this.shares = shares;
     this.engine = engine;
   }

@@ -1,8 +1,8 @@
 package dev.troupe.topics.relay;
 
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.FanOut;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.wire.TopicEntry;
@@ -19,13 +19,13 @@ final class RelayDelivery {
   /** About what a message weighs that holds no published one. */
   static final int NOTICE_BYTES = 128;
 
-  private final Engine engine;
+  private final DeliveryEngine engine;
   private @Nullable Object source;
   private @Nullable Object toMessage;
   private @Nullable Class<?> opener;
   private @Nullable FanOut<Object> fanOut;
 
-  RelayDelivery(Engine engine) {
+  RelayDelivery(DeliveryEngine engine) {
     this.engine = engine;
   }
 

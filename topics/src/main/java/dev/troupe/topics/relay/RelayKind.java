@@ -4,8 +4,9 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.process.Pid;
 import dev.troupe.process.WorkClass;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Caller;
+import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Feed;
@@ -33,7 +34,7 @@ import java.util.function.Function;
 /** The relays of one kind of topic on this node. Thread-safe. */
 public final class RelayKind {
   final String name;
-  final Engine engine;
+  final DeliveryEngine engine;
   final TopicLinks links;
   final Resources names;
   final RelayTable table;
@@ -45,7 +46,7 @@ public final class RelayKind {
       String name,
       Class<?> type,
       Codec codec,
-      Engine engine,
+      DeliveryEngine engine,
       TopicLinks links,
       Resources names,
       RelayTable table) {
@@ -128,7 +129,7 @@ public final class RelayKind {
   /** Returns {@code process} if it can be sent updates, and the caller is not dead. */
   @SuppressWarnings("unchecked") // The subscriber's function makes a message of its type.
   private AnyPid<Object> local(Pid<?> process) {
-    if (!Engine.act(() -> engine.hasMailbox(process))) {
+    if (!Caller.act(() -> engine.hasMailbox(process))) {
       throw new IllegalArgumentException(
           "%s is not a process of node %s. A process subscribes through its own node"
               .formatted(process, engine.id()));

@@ -2,11 +2,11 @@ package dev.troupe.topics.relay;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.MailboxFit;
 import dev.troupe.process.runtime.ReceiverRows;
-import dev.troupe.process.runtime.Watch;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Caller;
+import dev.troupe.process.spi.Watch;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Feed;
 import dev.troupe.topics.Subscription;
@@ -203,7 +203,7 @@ abstract sealed class RelaySubscriber extends Watch implements Subscription
 
   @Override
   public final void cancel() {
-    cancelled = Engine.act(() -> true); // This throws in a dead caller.
+    cancelled = Caller.act(() -> true); // This throws in a dead caller.
     if (relay instanceof Relay joined) {
       joined.execute(this::leave);
     }

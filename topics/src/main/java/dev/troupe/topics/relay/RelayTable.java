@@ -1,8 +1,8 @@
 package dev.troupe.topics.relay;
 
 import dev.troupe.process.WorkClass;
-import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.BriefLock;
+import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicEntry;
 import dev.troupe.topics.wire.TopicMessage;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class RelayTable {
   private static final int RELAYS_A_SLICE = 256;
 
-  private final Engine engine;
+  private final DeliveryEngine engine;
   private final BriefLock lock = new BriefLock();
   private final AtomicInteger attempts = new AtomicInteger();
   private final Deque<Integer> freeSlots = new ArrayDeque<>();
@@ -43,7 +43,7 @@ public final class RelayTable {
   final LookUpLine liveLookUps;
   final LookUpLine lookUpsOfRecovery;
 
-  public RelayTable(Engine engine) {
+  public RelayTable(DeliveryEngine engine) {
     this.engine = engine;
     liveLookUps = new LookUpLine(engine.nanoTime());
     lookUpsOfRecovery = new LookUpLine(engine.nanoTime());

@@ -1,8 +1,8 @@
 package dev.troupe.topics.relay;
 
 import dev.troupe.process.WorkClass;
-import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.Fields;
+import dev.troupe.process.spi.TaskEngine;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ abstract class SerialExecutor {
 
   private @Nullable Step oldest;
 
-  abstract Engine engine();
+  abstract TaskEngine engine();
 
   final boolean isIdle() {
     return newest == null;

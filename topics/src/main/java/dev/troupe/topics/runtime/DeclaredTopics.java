@@ -4,11 +4,11 @@ import dev.troupe.names.KeepAlive;
 import dev.troupe.names.Kept;
 import dev.troupe.process.Pid;
 import dev.troupe.process.message.Trace;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Destination;
-import dev.troupe.process.runtime.Engine;
-import dev.troupe.process.runtime.Observed;
-import dev.troupe.process.runtime.Observer;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.DeliveryEngine;
+import dev.troupe.process.spi.Destination;
+import dev.troupe.process.spi.Observed;
+import dev.troupe.process.spi.Observer;
 import dev.troupe.topics.EntityTopic;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Event;
@@ -131,7 +131,7 @@ record DeclaredTopics<M, E>(
         Function<Ticket, ? extends M> request,
         Pid<R> replyTo,
         Function<Receipt, ? extends R> toMessage) {
-      Engine engine = kind.parts.engine();
+      DeliveryEngine engine = kind.parts.engine();
       if (!engine.hasMailbox(replyTo)) {
         throw new IllegalArgumentException(
             replyTo + " is not a process of this node. Use the submit() that returns a future");
@@ -152,7 +152,7 @@ record DeclaredTopics<M, E>(
     public CompletableFuture<Receipt> submit(
         @Nullable Key key, Function<Ticket, ? extends M> request) {
       var future = new CompletableFuture<Receipt>();
-      Engine engine = kind.parts.engine();
+      DeliveryEngine engine = kind.parts.engine();
       submit(key, request, receipt -> engine.execute(() -> future.complete(receipt)));
       return future;
     }

@@ -4,7 +4,7 @@ import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.Listed;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.process.WorkClass;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.TaskEngine;
 import java.time.Duration;
 import java.util.List;
 
@@ -15,7 +15,7 @@ import java.util.List;
  * <p>Each exporting node goes round all shards by itself, from a random one, at a pace that bounds
  * its work. So none depends on another, and more nodes find a topic sooner.
  */
-record ExportScanner(String kind, DurableKind<?> logs, Resources names, Engine engine) {
+record ExportScanner(String kind, DurableKind<?> logs, Resources names, TaskEngine engine) {
   private static final long BETWEEN_SHARDS = Duration.ofMillis(100).toNanos();
   private static final long FOR_EACH_TOPIC = Duration.ofMillis(1).toNanos();
 

@@ -1,7 +1,7 @@
 package dev.troupe.topics.runtime;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicAnswer;
 import java.util.List;
@@ -24,10 +24,10 @@ final class OwedLists {
 
   private static final int BYTES_OF_A_NODE = 12;
 
-  private final Engine engine;
+  private final TaskEngine engine;
   private final AtomicLong waitingBytes = new AtomicLong();
 
-  OwedLists(Engine engine) {
+  OwedLists(TaskEngine engine) {
     this.engine = engine;
   }
 

@@ -1,6 +1,6 @@
 package dev.troupe.topics.runtime;
 
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.topics.Subscribers;
 import java.time.Duration;
@@ -24,13 +24,13 @@ final class SharedSurveys {
   /** A survey that waits for a silent node holds up the next for no longer. */
   private static final long LONGEST_WAIT = Duration.ofMillis(250).toNanos();
 
-  private final Engine engine;
+  private final TaskEngine engine;
 
   /** For each survey that is under way, the requests that wait for the next. */
   private final Map<SubscriberSurvey, List<CompletableFuture<Subscribers>>> waiting =
       new ConcurrentHashMap<>();
 
-  SharedSurveys(Engine engine) {
+  SharedSurveys(TaskEngine engine) {
     this.engine = engine;
   }
 

@@ -1,7 +1,7 @@
 package dev.troupe.topics.runtime;
 
 import dev.troupe.process.NodeId;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.topics.Subscribers;
 import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.wire.Link;
@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  * the answers are too short to show all repeats, it also asks who has gone since, and the list is
  * complete only if nobody has.
  */
-record SubscriberSurvey(Engine engine, TopicLinks links, TopicName topic, int limit) {
+record SubscriberSurvey(TaskEngine engine, TopicLinks links, TopicName topic, int limit) {
   private static final int MOST_NAMES = 10_000;
 
   SubscriberSurvey {

@@ -11,7 +11,7 @@ import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Bytes;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.Durability;
 import dev.troupe.topics.EntityTopics;
@@ -85,7 +85,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
    * @param timeOfDay gives the milliseconds since 1970
    */
   public TopicsService(
-      Engine engine,
+      DeliveryEngine engine,
       Streams streams,
       Supplier<Optional<View>> view,
       Codec codec,
@@ -276,7 +276,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
   }
 
   private void sweepLater(OwnedKind kind) {
-    Engine engine = parts.engine();
+    DeliveryEngine engine = parts.engine();
     Runnable sweep =
         () -> {
           kind.sweep();

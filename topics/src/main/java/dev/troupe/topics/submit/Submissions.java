@@ -3,8 +3,8 @@ package dev.troupe.topics.submit;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.process.Recipient;
 import dev.troupe.process.message.Messages;
-import dev.troupe.process.runtime.Destination;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.Destination;
+import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Ticket;
@@ -38,13 +38,13 @@ public final class Submissions {
   private static final long PATIENCE = Duration.ofSeconds(3).toNanos();
   private static final long BETWEEN_SWEEPS = Duration.ofMillis(100).toNanos();
 
-  private final Engine engine;
+  private final TaskEngine engine;
   private final TopicLinks links;
   private final OpenTickets open = new OpenTickets(PLACES);
   private final AtomicBoolean sweepIsDue = new AtomicBoolean();
   private final LongAdder refused = new LongAdder();
 
-  public Submissions(Engine engine, TopicLinks links) {
+  public Submissions(TaskEngine engine, TopicLinks links) {
     this.engine = engine;
     this.links = links;
   }

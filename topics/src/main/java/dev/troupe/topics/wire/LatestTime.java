@@ -1,6 +1,6 @@
 package dev.troupe.topics.wire;
 
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.TaskEngine;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +29,7 @@ public final class LatestTime {
   /** A note holds until the next is on disk. A restart that is quicker skips the rest. */
   private static final long NOTED_AHEAD_MICROS = 4_000_000;
 
-  private final Engine engine;
+  private final TaskEngine engine;
   private final Collection<Link> links;
 
   /** By how many microseconds it is ahead of the engine's steady clock. */
@@ -38,7 +38,7 @@ public final class LatestTime {
   private final AtomicBoolean isShared = new AtomicBoolean();
   private volatile @Nullable LongConsumer notes;
 
-  LatestTime(Engine engine, Collection<Link> links, long millisSince1970) {
+  LatestTime(TaskEngine engine, Collection<Link> links, long millisSince1970) {
     this.engine = engine;
     this.links = links;
     lead = new AtomicLong(TimeUnit.MILLISECONDS.toMicros(millisSince1970) - steadyMicros());

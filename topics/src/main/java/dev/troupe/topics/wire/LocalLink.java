@@ -3,7 +3,7 @@ package dev.troupe.topics.wire;
 import dev.troupe.cluster.protocol.Intake;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.process.NodeId;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.TaskEngine;
 import java.util.function.Consumer;
 
 /**
@@ -19,13 +19,13 @@ final class LocalLink implements Link {
     }
   }
 
-  private final Engine engine;
+  private final TaskEngine engine;
   private final Listener listener;
 
   /** A relay or a question has a few requests here at most. */
   private final Intake later;
 
-  LocalLink(Engine engine, Listener listener) {
+  LocalLink(TaskEngine engine, Listener listener) {
     this.engine = engine;
     this.listener = listener;
     later = new Intake(engine);

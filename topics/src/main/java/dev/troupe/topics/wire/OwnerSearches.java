@@ -1,8 +1,8 @@
 package dev.troupe.topics.wire;
 
 import dev.troupe.process.Pid;
-import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.BriefLock;
+import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.topics.Subscription;
 import java.time.Duration;
 import java.util.Collection;
@@ -36,7 +36,7 @@ public final class OwnerSearches {
     }
   }
 
-  private final Engine engine;
+  private final DeliveryEngine engine;
   private final BooleanSupplier isReviving;
   private final Set<Expectation> expected = ConcurrentHashMap.newKeySet();
   private final Collection<Link> links;
@@ -51,7 +51,7 @@ public final class OwnerSearches {
   /** Whether the last look found a process that had been expected since the one before. */
   private volatile boolean isAnyOverdue;
 
-  OwnerSearches(Engine engine, Collection<Link> links, BooleanSupplier isReviving) {
+  OwnerSearches(DeliveryEngine engine, Collection<Link> links, BooleanSupplier isReviving) {
     this.engine = engine;
     this.isReviving = isReviving;
     this.links = links;

@@ -11,7 +11,7 @@ import dev.troupe.cluster.stream.Stream;
 import dev.troupe.cluster.stream.StreamEnding;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.WorkClass;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
@@ -55,7 +55,7 @@ final class StreamLink implements Link, Receiver {
   }
 
   private final Stream stream;
-  private final Engine engine;
+  private final TaskEngine engine;
   private final Codec codec;
   private final Listener listener;
   private final LatestTime time;
@@ -77,7 +77,7 @@ final class StreamLink implements Link, Receiver {
 
   StreamLink(
       Stream stream,
-      Engine engine,
+      TaskEngine engine,
       Codec codec,
       Listener listener,
       AtomicLong bytesPromised,

@@ -5,7 +5,7 @@ import dev.troupe.cluster.stream.Channel;
 import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Update;
 import java.time.Duration;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's open links. Thread-safe. */
 public final class TopicLinks {
   private static final long TO_ANNOUNCE_A_DRAIN = Duration.ofSeconds(5).toNanos();
-  private final Engine engine;
+  private final DeliveryEngine engine;
   private final Codec codec;
   private final Map<NodeId, Link> byNode = new ConcurrentHashMap<>();
   private final Supplier<Optional<View>> view;
@@ -45,7 +45,7 @@ public final class TopicLinks {
   private volatile @Nullable Long drainingSince;
 
   public TopicLinks(
-      Engine engine,
+      DeliveryEngine engine,
       Codec codec,
       Supplier<Optional<View>> view,
       BooleanSupplier isReviving,

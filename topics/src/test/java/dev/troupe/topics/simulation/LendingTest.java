@@ -10,8 +10,9 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Down;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Attachment;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.Attachment;
+import dev.troupe.process.spi.HostingEngine;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Feeds;
 import dev.troupe.topics.From;
@@ -100,7 +101,7 @@ class LendingTest {
           @Override
           public void release(Pid<?> pid, Reason reason) {}
         };
-    AnyPid.of(story.forwarder).engine().attach(story.forwarder, lapsed);
+    ((HostingEngine) AnyPid.of(story.forwarder).engine()).attach(story.forwarder, lapsed);
 
     story.postCalmly("two");
 

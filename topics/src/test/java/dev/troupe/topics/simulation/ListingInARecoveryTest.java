@@ -11,7 +11,7 @@ import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.spi.Caller;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.state.author.Author;
 import dev.troupe.topics.From;
@@ -261,7 +261,7 @@ class ListingInARecoveryTest {
       runs.add(self);
       atNextStart.run();
       atNextStart = () -> {};
-      lastAuthor = Engine.actWith(Author.class, author -> Objects.requireNonNull(author));
+      lastAuthor = Caller.actWith(Author.class, author -> Objects.requireNonNull(author));
       var _ = self.receive(toStart);
       cluster.topic(machine, "lobby").subscribe(self.pid(), From.now(), event -> event);
     }

@@ -97,6 +97,7 @@ class ArchitectureTest {
    */
   private static final String[] ON_THE_ENGINE = {
     "dev.troupe.process.runtime",
+    "dev.troupe.process.spi",
     "dev.troupe.process.supervision",
     "dev.troupe.cluster.remote",
     "dev.troupe.names.route",
@@ -108,7 +109,7 @@ class ArchitectureTest {
    */
   private static final Pattern NEVER_SIMULATED =
       Pattern.compile(
-          ".*\\.(EngineSettings|WaitDeadline|Engine\\.awaitInRealTime|FullHeap|SupervisorEscalation)\\b.*");
+          ".*\\.(EngineSettings|WaitDeadline|EngineCore\\.awaitInRealTime|FullHeap|SupervisorEscalation)\\b.*");
 
   private static final Pattern CANNOT_BE_REPLAYED =
       Pattern.compile(
@@ -155,6 +156,39 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAPackage(packagesOf("testkit"))
         .check(new ClassFileImporter().importPath(classesOf("tidewire")));
+  }
+
+  /**
+   * A node makes the engine from its settings. The other exceptions read a mailbox's fields for
+   * each delivery.
+   */
+  @Test
+  void theLibraryReachesProcessesThroughTheirSpi() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            MODULES.subList(1, LIBRARIES).stream()
+                .map(ArchitectureTest::packagesOf)
+                .toArray(String[]::new))
+        .and()
+        .haveNameNotMatching(".*(node.Assembly|node.metrics.Observers|cluster.simulation.*)")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "dev.troupe.process.runtime.(?!(EngineSettings|FanOut|MailboxFit|ReceiverRows)$).*")
+        .check(CLASSES);
+  }
+
+  /** Whatever it uses would otherwise be in one cycle with a process. */
+  @Test
+  void nothingInTheRuntimeKnowsTheWholeEngine() {
+    noClasses()
+        .that()
+        .haveNameMatching("dev.troupe.process.runtime.(?!Engine\\b).*")
+        .should()
+        .dependOnClassesThat()
+        .haveFullyQualifiedName("dev.troupe.process.runtime.Engine")
+        .check(CLASSES);
   }
 
   @Test

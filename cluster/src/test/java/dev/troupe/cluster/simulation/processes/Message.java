@@ -2,8 +2,8 @@ package dev.troupe.cluster.simulation.processes;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
-import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.spi.Caller;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Correspondent} gets. */
@@ -20,7 +20,7 @@ public sealed interface Message {
   /** Not plain. Its constructor takes so long on the worker that decodes it. */
   record Delay(long nanos) implements Ballast {
     public Delay {
-      if (Engine.currentProcess() == null) {
+      if (Caller.currentProcess() == null) {
         new Wait().await(nanos);
       }
     }

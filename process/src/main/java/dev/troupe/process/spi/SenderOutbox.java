@@ -1,12 +1,12 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Undelivered;
-import dev.troupe.process.runtime.OutboxEntry.State;
 import dev.troupe.process.schedule.OwnThreads;
 import dev.troupe.process.schedule.TaskThread;
 import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.spi.OutboxEntry.State;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.process.time.ProcessTiming;
 import dev.troupe.process.time.SystemClock;
@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,16 +33,14 @@ import org.jspecify.annotations.Nullable;
  * may be for anybody, such as one for a registered name, until that knows its receivers.
  */
 public final class SenderOutbox implements Attachment {
-  /** As much as a congested stream takes from one sender. */
-  static final long HIGH_MARK = 256 << 10;
 
-  final Engine engine;
-  private final @Nullable Process<?> process;
-
-  /** What stands for the sender in {@link SenderOutboxes}, unless that is a process. */
-  private final Object key;
-
+  final TaskEngine engine;
+  private final OutboxOwner owner;
   private final long highMark;
+
+  /** The weight of all outboxes of this node. */
+  private final AtomicLong nodesBytes;
+
   private final ArrayDeque<OutboxEntry> line = new ArrayDeque<>(1);
   private final Map<Object, OutboxLane> lanes = new LinkedHashMap<>(2);
 
@@ -74,29 +73,17 @@ public final class SenderOutbox implements Attachment {
 
   private @Nullable Alarm deadline;
 
-  SenderOutbox(Process<?> process) {
-    this(process.engine, process, process, HIGH_MARK);
-  }
-
-  SenderOutbox(Engine engine, @Nullable Process<?> process, Object key, long highMark) {
+  /** An empty outbox, which holds its owner back once it weighs {@code highMark} bytes. */
+  public SenderOutbox(TaskEngine engine, OutboxOwner owner, long highMark, AtomicLong nodesBytes) {
     this.engine = engine;
-    this.process = process;
-    this.key = key;
+    this.owner = owner;
     this.highMark = highMark;
-  }
-
-  /** The outbox of the calling process or thread, which is made if it has none. */
-  public static SenderOutbox ofCaller(Engine engine) {
-    Process<?> caller = Turn.ofCaller().process;
-    if (caller == null) {
-      return engine.outboxes.ofThread();
-    }
-    return caller.outbox() instanceof SenderOutbox own ? own : new SenderOutbox(caller);
+    this.nodesBytes = nodesBytes;
   }
 
   /** The number of the sending process, or 0 for a thread. */
   public long sender() {
-    return process == null ? 0 : process.number;
+    return owner.number();
   }
 
   /** Whether a message to this process would have to wait here. */
@@ -106,7 +93,7 @@ public final class SenderOutbox implements Attachment {
 
   /** Whether the sender is finishing its work so as to stop. This takes no lock. */
   public boolean isFinishing() {
-    return process != null && process.isFinishing();
+    return owner.isFinishing();
   }
 
   /** Whether more than its unresolved entries wait for those: a reply, say, or the sender's end. */
@@ -134,9 +121,7 @@ public final class SenderOutbox implements Attachment {
 
   /** Tells the sender, if that is a process, of a message that it sent in vain. */
   public void tell(Undelivered undelivered) {
-    if (process != null) {
-      process.tell(undelivered);
-    }
+    owner.tell(undelivered);
   }
 
   /**
@@ -165,11 +150,11 @@ public final class SenderOutbox implements Attachment {
   }
 
   /** Takes a message for a known process, unless it may leave now. */
-  synchronized <M> boolean takes(AnyPid<M> receiver, M message, int weight) {
+  public synchronized <M> boolean takes(AnyPid<M> receiver, M message, int weight) {
     if (!holds(receiver)) {
       return false;
     }
-    boolean isRemote = !(receiver instanceof LocalPid);
+    boolean isRemote = !receiver.isLocal();
     OutboxEntry entry = messageTo(receiver, message, weight);
     entry.isRepeat = isRemote && message == lastChecked && receiver != lastReceiver;
     if (isRemote && !entry.isRepeat) {
@@ -185,8 +170,8 @@ public final class SenderOutbox implements Attachment {
   }
 
   /** The same for an exit signal. One to the sender itself takes effect at once. */
-  boolean takesSignal(AnyPid<?> receiver, Runnable signal) {
-    boolean waits = receiver != process && holds(receiver);
+  public boolean takesSignal(AnyPid<?> receiver, Runnable signal) {
+    boolean waits = receiver != owner && holds(receiver);
     if (waits) {
       add(new OutboxEntry.ToPid(this, receiver, 0, signal));
     }
@@ -194,12 +179,12 @@ public final class SenderOutbox implements Attachment {
   }
 
   /** For how many nanoseconds it has not been empty. */
-  synchronized long age() {
+  public synchronized long age() {
     return engine.nanoTime() - attachedAt;
   }
 
   /** After a send: holds the sender back if that has added to an outbox which was full. */
-  void pace() {
+  public void pace() {
     if (!isOverfull || !mayHoldCaller()) {
       return;
     }
@@ -215,14 +200,15 @@ public final class SenderOutbox implements Attachment {
   }
 
   /** The process sends no more. Runs {@code then} on a worker once all entries are gone. */
-  void finish(Runnable then) {
+  public void finish(Runnable then) {
     update(
         () -> {
           whenEmpty = then;
           due.addAll(lanes.values());
           deadline =
-              engine.clock.after(
-                  ProcessTiming.AFTER_THE_END.toNanos(), () -> engine.execute(this::giveUp));
+              engine
+                  .clock()
+                  .after(ProcessTiming.AFTER_THE_END.toNanos(), () -> engine.execute(this::giveUp));
         });
   }
 
@@ -231,13 +217,13 @@ public final class SenderOutbox implements Attachment {
         () -> {
           isOverfull = entry.isMessage() && isFull();
           count(entry);
-          entry.isAside = entry.lane == null && engine.outboxes.isShared(this);
+          entry.isAside = entry.lane == null && owner.isShared();
           if (!entry.isAside) {
             line.add(entry);
           }
           if (!isAttached) {
             attachedAt = engine.nanoTime();
-            isAttached = process != null ? process.attach(this) : engine.outboxes.put(key, this);
+            isAttached = owner.attach(this);
           }
           if (!isAttached || isClosed) {
             discard(entry);
@@ -267,12 +253,12 @@ public final class SenderOutbox implements Attachment {
     size--;
     unresolved -= entry.state == State.UNRESOLVED ? 1 : 0;
     entry.state = State.GONE;
-    engine.outboxes.count(-entry.weight());
+    nodesBytes.addAndGet(-entry.weight());
     markDue(entry);
   }
 
   /** For a fan-out that is leaving: queues its message behind an older one, if there is any. */
-  <M> boolean takesFromFanOut(AnyPid<M> receiver, M message, int weight) {
+  public <M> boolean takesFromFanOut(AnyPid<M> receiver, M message, int weight) {
     OutboxLane lane = lanes.isEmpty() ? null : lanes.get(OutboxLane.keyOf(receiver));
     if (lane != null) {
       OutboxEntry part = messageTo(receiver, message, weight);
@@ -285,7 +271,7 @@ public final class SenderOutbox implements Attachment {
   /** Under a virtual clock, a test's own thread is the one that moves the time. */
   private boolean mayHoldCaller() {
     return TaskThread.current() != null
-        || (OwnThreads.mayHoldCaller() && engine.clock instanceof SystemClock);
+        || (OwnThreads.mayHoldCaller() && engine.clock() instanceof SystemClock);
   }
 
   private boolean isFull() {
@@ -301,7 +287,7 @@ public final class SenderOutbox implements Attachment {
     size++;
     unresolved += entry.state == State.UNRESOLVED ? 1 : 0;
     bytes += entry.weight();
-    engine.outboxes.count(entry.weight());
+    nodesBytes.addAndGet(entry.weight());
   }
 
   private void markDue(OutboxEntry entry) {
@@ -410,11 +396,11 @@ public final class SenderOutbox implements Attachment {
 
   /** Checks the sender as each of its own sends would, and first signals what has been lost. */
   private boolean maySend() {
-    if (process != null && !lost.isEmpty() && process.isAlive()) {
-      List.copyOf(lost).forEach(name -> LossSignals.signal(process, name));
+    if (!lost.isEmpty()) {
+      owner.signalDropped(List.copyOf(lost));
     }
     lost.clear();
-    return process == null || process.mayAct();
+    return owner.mayAct();
   }
 
   private void onEmpty() {
@@ -423,10 +409,8 @@ public final class SenderOutbox implements Attachment {
     line.clear();
     lanes.clear();
     due.clear();
-    if (isAttached && process != null) {
-      process.detach(this);
-    } else if (isAttached) {
-      engine.outboxes.remove(key);
+    if (isAttached) {
+      owner.detach(this);
     }
     isAttached = false;
     if (deadline != null) {

@@ -1,4 +1,4 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
 import dev.troupe.process.Pid;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +31,8 @@ public final class AfterOwnEnd<T> extends CompletableFuture<T> {
     return marked;
   }
 
-  static boolean awaitsEndOf(Pid<?> process, CompletionStage<?> stage) {
+  /** Whether a stage is such a future, of this process. */
+  public static boolean awaitsEndOf(Pid<?> process, CompletionStage<?> stage) {
     return stage instanceof AfterOwnEnd<?> marked && marked.process == process;
   }
 

@@ -1,4 +1,4 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
 import dev.troupe.process.Reason;
 import java.time.Duration;
@@ -27,7 +27,7 @@ public abstract class OutboxEntry {
   }
 
   final SenderOutbox outbox;
-  final int bytes;
+  protected final int bytes;
   volatile State state = State.UNRESOLVED;
 
   /** Null while it may be for anybody. */
@@ -54,7 +54,7 @@ public abstract class OutboxEntry {
   protected OutboxEntry(SenderOutbox outbox, @Nullable String label, int bytes) {
     this.outbox = outbox;
     this.bytes = bytes;
-    lane = label == null ? null : ProcessTable.markOf(label);
+    lane = label == null ? null : PidNumbers.markOf(label);
     lateAt = outbox.engine.nanoTime() + NOTICEABLE_WAIT;
   }
 

@@ -1,4 +1,4 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -11,11 +11,6 @@ import java.util.List;
 public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
   /** From this weight on, a message that is offered beyond the known room asks for an overdraft. */
   public static final int HEAVY_BYTES = 16 << 10;
-
-  /** Whether a message of this weight would count against its node's budget even if alone. */
-  public static boolean isBudgeted(int bytes) {
-    return !MailboxBudget.ignores((long) bytes + MailboxEntry.OVERHEAD_BYTES);
-  }
 
   /** The runtime's view of a pid. */
   public static <M> AnyPid<M> of(Pid<M> pid) {
@@ -46,6 +41,11 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
     linkBroken(other, reason);
   }
 
+  /** Whether a message reaches it without being encoded. */
+  public boolean isLocal() {
+    return false;
+  }
+
   /** Whether it is a process of this JVM that has ended for any reason but {@code NORMAL}. */
   public boolean hasEndedAbnormally() {
     return false;
@@ -57,7 +57,15 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
    */
   public void blameAnotherNode() {}
 
-  /** See {@link Engine#isVictimOfAnotherNode}. */
+  /**
+   * Whether a process died of a move or a death on another node, through links, or of a call out of
+   * reach. Of a remote one, whose node's closing counts too, only the pid in its link's exit tells.
+   */
+  public static boolean isVictimOfAnotherNode(Pid<?> pid) {
+    return pid instanceof AnyPid<?> any && any.isVictimOfAnotherNode();
+  }
+
+  /** The same for this process. */
   public boolean isVictimOfAnotherNode() {
     return false;
   }
@@ -88,7 +96,7 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
 
   /**
    * Asks that messages which have had to wait, and which follow now, may go past the limit of this
-   * process's mailbox. See {@link Overdrafts}.
+   * process's mailbox. That is an overdraft.
    */
   public void overdraw(int messages, long bytes) {}
 

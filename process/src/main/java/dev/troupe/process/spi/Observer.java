@@ -1,4 +1,4 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
 import dev.troupe.process.message.Trace;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
 /**
  * Gives an idle process its chance to stop, while whoever makes the request holds new messages

@@ -1,9 +1,14 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
-import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.util.LinkedHashMap;
 import java.util.List;
+import jdk.jfr.Category;
+import jdk.jfr.Event;
+import jdk.jfr.FlightRecorder;
+import jdk.jfr.Label;
+import jdk.jfr.Name;
+import jdk.jfr.StackTrace;
 
 /** How often those children were restarted that were restarted last, for operators. Thread-safe. */
 public final class RestartTally {
@@ -17,16 +22,9 @@ public final class RestartTally {
   private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>();
   private long total;
 
-  RestartTally() {}
-
-  /** That of a local process's node. */
-  public static RestartTally of(Pid<?> local) {
-    return AnyPid.of(local).engine().restarts();
-  }
-
   /** Counts a restart. */
   public void add(String supervisor, Object child, Reason reason) {
-    FlightEvents.restarted(supervisor, child, reason);
+    tellFlightRecorder(supervisor, child, reason);
     var key = new Key(supervisor, child);
     synchronized (this) {
       total++;
@@ -47,5 +45,25 @@ public final class RestartTally {
   /** All restarts since the node started. */
   public synchronized long total() {
     return total;
+  }
+
+  private static void tellFlightRecorder(String supervisor, Object child, Reason reason) {
+    if (FlightRecorder.isInitialized()) {
+      var event = new RestartEvent();
+      event.supervisor = supervisor;
+      event.child = child.toString();
+      event.reason = reason.toString();
+      event.commit();
+    }
+  }
+
+  @Name("troupe.Restart")
+  @Label("Child Restarted")
+  @Category("Troupe")
+  @StackTrace(false)
+  private static final class RestartEvent extends Event {
+    String supervisor = "";
+    String child = "";
+    String reason = "";
   }
 }

@@ -1,4 +1,4 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
 import java.util.Objects;
 
@@ -11,26 +11,20 @@ import java.util.Objects;
  */
 public abstract class StagedEffects {
   /** The handler has returned. This is an effect on others, so it must be brief. */
-  protected abstract void release();
+  public abstract void release();
 
   /** The handler has thrown, or its process has been killed. */
-  protected abstract void discard();
+  public abstract void discard();
 
   /** Has one of the two called after the running handler. A process can have only one staging. */
   protected final void request() {
-    Turn turn = Turn.ofCaller();
-    var _ =
-        Objects.requireNonNull(turn.process)
-            .pendingActions(); // Without one, no handler's end is seen.
-    turn.staging = this;
+    Objects.requireNonNull(Caller.current()).stage(this);
   }
 
   /** Does now what the end of the running handler would do, since that is about to wait for it. */
   public static void flush() {
-    Turn turn = Turn.ofCaller();
-    while (turn.process instanceof Process<?> process && process.pause() instanceof Pause pause) {
-      pause.block(process);
+    if (Caller.current() instanceof Caller caller) {
+      caller.flush();
     }
-    turn.releaseStaged();
   }
 }

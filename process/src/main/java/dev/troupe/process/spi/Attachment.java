@@ -1,4 +1,4 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -21,8 +21,7 @@ public interface Attachment {
   }
 
   /**
-   * Whether this keeps an {@link UnstartedProcess} process waiting, whose mailbox may then be
-   * overdrawn.
+   * Whether this keeps an {@link UnstartedProcess} waiting, whose mailbox may then be overdrawn.
    */
   default boolean awaitsStart() {
     return false;

@@ -1,7 +1,7 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
 /** Code that runs as a turn of a process, in its place in the mailbox. */
 @FunctionalInterface
-interface MailboxTask {
+public interface MailboxTask {
   void run() throws Exception;
 }

@@ -1,9 +1,8 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Recipient;
 import dev.troupe.process.message.Opaque;
-import dev.troupe.process.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -16,11 +15,6 @@ import org.jspecify.annotations.Nullable;
  * since the calling process cannot be buried until they return.
  */
 public abstract class Destination<M> implements Recipient<M>, Opaque {
-  private static final long FIRST_RETRY_NANOS = 100_000;
-  private static final long LONGEST_RETRY_NANOS = 20_000_000;
-
-  /** How long an offer waits to learn who its receiver is, even if it has no patience. */
-  private static final long RESOLUTION_NANOS = 100_000_000;
 
   /** The runtime's view of a recipient. */
   public static <M> Destination<M> of(Recipient<M> recipient) {
@@ -31,7 +25,7 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
   }
 
   /** The engine of the node that this object lives on. */
-  public abstract Engine engine();
+  public abstract MessagingEngine engine();
 
   /** What timers and spans call it. There are few of these, however many processes there are. */
   public String kindName() {
@@ -127,49 +121,28 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
    * @param bytes from {@link dev.troupe.process.message.Messages#weigh}, which has checked it
    */
   public final boolean trySend(M message, int bytes) {
-    return Turn.ofCaller().trySend(this, message, bytes);
+    return engine().trySend(this, message, bytes);
   }
 
   @Override
   public final void send(M message) {
-    Turn.ofCaller().send(this, message);
+    engine().send(this, message);
   }
 
   @Override
-  public final boolean offer(M content, Duration patience) {
-    M message = Observed.outgoing(engine(), content);
-    Turn turn = Turn.ofCaller();
-    int bytes = turn.weigh(message);
-    // Polling needs no list of waiters in each mailbox, and works across nodes as well.
-    for (long waited = 0, pause = FIRST_RETRY_NANOS; ; waited += pause, pause *= 2) {
-      // It never waits in the outbox, where it would take up room that its receiver gives away.
-      SenderOutbox ahead =
-          turn.outbox(this) instanceof SenderOutbox own && waitsIn(own) ? own : null;
-      long unresolved = ahead == null ? unresolvedFor() : ahead.age();
-      if (ahead != null) {
-        resolve();
-      } else if (admit(bytes) && turn.offer(this, message, bytes)) {
-        return true;
-      }
-      long limit =
-          Math.max(Clock.nanos(patience), unresolved < RESOLUTION_NANOS ? RESOLUTION_NANOS : 0);
-      if (waited >= limit) {
-        return false;
-      }
-      pause = Math.min(Math.min(pause, LONGEST_RETRY_NANOS), limit - waited);
-      turn.sleep(engine(), pause);
-    }
+  public final boolean offer(M message, Duration patience) {
+    return engine().offer(this, message, patience);
   }
 
   @Override
   public final <R> R call(Function<Pid<R>, ? extends M> request, Duration timeout) {
-    return Call.blocking(this, request, timeout);
+    return engine().call(this, request, timeout);
   }
 
   @Override
   public final <R> CompletableFuture<R> ask(
       Function<Pid<R>, ? extends M> request, Duration timeout) {
-    return Call.withFuture(this, request, timeout);
+    return engine().ask(this, request, timeout);
   }
 
   /** The process that a message would go to now, if there is one. */

@@ -1,4 +1,4 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -37,8 +37,8 @@ public abstract class Watch {
     return 0;
   }
 
-  /** A message of the watched process for this name has been dropped. See {@link LossSignals}. */
-  protected void onDropped(String name) {}
+  /** A message of the watched process for this name has been dropped. */
+  public void onDropped(String name) {}
 
   /** The watches of a list, which stays as it is. */
   public static List<Watch> listOf(@Nullable Watch first) {

@@ -1,6 +1,5 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
-import dev.troupe.process.schedule.Wait;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 
@@ -18,41 +17,23 @@ public abstract class Pause {
    *
    * @return completes, on any thread, when the process may go on
    */
-  protected abstract CompletionStage<?> begin();
+  public abstract CompletionStage<?> begin();
 
   /** The wait is over. Callbacks that this sets off run ahead of the mailbox. */
-  protected abstract void end();
+  public abstract void end();
 
   /** The handler has thrown, so nothing begins. */
-  protected abstract void cancel();
+  public abstract void cancel();
 
   /** Has the calling process take this pause after its running handler. It can take only one. */
   protected final void request() {
-    Objects.requireNonNull(Turn.ofCaller().process).pendingActions().pause = this;
+    Objects.requireNonNull(Caller.current()).request(this);
   }
 
   /** Takes it at once, by blocking, if the calling process has requested it. */
   protected final void takeNow() {
-    if (Turn.ofCaller().process instanceof Process<?> process && process.pause() == this) {
-      block(process);
+    if (Caller.current() instanceof Caller caller) {
+      caller.takeNow(this);
     }
-  }
-
-  final CompletionStage<?> beginInTurn() {
-    return Engine.act(
-        () -> {
-          Turn.ofCaller().releaseInAnEffect();
-          return begin();
-        });
-  }
-
-  final void block(Process<?> process) {
-    var over = new Wait();
-    var done = beginInTurn().toCompletableFuture();
-    var _ = done.whenComplete((_, _) -> over.open());
-    while (!done.isDone()) {
-      process.engine.await(over, Long.MAX_VALUE / 4);
-    }
-    process.pendingActions().endPause();
   }
 }

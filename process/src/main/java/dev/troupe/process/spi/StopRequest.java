@@ -1,4 +1,4 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
 /**
  * Asks a process to stop without losing work. Whoever makes the request holds new messages back,

@@ -1,4 +1,4 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Outcome;
@@ -30,9 +30,8 @@ public final class Observed {
   private Observed() {}
 
   /** What the calling thread is to send in place of {@code content}. */
-  static <M> M outgoing(Engine engine, M content) {
+  public static <M> M outgoing(@Nullable Observer observer, M content) {
     M message = Messages.frozen(content);
-    Observer observer = engine.observer();
     return observer == null || message == null || message instanceof Traced
         ? message
         : wrap(message, observer.onSend(message.getClass()));
@@ -43,7 +42,10 @@ public final class Observed {
     return trace == null || message == null ? message : (M) new Traced(message, trace);
   }
 
-  /** The same for {@link Engine#deliverLazily}, with what {@link Observer#onSend} has returned. */
+  /**
+   * The same for {@link DeliveryEngine#deliverLazily}, with what {@link Observer#onSend} has
+   * returned.
+   */
   public static <M> Supplier<M> within(@Nullable Trace trace, Supplier<M> message) {
     return trace == null ? message : new TracedSupplier<>(message, trace);
   }
@@ -81,7 +83,7 @@ public final class Observed {
   }
 
   /** Runs a handler of {@code process} within the trace that its message has come with. */
-  static void handle(
+  public static void handle(
       Observer observer,
       AnyPid<?> process,
       Class<?> message,
@@ -99,8 +101,8 @@ public final class Observed {
   }
 
   /** Has a callback of {@code process} go on with the trace of the handler that asks for it. */
-  static <T> Context.Callback<T> callback(Process<?> process, Context.Callback<T> callback) {
-    Observer observer = process.engine.observer();
+  public static <T> Context.Callback<T> callback(
+      @Nullable Observer observer, AnyPid<?> process, Context.Callback<T> callback) {
     if (observer == null) {
       return callback;
     }

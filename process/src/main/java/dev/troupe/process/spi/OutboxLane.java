@@ -1,4 +1,4 @@
-package dev.troupe.process.runtime;
+package dev.troupe.process.spi;
 
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ final class OutboxLane {
   /** A label and all processes that were born with it share a lane, as do a call and its caller. */
   static Object keyOf(AnyPid<?> pid) {
     AnyPid<?> process = pid.process();
-    long mark = ProcessTable.markIn(process.number());
+    long mark = PidNumbers.markIn(process.number());
     return mark != 0 ? (Object) mark : process;
   }
 

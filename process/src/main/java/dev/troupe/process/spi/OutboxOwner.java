@@ -1,0 +1,39 @@
+package dev.troupe.process.spi;
+
+import dev.troupe.process.Undelivered;
+import java.util.List;
+
+/** The sender that a {@link SenderOutbox} belongs to. The defaults are those of a plain thread. */
+public interface OutboxOwner {
+  /** Has its sends pass through the outbox. Returns false if it will send no more. */
+  boolean attach(Attachment outbox);
+
+  /** The outbox is empty. */
+  void detach(Attachment outbox);
+
+  /** The number of its pid. */
+  default long number() {
+    return 0;
+  }
+
+  /** Whether it stands for all of Troupe's own threads together. */
+  default boolean isShared() {
+    return false;
+  }
+
+  /** Whether a send of its own would be let through now. */
+  default boolean mayAct() {
+    return true;
+  }
+
+  /** Whether it is finishing its work so as to stop. */
+  default boolean isFinishing() {
+    return false;
+  }
+
+  /** It has sent a message in vain. */
+  default void tell(Undelivered undelivered) {}
+
+  /** Its messages for these names were dropped: links and monitors to their holders must fire. */
+  default void signalDropped(List<String> names) {}
+}
