@@ -143,4 +143,5 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Auditing clients, not sessions](auditing-clients.md): where a killed node's clients keep their positions, and what may excuse trouble.
 - [Trying it as a stranger](trying-it-as-a-stranger.md): keeping the documents true, and a cluster that could not run as modules.
 - [Rewriting the manual](rewriting-the-manual.md): what was left out, and where the edge cases are now.
+- [Twenty questions to the manual](twenty-questions-to-the-manual.md): what a first reading could answer, and what following it showed.
 - Past runs of [the benchmark](past-benchmark-runs.md), of [the fault checks](past-fault-runs.md), and [on many machines](runs-on-many-machines.md).
