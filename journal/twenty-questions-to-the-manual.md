@@ -36,7 +36,7 @@ It judged 13 questions fully answered and 7 partly. **One of the 13 answers turn
 | Found | Mend |
 | --- | --- |
 | The chat's page said `bin/troupe init cluster`, which puts the authority's key into the module `cluster`. [Another page once had the same mistake](trying-it-as-a-stranger.md) | It says `my-cluster`, which Git now ignores along with the chat's secrets |
-| `bin/tidewire --help` began with 27 lines from Logback, because the chat was on the class path three times | `1dadd28e` had just mended it |
+| `bin/tidewire --help` began with 25 lines from Logback, because the chat was on the class path three times | `1dadd28e` had just mended it |
 | Ending `bin/test` left four test JVMs running. Killing its tests freed their cores, so it started the next ones | It starts none once it is ending. It still prints the killed ones as `FAILED` |
 | A correct restore warns that data `MAY BE LOST` | The page says to expect that |
 | The manual named an alert on `logs_full` that the rules lacked | The rule is added |
