@@ -60,9 +60,8 @@ public final class RelayTable {
 
   public void onMessage(TopicMessage.ToRelay message) {
     if (find(message.attachment()) instanceof Relay relay) {
-      // The caller is the network's thread or holds the topic's lock, and a page may be for a
-      // crowd.
-      if (message instanceof TopicMessage.Page page && !page.messages().isEmpty()) {
+      // The caller is the network's thread or holds the topic's lock, and these may be for a crowd.
+      if (message instanceof TopicMessage.Page || message instanceof TopicMessage.Head) {
         relay.executeOnAWorker(() -> relay.onMessage(message));
       } else {
         relay.execute(() -> relay.onMessage(message));

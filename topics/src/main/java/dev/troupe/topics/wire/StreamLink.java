@@ -3,6 +3,7 @@ package dev.troupe.topics.wire;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.Input;
 import dev.troupe.cluster.codec.Output;
+import dev.troupe.cluster.protocol.Intake;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.remote.Turns;
 import dev.troupe.cluster.stream.Channel;
@@ -66,6 +67,9 @@ final class StreamLink implements Link, Receiver {
   private final AtomicInteger openOfNextOwners = new AtomicInteger();
   private final Map<Line, Turns> lines = new EnumMap<>(Line.class);
 
+  /** After a fault these would fill the network's one loop. A relay has a few here at most. */
+  private final Intake toOwners;
+
   /** What all links of this node are about to queue, so that they cannot count on the same room. */
   private final AtomicLong bytesPromised;
 
@@ -90,6 +94,7 @@ final class StreamLink implements Link, Receiver {
     this.bytesPromised = bytesPromised;
     this.time = time;
     this.onEnd = onEnd;
+    toOwners = new Intake(engine);
     nextOwnerAnsweredAt = engine.nanoTime();
     for (Line line : Line.values()) {
       int share = line.lane == Lane.LIVE ? LIVE_SHARE_BYTES : BULK_SHARE_BYTES;
@@ -238,7 +243,7 @@ final class StreamLink implements Link, Receiver {
       case TopicMessage.Paused paused ->
           listener.onToRelay(new TopicMessage.Paused(paused.attachment(), stream.lag()));
       case TopicMessage.ToRelay toRelay -> listener.onToRelay(toRelay);
-      case TopicMessage.ToOwner toOwner -> listener.onToOwner(this, toOwner);
+      case TopicMessage.ToOwner toOwner -> toOwners.add(() -> listener.onToOwner(this, toOwner));
       case TopicMessage.Outcome outcome -> listener.onOutcome(outcome);
       case TopicMessage.Copied copied -> listener.onCopied(copied);
       case TopicMessage.Draining(boolean isDraining) -> {
