@@ -214,7 +214,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [N292](N292-senders-wait-for-a-stalled-heir.md). Senders wait for an heir that has stalled, and a last message is dropped
 - [N360](N360-a-drain-ends-during-a-hand-over.md). A drain ends while an heir still waits for its word
 - [N410](N410-the-only-host-of-a-kind-rests.md). The only host of a kind rests, and none of its entities starts
-- [N412](N412-a-cut-after-last-sends-makes-a-signal-late.md). A cut after the wait for last sends makes a signal late (*open*)
+- [N412](N412-a-cut-after-last-sends-makes-a-signal-late.md). A cut after the wait for last sends makes a signal late
 - [N89](N89-calls-by-name-starve-beside-a-bulk-sender.md). Calls by names that are not cached time out beside a bulk sender
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error
 

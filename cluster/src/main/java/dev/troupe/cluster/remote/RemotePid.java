@@ -179,6 +179,11 @@ sealed class RemotePid<M> extends AnyPid<M> {
   }
 
   @Override
+  public void onEnding(long linked) {
+    signal(new SessionControl.Ending(linked, number));
+  }
+
+  @Override
   public void watch(Watch watch) {
     Session likely = session();
     if (likely != null && likely.watched.join(this, watch)) {

@@ -17,6 +17,8 @@ import dev.troupe.process.runtime.FanOut;
 import dev.troupe.process.schedule.Rank;
 import dev.troupe.process.spi.AnyPid;
 import dev.troupe.process.spi.MailboxRoom;
+import dev.troupe.process.time.ProcessTiming;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +34,12 @@ final class Session implements Receiver, HeldFrames.Owner {
   private static final int DECODED_AT_ONCE_BYTES = 32 << 10;
 
   private static final int UNBUDGETED_BYTES = 1 << 10;
+
+  /**
+   * What is left of P2's 5 s when {@link SessionControl.Ending} is sent, less a tenth for queues.
+   */
+  private static final long DUE_AFTER_ENDING =
+      Duration.ofMillis(4900).minus(ProcessTiming.AFTER_THE_END.dividedBy(2)).toNanos();
 
   final Peer peer;
   final NodeId node;
@@ -239,6 +247,7 @@ final class Session implements Receiver, HeldFrames.Owner {
       case SessionControl.Watch _,
           SessionControl.Unwatch _,
           SessionControl.Dropped _,
+          SessionControl.Ending _,
           SessionControl.Arrived _,
           SessionControl.Room _,
           SessionControl.Overdraft _,
@@ -279,7 +288,18 @@ final class Session implements Receiver, HeldFrames.Owner {
       case SessionControl.Overdraft(long to, int messages, long bytes) ->
           peers.local(to).overdraw(messages, bytes);
       case SessionControl.Dropped dropped -> onDropped(dropped);
+      case SessionControl.Ending(long from, long to) -> signalInTime(from, to);
     }
+  }
+
+  /** Stands in for the true signal if a cut holds that up. Otherwise it finds nothing to fire. */
+  private void signalInTime(long from, long to) {
+    SessionControl signal =
+        to == 0
+            ? new SessionControl.Down(from, Reason.NO_CONNECTION)
+            : new SessionControl.LinkBroken(from, to, Reason.NO_CONNECTION, false);
+    long left = Math.max(0, DUE_AFTER_ENDING - stream.lag());
+    peers.engine.clock().after(left, () -> peers.engine.execute(() -> onControl(signal)));
   }
 
   private void onDropped(SessionControl.Dropped dropped) {

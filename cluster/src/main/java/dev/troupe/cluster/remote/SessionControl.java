@@ -60,6 +60,12 @@ sealed interface SessionControl {
    */
   record Dropped(long from, long to, String name) implements SessionControl {}
 
+  /**
+   * The process has ended, and its signals wait for its last sends. They concern its link with
+   * {@code to}, or its watchers if that is 0.
+   */
+  record Ending(long from, long to) implements SessionControl {}
+
   /** A message had a type that is not registered here, and only its id is on the wire. */
   record AskTypeName(int type) implements SessionControl {}
 

@@ -31,6 +31,11 @@ final class WatcherTable {
     }
 
     @Override
+    public void onEnding() {
+      out.accept(new SessionControl.Ending(number, 0));
+    }
+
+    @Override
     public void onDropped(String name) {
       out.accept(new SessionControl.Dropped(number, 0, name));
     }

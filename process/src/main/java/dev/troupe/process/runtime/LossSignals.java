@@ -25,6 +25,12 @@ final class LossSignals {
     }
   }
 
+  /** Tells the other nodes that watch it or are linked to it, so that they keep its deadline. */
+  static void warnOfTheEndOf(Process<?> sender) {
+    sender.watchers().forEach(Watch::onEnding);
+    sender.links().forEach(other -> ((AnyPid<?>) other).onEnding(sender.number));
+  }
+
   private static void signalIfHolder(Process<?> sender, @Nullable AnyPid<?> other, String name) {
     if (other != sender && other instanceof Process<?> holder && holder.holds(name)) {
       cut(holder, sender);

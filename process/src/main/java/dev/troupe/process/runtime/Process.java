@@ -257,6 +257,11 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
   }
 
   @Override
+  public void warnOfTheEnd() {
+    LossSignals.warnOfTheEndOf(this);
+  }
+
+  @Override
   public void signalDropped(List<String> names) {
     if (isAlive()) {
       names.forEach(name -> LossSignals.signal(this, name));

@@ -148,6 +148,9 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
   /** Has its node do the same, if this is a remote process that holds the name. */
   public void onDropped(long sender, String name) {}
 
+  /** See {@link Watch#onEnding}. The local process with this number is linked to this one. */
+  public void onEnding(long linked) {}
+
   /**
    * Runs a brief task once all that has come from this pid's node for the local process {@code
    * receiver} is in its mailbox, or is lost. A worker may still have been decoding it.

@@ -36,4 +36,7 @@ public interface OutboxOwner {
 
   /** Its messages for these names were dropped: links and monitors to their holders must fire. */
   default void signalDropped(List<String> names) {}
+
+  /** See {@link Watch#onEnding}. */
+  default void warnOfTheEnd() {}
 }

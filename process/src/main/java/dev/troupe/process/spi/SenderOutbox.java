@@ -205,10 +205,7 @@ public final class SenderOutbox implements Attachment {
         () -> {
           whenEmpty = then;
           due.addAll(lanes.values());
-          deadline =
-              engine
-                  .clock()
-                  .after(ProcessTiming.AFTER_THE_END.toNanos(), () -> engine.execute(this::giveUp));
+          afterHalfTheWait(this::warnOfTheEnd);
         });
   }
 
@@ -301,6 +298,22 @@ public final class SenderOutbox implements Attachment {
       remove(entry);
       entry.onDropped(Reason.KILLED);
     }
+  }
+
+  private void afterHalfTheWait(Runnable step) {
+    long half = ProcessTiming.AFTER_THE_END.toNanos() / 2;
+    deadline = engine.clock().after(half, () -> engine.execute(step));
+  }
+
+  /** A cut that began from now on would be noticed too late for this process's signals. */
+  private void warnOfTheEnd() {
+    update(
+        () -> {
+          if (whenEmpty != null) {
+            owner.warnOfTheEnd();
+            afterHalfTheWait(this::giveUp);
+          }
+        });
   }
 
   private void giveUp() {

@@ -40,6 +40,9 @@ public abstract class Watch {
   /** A message of the watched process for this name has been dropped. */
   public void onDropped(String name) {}
 
+  /** The watched process has ended, and has used half of the time for its last sends. */
+  public void onEnding() {}
+
   /** The watches of a list, which stays as it is. */
   public static List<Watch> listOf(@Nullable Watch first) {
     List<Watch> all = new ArrayList<>();

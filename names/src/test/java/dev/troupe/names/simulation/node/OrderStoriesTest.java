@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
 import dev.troupe.cluster.simulation.SimulatedProcesses;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.names.Named;
 import dev.troupe.names.Placement;
@@ -15,6 +14,7 @@ import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
+import dev.troupe.process.Exit;
 import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -300,18 +300,18 @@ class OrderStoriesTest {
     assertThat(heard).containsExactly("work", "farewell");
   }
 
+  /** N412. The true reason would say that all its messages have come, which a cut leaves open. */
   @Test
-  @KnownBug("N412")
   void theEndOfASenderIsToldWithinFiveSecondsThoughACutFollowsItsWait() {
-    assertEndIsToldInTime(ofSeconds(2));
+    assertEndIsToldInTime(ofSeconds(2), Reason.NO_CONNECTION);
   }
 
   @Test
   void control_itIsIfThatCutIsShort() {
-    assertEndIsToldInTime(ofMillis(500));
+    assertEndIsToldInTime(ofMillis(500), Reason.NORMAL);
   }
 
-  private void assertEndIsToldInTime(Duration ofCut) {
+  private void assertEndIsToldInTime(Duration ofCut, Reason reason) {
     var room = cluster.node(0).kept("room", "a");
     Pid<Object> sender =
         cluster
@@ -322,9 +322,33 @@ class OrderStoriesTest {
                   room.send("farewell");
                   self.stop(Reason.NORMAL);
                 });
-    Pid<Object> watcher =
-        cluster.await(cluster.node(0).kept("watcher", "a").start(Placement.on("n1")));
-    watcher.send(sender);
+    var remote = cluster.node(1).simulated().part(SimulatedProcesses.class).remote();
+    Pid<?> target = remote.pidOf(sender.node(), sender.number());
+    cluster
+        .node(1)
+        .processes()
+        .spawn(
+            new Behavior<Object>() {
+              @Override
+              public void onStart(Context<Object> self) {
+                self.trapExits(true);
+                self.link(target);
+                self.monitor(target);
+              }
+
+              @Override
+              public void onMessage(Context<Object> self, Object message) {}
+
+              @Override
+              public void onDown(Context<Object> self, Down down) {
+                heard.add(down.reason());
+              }
+
+              @Override
+              public void onExit(Context<Object> self, Exit exit) {
+                heard.add(exit.reason());
+              }
+            });
     cluster.simulation().runFor(ofSeconds(1));
     Network network = cluster.simulation().network();
     List<Machine> own = List.of(cluster.machine(0));
@@ -336,7 +360,9 @@ class OrderStoriesTest {
     cluster.simulation().after(ofCut, cut::heal);
     cluster.simulation().runFor(ofMillis(1_600));
 
-    assertThat(heard).containsExactly(Reason.NORMAL);
+    assertThat(heard).as("the monitor and the link").containsExactly(reason, reason);
+    cluster.simulation().runFor(ofSeconds(5));
+    assertThat(heard).hasSize(2);
   }
 
   @Test
