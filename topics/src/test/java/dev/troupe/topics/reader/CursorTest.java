@@ -127,6 +127,28 @@ class CursorTest {
     assertThat(cursor.beginFetch()).isNull();
   }
 
+  @Test
+  void anothersPageIsEnoughOnlyIfItReachesTheFeed() {
+    Cursor level = afterAnothersPageUpTo2(new Position(7, 2));
+    assertThat(level.<String>nextEvent()).isInstanceOf(Event.Live.class);
+    assertThat(level.beginFetch()).isNull();
+
+    Cursor behind = afterAnothersPageUpTo2(new Position(7, 3));
+    assertThat(behind.<String>nextEvent()).isNull();
+    assertThat(behind.beginFetch()).isEqualTo(new Position(7, 2));
+  }
+
+  private static Cursor afterAnothersPageUpTo2(Position feed) {
+    var brought = new Position(7, 1);
+    var cursor = new Cursor("news", From.after(brought));
+    cursor.onHead(feed, null);
+    assertThat(cursor.beginFetch()).isEqualTo(brought);
+    assertThat(cursor.onPage(brought, brought, Long.MAX_VALUE)).isTrue();
+    assertThat(cursor.advanceTo(new Position(7, 2))).isTrue();
+    cursor.onPageEnd(Long.MAX_VALUE);
+    return cursor;
+  }
+
   private static void answerWithTheHead(Cursor cursor, long head) {
     assertThat(cursor.onPage(TopicMessage.Fetch.HEAD_ONLY, new Position(7, 0), head)).isTrue();
     cursor.onPageEnd(head);
