@@ -26,7 +26,7 @@ unrelated things and was also a verb, and one "ledger" in `state` was that of `n
 changed only two tests, which have a class's name in a string. The exported signatures are equal. A record's wire id hashes its
 class's name, so nodes from before and after cannot be mixed; wire version 7 was not released yet. The one internal record that the
 codec writes to a disk is `process.message.Trace`, and it kept its name. `OldFoldersTest` passed. A chat of five nodes, 1,113 users and 3,216 posts
-was written by `9cbbb447`, killed amid changes, and read back whole after the renames (one run).
+was written by `9cbbb447`, killed amid changes, and read back whole: once after the renames, and once after all changes of this page.
 
 **Left as it was.** "Seat" still means a place in a shard's group: `Replica` already names the node's side of two protocols, so no
 list of words could tell them apart. "Buried" and the "link" of topics stay for like reasons. `names.site` became `names.rpc`
@@ -39,7 +39,7 @@ and `state.fact` became `state.crdt`, but no packages were merged.
 | Keyed hashes | A wyhash-like fold, a polynomial, and two rounds of SplitMix64 | `KeyedHash` is the last of these. Durable topics have stored its values, so SipHash would have been a second one, and was not tried. `KeyHashTest` pins them. |
 | Varints | In the codec and in `state` | `Varints`. The benchmark's ledger keeps its own, since it sees only what is exported. |
 | Log throttles | Five | `LogThrottle`. `CrashReports` stays, since it also sums up what it has left out, on a timer. |
-| Queues that pace backlogs into a stream | Two | `Turns`, with the stricter rule of each. |
+| Queues that pace backlogs into a stream | Two | `Turns`, with the stricter rule of each. It was first put in `stream`, where `ArchitectureTest` refused it, since it asks for its thread. |
 
 Nanoseconds a call, by [`experiments/one-of-each`](../experiments/one-of-each), in eight alternating runs on a busy machine: the best, and the worst.
 
@@ -64,6 +64,11 @@ Putting all 290 in one place would part most of them from the only code that exp
 must fit another: 67 did, into one class for each module, and two each for `cluster` and `names`. Four copies of the 20 s after which a
 disk hangs became one. No value changed. `TimingTest` asserts the relations, also across modules and against P2 and P4, and all held at
 the first run. The tightest: a stream's 4.5 s of staleness and its tick leave 450 ms of P2's 5 s.
+
+## Planted bugs
+
+All 138 patches apply and compile. One, `offers-pile-up`, applied but called a method with an older signature, and was mended; it was not run.
+Five were made again for the timeouts. The simulator catches four of them as before; the fifth needs real nodes, and was not run.
 
 ## Old and new names
 
