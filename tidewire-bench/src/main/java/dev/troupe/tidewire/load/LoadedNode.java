@@ -120,11 +120,14 @@ public final class LoadedNode {
   }
 
   private boolean readBack(Confirmed confirmed, PrintStream out) throws InterruptedException {
-    barrier(founders(), SET_UP_PATIENCE).pass("restarted");
+    Barrier barrier = barrier(founders(), SET_UP_PATIENCE);
+    barrier.pass("restarted");
+    new SetUp(stage, traffic, barrier).startRooms(); // Or the fastest reader would get them all.
+    barrier.pass("rooms again");
     var check = new ReadBack(stage);
     boolean isWhole = check.check(confirmed);
     out.println(check.report());
-    barrier(founders(), SET_UP_PATIENCE).pass("read back");
+    barrier.pass("read back");
     part(founders());
     return isWhole;
   }

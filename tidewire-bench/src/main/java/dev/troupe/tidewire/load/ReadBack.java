@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.load;
 
 import dev.troupe.tidewire.audit.Confirmed;
+import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.ledger.Entry;
@@ -9,6 +10,7 @@ import dev.troupe.topics.Position;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,9 @@ final class ReadBack {
   private static final Logger LOG = LoggerFactory.getLogger(ReadBack.class);
   private static final int MOST_LOGGED = 20;
 
+  /** A node that is reading many more pages than this refuses the next. */
+  private static final int PAGES_AT_ONCE = 128;
+
   private final Stage stage;
   private final Score posts = new Score("posts");
   private final Score memberships = new Score("memberships");
@@ -33,28 +38,9 @@ final class ReadBack {
 
   /** Returns whether all is there. What cannot be read for minutes is an error. */
   boolean check(Confirmed confirmed) throws InterruptedException {
-    Window window = new Window("Reading back");
-    for (int room = 0; room < stage.world().roomsEver(); room++) {
-      String name = Ids.room(room);
-      List<Entry.Post> accepted = confirmed.posts(room);
-      if (!accepted.isEmpty()) {
-        window.run(new Pages(name, accepted)::checkRest);
-      }
-      Map<Integer, Boolean> members = confirmed.memberships(room);
-      for (var member : members.entrySet()) {
-        window.run(() -> checkRoomsOf(Ids.user(member.getKey()), name, member.getValue()));
-      }
-      if (!members.isEmpty()) {
-        window.run(
-            () ->
-                stage
-                    .chat()
-                    .backend()
-                    .listMembers(name)
-                    .thenAccept(it -> check(name, it, members)));
-      }
-    }
-    window.finish();
+    checkPosts(confirmed);
+    LOG.info("Posts are read back: {}", posts);
+    checkMemberships(confirmed);
     return posts.hasPassed() && memberships.hasPassed() && listed.hasPassed();
   }
 
@@ -63,15 +49,47 @@ final class ReadBack {
     return "{%s, %s, %s}".formatted(posts, memberships, listed);
   }
 
-  private CompletableFuture<?> checkRoomsOf(String user, String room, boolean isMember) {
-    return stage
-        .chat()
-        .roomsOf(user)
-        .readAgreed()
-        .thenAccept(
-            rooms ->
-                memberships.add(
-                    rooms.value().containsKey(room) == isMember, List.of(user, room, isMember)));
+  private void checkPosts(Confirmed confirmed) throws InterruptedException {
+    Window window = new Window("Reading back posts", PAGES_AT_ONCE);
+    for (int room = 0; room < stage.world().roomsEver(); room++) {
+      List<Entry.Post> accepted = confirmed.posts(room);
+      if (!accepted.isEmpty()) {
+        window.run(new Pages(Ids.room(room), accepted)::checkRest);
+      }
+    }
+    window.finish();
+  }
+
+  private void checkMemberships(Confirmed confirmed) throws InterruptedException {
+    Window window = new Window("Reading back memberships");
+    Chat chat = stage.chat();
+    Map<Integer, Map<String, Boolean>> byUser = new HashMap<>();
+    for (int number = 0; number < stage.world().roomsEver(); number++) {
+      String room = Ids.room(number);
+      Map<Integer, Boolean> members = confirmed.memberships(number);
+      members.forEach(
+          (user, isMember) ->
+              byUser.computeIfAbsent(user, _ -> new HashMap<>(2)).put(room, isMember));
+      if (!members.isEmpty()) {
+        window.run(
+            () -> chat.backend().listMembers(room).thenAccept(it -> check(room, it, members)));
+      }
+    }
+    for (var rooms : byUser.entrySet()) {
+      String user = Ids.user(rooms.getKey());
+      window.run(
+          () ->
+              chat.roomsOf(user)
+                  .readAgreed()
+                  .thenAccept(it -> check(user, it.value().keySet(), rooms.getValue())));
+    }
+    window.finish();
+  }
+
+  private void check(String user, Set<String> stored, Map<String, Boolean> rooms) {
+    rooms.forEach(
+        (room, isMember) ->
+            memberships.add(stored.contains(room) == isMember, List.of(user, room, isMember)));
   }
 
   /** A list that is cut short says nothing of those whom it leaves out. */

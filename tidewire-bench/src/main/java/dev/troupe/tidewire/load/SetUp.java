@@ -67,7 +67,7 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
     LOG.info("{} memberships are saved", share.size());
   }
 
-  private void startRooms() throws InterruptedException {
+  void startRooms() throws InterruptedException {
     Chat chat = stage.chat();
     Window window = new Window("Starting rooms");
     for (int room = stage.index();

@@ -14,11 +14,18 @@ final class Window {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   private final String what;
-  private final Semaphore free = new Semaphore(WIDTH);
+  private final int width;
+  private final Semaphore free;
   private volatile @Nullable Throwable failure;
 
   Window(String what) {
+    this(what, WIDTH);
+  }
+
+  Window(String what, int width) {
     this.what = what;
+    this.width = width;
+    free = new Semaphore(width);
   }
 
   void run(Supplier<CompletableFuture<?>> step) throws InterruptedException {
@@ -28,7 +35,7 @@ final class Window {
 
   /** Returns once all steps have succeeded. */
   void finish() throws InterruptedException {
-    acquire(WIDTH);
+    acquire(width);
   }
 
   private void attempt(Supplier<CompletableFuture<?>> step, int attempts) {
