@@ -413,6 +413,11 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [L212](L212-the-benchmarks-clients-forget-rooms-that-they-left.md). The benchmark's clients forget where they left a room, and so may get posts again
 - [L440](L440-refusals-outlast-a-shortage.md). Posts are refused throughout a recovery, and for seconds after it
 
+**On thirty machines**
+- [N460](N460-a-zone-dies-during-a-repair.md). A zone that dies while a lost node is being replaced stops the cluster for good
+- [N461](N461-replacing-a-zone-stops-its-groups.md). A minute after a zone has died, its groups stop while their new seats catch up
+- [W462](W462-the-audit-counts-a-killed-nodes-last-moment-twice.md). On separate machines the audit counts a killed node's last moment twice
+
 **Seen from outside**
 - [O1](O1-a-senders-end-is-reported-as-no-connection.md). With no fault, a sender's end is reported as `NO_CONNECTION`
 - [O2](O2-a-passivation-loses-messages-that-are-being-decoded.md). A passivation loses messages that a worker is still decoding

@@ -13,13 +13,31 @@ import java.util.Set;
  *     finished acting on
  * @param lost members that have been silent for so long that their seats should move
  * @param declared members that an operator says are gone for good, so no group waits for them
+ * @param lastSettled the same as {@code settled}, with the last word of those who are silent now
  */
-public record Conditions(Map<String, Long> settled, Set<String> lost, Set<String> declared) {
+public record Conditions(
+    Map<String, Long> settled,
+    Set<String> lost,
+    Set<String> declared,
+    Map<String, Long> lastSettled) {
   /** Makes the collections immutable. */
   public Conditions {
     settled = Map.copyOf(settled);
     lost = Set.copyOf(lost);
     declared = Set.copyOf(declared);
+    lastSettled = Map.copyOf(lastSettled);
+  }
+
+  /** Nothing is known of silent members. */
+  public Conditions(Map<String, Long> settled, Set<String> lost, Set<String> declared) {
+    this(settled, lost, declared, settled);
+  }
+
+  /** As if the last reports of silent members had only just arrived, unless those are gone. */
+  Conditions asLastHeard() {
+    Map<String, Long> heard = new HashMap<>(lastSettled);
+    heard.keySet().removeIf(this::isGone);
+    return new Conditions(heard, lost, declared);
   }
 
   /** Every member has settled the view, except those that are lost. */

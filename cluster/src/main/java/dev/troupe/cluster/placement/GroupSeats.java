@@ -94,6 +94,30 @@ final class GroupSeats {
     }
   }
 
+  /**
+   * With three live seats of five, a sixth would stop the group until it had caught up. So those
+   * three first become the homes, and then a seat that is gone is dropped.
+   *
+   * @return whether it has taken such a step
+   */
+  boolean makeRoom() {
+    List<Seatholder> live = seats.stream().filter(node -> node.live).toList();
+    Seatholder gone = seats.stream().filter(node -> node.gone).findFirst().orElse(null);
+    if (seats.size() != Group.SEATS || live.size() != Group.HOMES || gone == null) {
+      return false;
+    }
+    if (seats.indexOf(gone) < Group.HOMES) {
+      give(seats.indexOf(gone), live.getLast());
+    } else {
+      change(() -> seats.remove(gone));
+    }
+    return true;
+  }
+
+  void dropLast() {
+    change(seats::removeLast);
+  }
+
   /** A silent home comes before any seat that may hold a copy, since it cannot have settled. */
   private int unfitness(int position) {
     Seatholder node = seats.get(position);

@@ -55,11 +55,14 @@ final class PlacementRound {
       return view.groups();
     }
     boolean atRest = true;
+    Conditions lastHeard = conditions.asLastHeard();
     for (int shard = 0; shard < groups.size(); shard++) {
       GroupSeats group = groups.get(shard);
       boolean settled = isSettled(view.group(shard));
       if (settled) {
         repair(group);
+      } else if (hasReplacedLastSeat(view.group(shard), lastHeard)) {
+        group.dropLast();
       }
       atRest &= settled && !group.isChanged() && group.size() == wanted;
     }
@@ -91,11 +94,26 @@ final class PlacementRound {
         || (conditions.majorityHasSettled(view, group, group.since()) && stateIsAccountedFor);
   }
 
+  /**
+   * A seat that is gone raises the majority until it is dropped, so two more deaths would stop the
+   * group for good. What those two had settled still counts: their reports may as well be late.
+   */
+  private boolean hasReplacedLastSeat(Group group, Conditions lastHeard) {
+    return group.seats().size() > Group.SEATS
+        && conditions.isGone(group.seats().getLast())
+        && group.homes().stream().allMatch(home -> lastHeard.hasSettled(home, group.since()))
+        && lastHeard.majorityHasSettled(view, group, group.since());
+  }
+
   private void repair(GroupSeats group) {
     if (group.size() > wanted) {
       group.shrink();
       return;
     }
+    if (group.makeRoom()) {
+      return;
+    }
+    int size = group.size();
     for (int position = 0; position < wanted; position++) {
       boolean isFree = position == group.size();
       if (isFree || !group.at(position).staying) {
@@ -103,8 +121,12 @@ final class PlacementRound {
         if (heir != null) {
           group.give(position, heir);
         }
-        if (heir != null || isFree) {
+        if (isFree || group.size() > size) {
           return;
+        }
+        if (heir != null) {
+          // A spare has become the one new home. Its place is filled at once, which saves a step.
+          position = Group.HOMES - 1;
         }
       }
     }

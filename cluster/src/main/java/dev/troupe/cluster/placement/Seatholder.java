@@ -9,6 +9,7 @@ final class Seatholder {
   final int zone;
   final boolean live;
   final boolean staying;
+  final boolean gone;
   final boolean declared;
   private int homes;
   private int spares;
@@ -18,6 +19,7 @@ final class Seatholder {
     this.zone = zone;
     live = conditions.isLive(name);
     staying = conditions.isStaying(view, name);
+    gone = conditions.isGone(name);
     declared = conditions.declared().contains(name);
   }
 

@@ -132,6 +132,43 @@ class ReplicaPlacementTest {
     assertThat(next.seats()).contains("n0");
   }
 
+  /** N460. */
+  @Test
+  void aZoneThatDiesWhileALostNodesShareIsCopiedLeavesEveryGroupAMajority() {
+    View before = cluster(30);
+    Set<String> lost = Set.of("n17");
+    View view = after(before, Conditions.allSettled(before, lost));
+    Map<String, Long> last = Conditions.allSettled(view, lost).settled();
+    Map<String, Long> live = new HashMap<>(last);
+    IntStream.range(0, 10).forEach(node -> live.remove("n" + 3 * node));
+
+    assertThat(after(view, new Conditions(live, lost, Set.of(), last)).groups())
+        .allMatch(group -> isMajority(live.keySet(), group));
+    assertThat(after(view, new Conditions(live, lost, Set.of())).groups())
+        .as("unless its homes had yet to settle")
+        .isEqualTo(view.groups());
+  }
+
+  /** N461. */
+  @Test
+  void noGroupNeedsANewSeatForItsMajorityWhileALostZoneIsReplaced() {
+    View view = cluster(30);
+    Set<String> lost = new HashSet<>();
+    IntStream.range(0, 10).forEach(node -> lost.add("n" + 3 * node));
+    var _ = rest(view, lost);
+
+    for (int step = 0; step < steps; step++) {
+      View next = after(view, Conditions.allSettled(view, lost));
+      for (int shard = 0; shard < Shards.DEFAULT_COUNT; shard++) {
+        Set<String> voting = added(List.copyOf(lost), view.group(shard).seats());
+        assertThat(next.group(shard)).matches(group -> isMajority(voting, group));
+      }
+      view = next;
+    }
+    assertThat(view.groups())
+        .allMatch(group -> added(List.copyOf(lost), group.seats()).size() == 5);
+  }
+
   @Test
   void keysKeepTheirShardsAndAreSpreadEvenly() {
     int[] keys = new int[512];
@@ -161,6 +198,15 @@ class ReplicaPlacementTest {
       view = new View(view.number() + 1, view.members(), view.leaving(), groups);
     }
     throw new AssertionError("placement does not come to rest");
+  }
+
+  private static View after(View view, Conditions conditions) {
+    List<Group> groups = ReplicaPlacement.next(view, conditions);
+    return new View(view.number() + 1, view.members(), view.leaving(), groups);
+  }
+
+  private static boolean isMajority(Set<String> nodes, Group group) {
+    return group.seats().stream().filter(nodes::contains).count() >= group.majority();
   }
 
   private static Set<String> added(List<String> before, List<String> after) {

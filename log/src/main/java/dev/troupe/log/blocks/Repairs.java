@@ -26,7 +26,9 @@ import java.util.TreeMap;
  * merged. So a group loses no seat that has a block which its homes lack.
  */
 public final class Repairs {
-  private static final int AT_ONCE = 64;
+  /** Each waits for four batches of a disk and a round trip, and a new home has 4,000 a shard. */
+  private static final int AT_ONCE = 512;
+
   private static final int NAMES_A_PAGE = 256;
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(500);
 
