@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.audit;
 
+import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.tidewire.ledger.Entry.Answer;
 import dev.troupe.tidewire.ledger.Entry.Change;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries of all nodes under one key. */
 final class History {
+  /** A node is dead so many microseconds after its time, and no client can have come back yet. */
+  private static final long KILLED_WITHIN = 3_000_000;
+
   final List<Post> posts = new ArrayList<>();
   final List<Stretch> stretches = new ArrayList<>();
   final List<Late> lates = new ArrayList<>();
@@ -68,7 +72,30 @@ final class History {
       return List.of();
     }
     timeline.sort(Comparator.comparingLong(Stretch::to));
+    for (int i = timeline.size() - 1; i >= 0; i = Math.min(i, timeline.size()) - 1) {
+      if (timeline.get(i).ended() == Cause.DISPLACED) {
+        dropWhatNeverLeftItsNode(timeline, timeline.get(i));
+      }
+    }
     return timeline;
+  }
+
+  /**
+   * A killed node may have ended a stretch in its last moment, which the client's next node got as
+   * still open. The client then knows only the latter, and is owed all that came after it.
+   */
+  private static void dropWhatNeverLeftItsNode(List<Stretch> timeline, Stretch kept) {
+    timeline.stream()
+        .filter(it -> it.from() == kept.from() && it.seat().node() != kept.seat().node())
+        .filter(it -> it.began() == kept.began())
+        .findAny()
+        .ifPresent(
+            twin ->
+                timeline.removeIf(
+                    it ->
+                        it.seat().equals(twin.seat())
+                            && it.from() >= twin.from()
+                            && it.from() < kept.to() + KILLED_WITHIN));
   }
 
   /**

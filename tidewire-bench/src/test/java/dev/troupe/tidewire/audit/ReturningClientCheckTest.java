@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client outlives its sessions, so ending a session excuses nothing. */
 class ReturningClientCheckTest {
@@ -41,6 +43,29 @@ class ReturningClientCheckTest {
     assertThat(verdict.missed()).isZero();
     Event kill = story.world.workload().events().getFirst();
     assertThat(verdict.findings().timing(kill, Timing.SESSIONS_BACK)).contains(4.0);
+  }
+
+  /** W462. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatOnlyTheKilledNodeRecordedNeverReachedTheClient(boolean isReplayed) throws IOException {
+    Story story = Story.withDurablePosts(KILL);
+    story.deliver(story.post());
+    Tally onTheKilledNode = story.client;
+    Posted last = displace(story);
+    story.at(10.02);
+    story.deliverTo(onTheKilledNode, last);
+    onTheKilledNode.left(0);
+    story.at(14);
+    if (isReplayed) {
+      story.deliver(last);
+      story.live();
+    }
+
+    Verdict verdict = story.verdict(folder);
+
+    assertThat(verdict.missed()).isEqualTo(isReplayed ? 0 : 1);
+    assertThat(verdict.complaints().isEmpty()).as("%s", verdict.complaints()).isEqualTo(isReplayed);
   }
 
   @Test
