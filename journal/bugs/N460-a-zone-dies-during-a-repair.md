@@ -6,6 +6,6 @@
 
 **Fix.** Voters remember what a silent member had last settled. A lost sixth seat is dropped once the homes and a majority have settled, by those reports too. That is a step which late reports could always have caused. A spare that becomes a home is also replaced in the same step, and blocks are copied for 512 names at once, not 64.
 
-**What is left.** Such a group is stopped until the copy ends. It still waits for an operator if the zone dies before the repair has begun, or takes the heir with it.
+**What is left.** Such a group is stopped until the copy ends. It still waits for an operator if the zone dies before the new seat has merged and votes, a few seconds into the repair, or takes the heir with it.
 
-**Test.** `ReplicaPlacementTest`.
+**Test.** `ReplicaPlacementTest`, and `LostZoneStoriesTest` on whole simulated nodes.

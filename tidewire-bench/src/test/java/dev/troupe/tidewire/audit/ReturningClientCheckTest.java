@@ -55,11 +55,14 @@ class ReturningClientCheckTest {
     Posted last = displace(story);
     story.at(10.02);
     story.deliverTo(onTheKilledNode, last);
-    onTheKilledNode.left(0);
-    story.at(14);
     if (isReplayed) {
+      story.change(false, Answer.NONE);
+      onTheKilledNode.left(0);
+      story.at(14);
       story.deliver(last);
       story.live();
+    } else {
+      onTheKilledNode.signingIn();
     }
 
     Verdict verdict = story.verdict(folder);
