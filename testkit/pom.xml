@@ -23,5 +23,12 @@
       <artifactId>junit-jupiter-api</artifactId>
       <scope>provided</scope>
     </dependency>
+    <!-- The same holds for ForkedCluster and a node. -->
+    <dependency>
+      <groupId>dev.troupe</groupId>
+      <artifactId>node</artifactId>
+      <version>${project.version}</version>
+      <optional>true</optional>
+    </dependency>
   </dependencies>
 </project>

@@ -1,12 +1,11 @@
 package dev.troupe.benchmarks;
 
 import dev.troupe.cluster.Factory;
-import dev.troupe.cluster.view.Address;
-import dev.troupe.node.ClusterFolder;
 import dev.troupe.node.Node;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.SpawnOptions;
+import dev.troupe.testkit.cluster.ForkedCluster;
 import dev.troupe.testkit.cluster.JavaCommand;
 import dev.troupe.testkit.cluster.LocalCluster;
 import dev.troupe.testkit.cluster.LocalNode;
@@ -28,28 +27,25 @@ final class Nodes implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final LocalCluster machines;
-  private final ClusterFolder settings;
+  private final ForkedCluster forked;
+  private final LocalNode here;
   private final List<LocalNode> far;
   private @Nullable Node near;
 
   private Nodes(int farNodes, boolean nearFounds) throws IOException {
     machines = LocalCluster.open(Files.createTempDirectory("troupe-micro"));
-    LocalNode here = machines.add();
-    far = Stream.generate(machines::add).limit(farNodes).toList();
-    List<LocalNode> founders = nearFounds ? machines.nodes() : far;
-    settings =
-        ClusterFolder.init(
-            machines.folder().resolve("settings"), founders.stream().map(Nodes::plan).toList());
+    int founders = farNodes + (nearFounds ? 1 : 0);
+    forked = ForkedCluster.init(machines, founders, farNodes + 1);
+    here = nearFounds ? machines.node(0) : forked.initJoiner();
+    far = machines.nodes().stream().filter(node -> node != here).toList();
     List<String> options = ManagementFactory.getRuntimeMXBean().getInputArguments();
     for (LocalNode node : far) {
       node.start(
-          JavaCommand.of(Nodes.class, settings.configuration(node.name()).toString())
+          JavaCommand.of(Nodes.class, forked.settingsOf(node.name()).toString())
               .withJvmOptions(options.toArray(String[]::new)));
     }
     if (nearFounds) {
       near().awaitReady(PATIENCE);
-    } else {
-      settings.add(plan(here));
     }
     far.forEach(Nodes::awaitReady);
   }
@@ -82,7 +78,7 @@ final class Nodes implements AutoCloseable {
 
   Node near() {
     if (near == null) {
-      near = Node.fromFile(settings.configuration(machines.node(0).name())).start();
+      near = Node.fromFile(forked.settingsOf(here.name())).start();
     }
     return near;
   }
@@ -123,10 +119,5 @@ final class Nodes implements AutoCloseable {
     while (!node.jvm().receive(PATIENCE).equals("ready")) {
       // Its log may come this way too.
     }
-  }
-
-  private static ClusterFolder.Plan plan(LocalNode node) {
-    return new ClusterFolder.Plan(
-        node.name(), Address.parse(node.address()), node.name(), node.dataFolder());
   }
 }

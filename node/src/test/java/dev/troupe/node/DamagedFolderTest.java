@@ -2,12 +2,11 @@ package dev.troupe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.node.fixture.InJvmCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,13 +15,13 @@ import org.junit.jupiter.api.io.TempDir;
 class DamagedFolderTest {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
-  private final List<ClusterFolder.Plan> plans = Plans.threeOnLoopback();
+  private final InJvmCluster nodes = new InJvmCluster();
 
   @TempDir Path folder;
 
   @Test
   void aDamagedIdAndMarkOfTheLastStopLoseNothing() throws IOException {
-    ClusterFolder.init(folder, plans);
+    nodes.init(folder, 3);
     withAllNodes(node -> node.state().flag("paid").enable().retrying(PATIENCE).join());
     Files.writeString(folder.resolve("n0/data/id"), "rubbish");
     Files.writeString(folder.resolve("n0/data/stopped"), "rubbish");
@@ -32,7 +31,7 @@ class DamagedFolderTest {
 
   @Test
   void aStoreWithoutItsManifestIsSetAsideAndFetchedAnew() throws IOException {
-    ClusterFolder.init(folder, plans);
+    nodes.init(folder, 3);
     withAllNodes(node -> node.state().flag("paid").enable().retrying(PATIENCE).join());
     try (var manifests = Files.newDirectoryStream(folder.resolve("n0/data/state"), "MANIFEST-*")) {
       for (Path manifest : manifests) {
@@ -44,16 +43,12 @@ class DamagedFolderTest {
   }
 
   private void withAllNodes(Consumer<Node> use) {
-    List<Node> nodes = new ArrayList<>();
     try {
-      for (var plan : plans) {
-        Path settings = ClusterFolder.open(folder).configuration(plan.name());
-        nodes.add(Node.fromFile(settings).set("shards", "8").start());
-      }
-      nodes.forEach(node -> node.awaitReady(PATIENCE));
+      nodes.startAll(node -> node.set("shards", "8")).awaitReady(PATIENCE);
       use.accept(nodes.getFirst());
     } finally {
-      nodes.forEach(Node::close);
+      nodes.close();
+      nodes.clear();
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Pid;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -77,10 +78,9 @@ class DeploymentsTest {
   /** D272. The second node trusts only the new authority. */
   @Test
   void aRunningNodeUsesTheCertificatesThatReplaceItsOwn() throws Exception {
-    var plans = Plans.threeOnLoopback();
-    var cluster = ClusterFolder.init(folder.resolve("old"), plans);
-    ClusterFolder.init(folder.resolve("new"), plans);
-    try (Node running = Node.fromFile(cluster.configuration("n0")).start()) {
+    var cluster = new InJvmCluster().init(folder.resolve("old"), 3);
+    new InJvmCluster().at(cluster::addressOf).init(folder.resolve("new"), 3);
+    try (Node running = cluster.builder("n0").start()) {
       for (String name : List.of("n0", "n1")) {
         for (String file : List.of("ca.pem", name + ".pem", name + ".key")) {
           Files.copy(
@@ -89,7 +89,7 @@ class DeploymentsTest {
               REPLACE_EXISTING);
         }
       }
-      try (Node later = Node.fromFile(cluster.configuration("n1")).start()) {
+      try (Node later = cluster.builder("n1").start()) {
         await()
             .atMost(PATIENCE)
             .untilAsserted(
@@ -115,9 +115,7 @@ class DeploymentsTest {
   void theAlertsAndTheDashboardAskOnlyForMetersThatExist() throws Exception {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     try (Node node =
-        Node.fromFile(ClusterFolder.init(folder, Plans.threeOnLoopback()).configuration("n0"))
-            .set("metrics.timers", "true")
-            .start()) {
+        new InJvmCluster().init(folder, 3).builder("n0").set("metrics.timers", "true").start()) {
       node.metrics().bindTo(registry);
       node.<Pid<String>>spawn((_, caller) -> caller.send("timed"))
           .<String>call(caller -> caller, Duration.ofMinutes(1));

@@ -3,8 +3,7 @@ package dev.troupe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.troupe.cluster.view.Address;
-import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.node.fixture.InJvmCluster;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -14,9 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -84,16 +81,12 @@ class DirectMemoryTest {
     private Hog() {}
 
     public static void main(String[] arguments) throws Exception {
-      int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-      Path cluster = Path.of(arguments[0]);
-      ClusterFolder.init(cluster, IntStream.range(0, 3).mapToObj(i -> plan(i, port)).toList());
+      var cluster = new InJvmCluster().init(Path.of(arguments[0]), 3);
       var failure = new CompletableFuture<String>();
       try (Node _ =
-          Node.fromFile(ClusterFolder.open(cluster).configuration("n0"))
-              .onFailure(why -> failure.complete(why.getMessage()))
-              .start()) {
+          cluster.builder("n0").onFailure(why -> failure.complete(why.getMessage())).start()) {
         List<ByteBuf> taken = takeAll();
-        try (var stranger = new Socket("127.0.0.1", port)) {
+        try (var stranger = new Socket("127.0.0.1", cluster.addressOf(0).port())) {
           stranger.getOutputStream().write(new byte[100]);
           System.out.println("FAILED: " + failure.get(20, TimeUnit.SECONDS));
         }
@@ -110,10 +103,6 @@ class DirectMemoryTest {
       } catch (OutOfMemoryError _) {
         return taken;
       }
-    }
-
-    private static Plan plan(int i, int port) {
-      return new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("data"));
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.Cluster;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.supervision.ChildSpec;
@@ -16,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -53,14 +53,10 @@ class FailingOnAHungDiskTest {
 
   @Test
   void theOthersLoseSightOfItWhileItWaitsForItsDisk() throws Exception {
-    var plans = Plans.threeOnLoopback();
-    var cluster = ClusterFolder.init(folder, plans);
+    var nodes = new InJvmCluster().init(folder, 3);
     Path hung = Files.createDirectories(folder.resolve("n0/data/state")).resolve("CURRENT");
     assertThat(new ProcessBuilder("mkfifo", hung.toString()).start().waitFor()).isZero();
-    List<Node> nodes =
-        plans.stream()
-            .map(plan -> Node.fromFile(cluster.configuration(plan.name())).start())
-            .toList();
+    nodes.startAll();
     try {
       Cluster other = nodes.getLast().cluster();
       await().atMost(Duration.ofSeconds(40)).until(() -> other.reachable().size() == 2);
@@ -72,7 +68,7 @@ class FailingOnAHungDiskTest {
       try (var _ = new RandomAccessFile(hung.toFile(), "rw")) {
         Files.delete(hung);
       }
-      nodes.forEach(Node::close);
+      nodes.close();
     }
   }
 

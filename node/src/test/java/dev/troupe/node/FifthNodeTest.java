@@ -3,12 +3,11 @@ package dev.troupe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
-import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.admin.Endpoint;
 import dev.troupe.node.admin.Json;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.node.inspect.Status;
 import java.io.IOException;
 import java.net.Proxy;
@@ -16,11 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,35 +23,28 @@ import org.junit.jupiter.api.io.TempDir;
 class FifthNodeTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  private final int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-  private final List<Node> nodes = new ArrayList<>();
+  @AutoClose private final InJvmCluster nodes = new InJvmCluster();
 
   @TempDir Path folder;
 
-  @AfterEach
-  void stopAll() {
-    nodes.forEach(Node::close);
-  }
-
   @Test
   void statusHasAProblemUntilEveryGroupHasFiveSeats() {
-    var cluster = ClusterFolder.init(folder, IntStream.range(0, 4).mapToObj(this::plan).toList());
-    IntStream.range(0, 4).forEach(i -> start(cluster.configuration("n" + i)));
+    nodes.inZones(3).init(folder, 4).names().forEach(this::start);
     awaitAllIsWell(4);
 
-    start(cluster.add(plan(4)));
+    start(nodes.initJoiner());
     awaitAllIsWell(5);
 
     View view = nodes.getFirst().cluster().view().orElseThrow();
     assertThat(view.groups()).allMatch(group -> group.seats().size() >= Group.SEATS);
   }
 
-  private void start(Path configuration) {
-    nodes.add(Node.fromFile(configuration).set("shards", "64").onFailure(_ -> {}).start());
+  private void start(String name) {
+    nodes.add(nodes.builder(name).set("shards", "64").onFailure(_ -> {}).start());
   }
 
   private void awaitAllIsWell(int members) {
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes.awaitReady(PATIENCE);
     await()
         .atMost(PATIENCE)
         .until(() -> nodes.getFirst().cluster().view().orElseThrow().members().size() == members);
@@ -74,9 +62,5 @@ class FifthNodeTest {
     try (var body = request.getInputStream()) {
       return Json.MAPPER.readValue(body, Status.class);
     }
-  }
-
-  private Plan plan(int i) {
-    return new Plan("n" + i, new Address("127.0.0.1", port + i), "z" + i % 3, Path.of("data"));
   }
 }

@@ -7,6 +7,7 @@ import dev.troupe.cluster.Factory;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
@@ -26,7 +27,6 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -37,7 +37,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,19 +55,14 @@ class FuturesOfAClosingNodeTest {
   /** These change what the other calls do, so they come last. */
   private static final Set<String> LAST = Set.of("stop", "drain", "leave");
 
-  private final List<Node> nodes = new ArrayList<>();
+  @AutoClose private final InJvmCluster nodes = new InJvmCluster();
 
   @TempDir Path folder;
-
-  @AfterEach
-  void stop() {
-    nodes.forEach(Node::close);
-  }
 
   @Test
   void ofANodeThatIsWell() {
     start(3);
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes.awaitReady(PATIENCE);
 
     callAllAndClose(nodes.getFirst());
   }
@@ -75,7 +70,7 @@ class FuturesOfAClosingNodeTest {
   @Test
   void ofANodeThatIsCutOff() {
     start(3);
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes.awaitReady(PATIENCE);
     nodes.get(1).close();
     nodes.get(2).close();
 
@@ -90,10 +85,9 @@ class FuturesOfAClosingNodeTest {
   }
 
   private void start(int count) {
-    var plans = Plans.threeOnLoopback();
-    var cluster = ClusterFolder.init(folder, plans);
-    for (var plan : plans.subList(0, count)) {
-      Node node = Node.fromFile(cluster.configuration(plan.name())).set("shards", "8").start();
+    nodes.init(folder, 3);
+    for (String name : nodes.names().subList(0, count)) {
+      Node node = nodes.builder(name).set("shards", "8").start();
       nodes.add(node);
       node.cluster().define(FACTORY, _ -> MUTE);
     }

@@ -3,6 +3,7 @@ package dev.troupe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Pid;
 import dev.troupe.state.Kind;
 import dev.troupe.state.ProcessGroup;
@@ -27,8 +28,8 @@ class HeavyBacklogsTest {
 
   @Test
   void aGroupWhoseMembersAreNotKnownTakesNoMoreThanAMailboxWould(@TempDir Path folder) {
-    var cluster = ClusterFolder.init(folder, Plans.threeOnLoopback());
-    try (Node alone = Node.fromFile(cluster.configuration("n0")).start()) {
+    var cluster = new InJvmCluster().init(folder, 3);
+    try (Node alone = cluster.builder("n0").start()) {
       ProcessGroup<String> group = alone.state().group("news", String.class);
 
       List<CompletableFuture<Integer>> published =

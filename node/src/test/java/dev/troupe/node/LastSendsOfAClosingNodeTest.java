@@ -6,13 +6,13 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.supervision.Backoff;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -32,7 +32,7 @@ class LastSendsOfAClosingNodeTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Duration DOWN = Duration.ofSeconds(3);
 
-  private final List<Node> nodes = new ArrayList<>();
+  private final InJvmCluster nodes = new InJvmCluster();
   private final List<Integer> handled = new CopyOnWriteArrayList<>();
   private final AtomicInteger sent = new AtomicInteger();
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -45,7 +45,7 @@ class LastSendsOfAClosingNodeTest {
   @AfterEach
   void close() {
     closed.countDown();
-    nodes.forEach(Node::close);
+    nodes.close();
   }
 
   @Test
@@ -60,12 +60,7 @@ class LastSendsOfAClosingNodeTest {
   }
 
   private void assertThatAllArrive(Path folder, int rows) {
-    List<ClusterFolder.Plan> plans = Plans.threeOnLoopback();
-    var cluster = ClusterFolder.init(folder, plans);
-    for (var plan : plans) {
-      var builder = Node.fromFile(cluster.configuration(plan.name())).messages(Row.class);
-      nodes.add(builder.start());
-    }
+    nodes.init(folder, 3).startAll(node -> node.messages(Row.class));
     Handles first = nodes.stream().map(it -> declare(it.awaitReady(PATIENCE))).toList().getFirst();
     Pid<Row> consumer = first.consumer().start(Placement.on("n0")).join();
     Kept<Integer> producer = first.producer();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.names.Name;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
@@ -11,10 +12,9 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.DynamicSupervisorSpec;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,24 +23,14 @@ class LastWordsOfAClosingNodeTest {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
   private static final int SESSIONS = 50;
 
-  private final List<Node> nodes = new ArrayList<>();
+  @AutoClose private final InJvmCluster nodes = new InJvmCluster();
   private final List<String> heard = new CopyOnWriteArrayList<>();
 
   @TempDir Path folder;
 
-  @AfterEach
-  void stopAll() {
-    nodes.forEach(Node::close);
-  }
-
   @Test
   void allGoodbyesArrive() {
-    List<ClusterFolder.Plan> plans = Plans.threeOnLoopback();
-    ClusterFolder.init(folder, plans);
-    for (var plan : plans) {
-      nodes.add(Node.fromFile(ClusterFolder.open(folder).configuration(plan.name())).start());
-    }
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes.init(folder, 3).startAll().awaitReady(PATIENCE);
     Node closing = nodes.getFirst();
     Node staying = nodes.getLast();
     var sessions =

@@ -3,9 +3,8 @@ package dev.troupe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.cluster.view.Address;
-import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.admin.Endpoint;
+import dev.troupe.node.fixture.InJvmCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -14,13 +13,10 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,35 +25,19 @@ import org.junit.jupiter.api.io.TempDir;
 class LeavingTooManyTest {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
-  private final List<Node> nodes = new ArrayList<>();
+  @AutoClose private final InJvmCluster nodes = new InJvmCluster();
   private final AtomicInteger drains = new AtomicInteger();
 
   @TempDir Path folder;
 
   @BeforeEach
   void startFour() {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-    List<Plan> plans =
-        IntStream.range(0, 4)
-            .mapToObj(i -> new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("d")))
-            .toList();
-    var cluster = ClusterFolder.init(folder, plans);
-    for (Plan plan : plans) {
-      nodes.add(
-          Node.fromFile(cluster.configuration(plan.name()))
-              .set("shards", "8")
-              .set("repair-after-s", "5")
-              .onFailure(_ -> {})
-              .start());
-    }
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes
+        .init(folder, 4)
+        .startAll(node -> node.set("shards", "8").set("repair-after-s", "5").onFailure(_ -> {}))
+        .awaitReady(PATIENCE);
     nodes.forEach(
         node -> node.onDrain(() -> CompletableFuture.completedFuture(drains.incrementAndGet())));
-  }
-
-  @AfterEach
-  void stop() {
-    nodes.forEach(Node::close);
   }
 
   @Test
@@ -157,7 +137,7 @@ class LeavingTooManyTest {
       throws IOException, InterruptedException {
     Node node = nodes.get(3);
     node.onDrain(() -> CompletableFuture.failedFuture(new IllegalStateException("not now")));
-    URI url = URI.create(Files.readString(folder.resolve("n3/d/" + Endpoint.URL_FILE)).strip());
+    URI url = URI.create(Files.readString(folder.resolve("n3/data/" + Endpoint.URL_FILE)).strip());
     var ready = HttpRequest.newBuilder(url.resolve("ready")).timeout(PATIENCE).build();
     try (var http = HttpClient.newHttpClient()) {
       assertThat(http.send(ready, BodyHandlers.ofString()).body()).isEqualTo("up\n");

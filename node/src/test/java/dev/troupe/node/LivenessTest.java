@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.admin.Endpoint;
+import dev.troupe.node.fixture.InJvmCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -12,8 +13,6 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,13 +27,9 @@ class LivenessTest {
 
   @Test
   void aNodeThatReachesNoOtherIsLive() throws IOException {
-    var cluster = ClusterFolder.init(folder, Plans.threeOnLoopback());
-    List<Node> nodes =
-        Stream.of("n0", "n1", "n2")
-            .map(name -> Node.fromFile(cluster.configuration(name)).start())
-            .toList();
+    var nodes = new InJvmCluster().init(folder, 3).startAll();
     try (var http = HttpClient.newHttpClient()) {
-      nodes.forEach(node -> node.awaitReady(PATIENCE));
+      nodes.awaitReady(PATIENCE);
       URI url =
           URI.create(Files.readString(folder.resolve("n0/data/" + Endpoint.URL_FILE)).strip());
       var probe = HttpRequest.newBuilder(url.resolve("live")).timeout(PATIENCE).build();
@@ -51,7 +46,7 @@ class LivenessTest {
                       .isEqualTo(200))
           .until(() -> true);
     } finally {
-      nodes.forEach(Node::close);
+      nodes.close();
     }
   }
 }

@@ -6,6 +6,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
 import dev.troupe.names.Kept;
+import dev.troupe.node.fixture.InJvmCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -21,8 +22,8 @@ class LostLastSendsTest {
     var log = new ListAppender<ILoggingEvent>();
     log.start();
     logger.addAppender(log);
-    var cluster = ClusterFolder.init(folder, Plans.threeOnLoopback());
-    try (Node alone = Node.fromFile(cluster.configuration("n0")).start()) {
+    var cluster = new InJvmCluster().init(folder, 3);
+    try (Node alone = cluster.builder("n0").start()) {
       Kept<String> room = alone.<String>keepAlive("room", _ -> (_, _) -> {}).get("main");
       alone
           .<String>spawn(

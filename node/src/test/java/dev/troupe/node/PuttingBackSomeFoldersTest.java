@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.cluster.view.Address;
-import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.admin.Endpoint;
 import dev.troupe.node.admin.Json;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.node.inspect.Status;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -39,14 +37,14 @@ class PuttingBackSomeFoldersTest {
   private static final List<String> KEYS =
       IntStream.range(0, 200).mapToObj(i -> "order/" + i).toList();
 
-  private final int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+  private final InJvmCluster cluster = new InJvmCluster().inZones(3);
   private final Map<String, Node> nodes = new TreeMap<>();
 
   @TempDir Path folder;
 
   @BeforeEach
   void backUpAndThenWrite() throws IOException {
-    ClusterFolder.init(folder, IntStream.range(0, 5).mapToObj(i -> plan(i, port)).toList());
+    cluster.init(folder, 5);
     restart(ALL, List.of());
     stopAll();
     for (String name : ALL) {
@@ -170,7 +168,7 @@ class PuttingBackSomeFoldersTest {
   /** D45. The backup has none of the keys, and nobody moves the sixth folder away. */
   @Test
   void aRestoreHoldsBesideANodeThatJoinedAfterTheBackup() throws IOException {
-    ClusterFolder.open(folder).add(plan(5, port));
+    cluster.initJoiner();
     restart(List.of("n5"), List.of());
     await()
         .atMost(PATIENCE)
@@ -202,14 +200,12 @@ class PuttingBackSomeFoldersTest {
   }
 
   private void renameCluster(String node) throws IOException {
-    Path file = ClusterFolder.open(folder).configuration(node);
+    Path file = cluster.settingsOf(node);
     Files.writeString(file, Files.readString(file).replaceAll("(?m)^cluster = .*", "$0-restored"));
   }
 
   private NodeBuilder builder(String name) {
-    return Node.fromFile(ClusterFolder.open(folder).configuration(name))
-        .set("shards", "64")
-        .onFailure(_ -> {});
+    return cluster.builder(name).set("shards", "64").onFailure(_ -> {});
   }
 
   /** Returns the first status without a problem. */
@@ -250,10 +246,6 @@ class PuttingBackSomeFoldersTest {
     String token = Files.readString(folder.resolve("admin.token")).strip();
     request.setRequestProperty("Authorization", "Bearer " + token);
     return request.getInputStream();
-  }
-
-  private static Plan plan(int i, int port) {
-    return new Plan("n" + i, new Address("127.0.0.1", port + i), "z" + i % 3, Path.of("data"));
   }
 
   private static void copy(Path from, Path to) throws IOException {

@@ -4,16 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.names.KeepAlive;
-import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,19 +21,11 @@ import org.junit.jupiter.api.io.TempDir;
 class ReachingTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  private final List<Node> nodes = new ArrayList<>();
-
-  @AfterEach
-  void close() {
-    nodes.forEach(Node::close);
-  }
+  @AutoClose private final InJvmCluster nodes = new InJvmCluster();
 
   @Test
   void thoseWhoWaitOutlastALostMajorityAndAreAllServed(@TempDir Path folder) {
-    List<Plan> plans = Plans.threeOnLoopback();
-    var cluster = ClusterFolder.init(folder, plans);
-    plans.forEach(plan -> nodes.add(Node.fromFile(cluster.configuration(plan.name())).start()));
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes.init(folder, 3).startAll().awaitReady(PATIENCE);
     Node stays = nodes.getFirst();
     nodes.removeLast().close();
     nodes.removeLast().close();
@@ -45,8 +36,7 @@ class ReachingTest {
         IntStream.range(0, 5000).mapToObj(i -> kind.get("" + i % 2500).reach()).toList();
     assertThat(stays.whenDown(kind.get("0")).join()).isEqualTo(Reason.NO_CONNECTION);
     assertThat(waiting).noneMatch(CompletableFuture::isDone);
-    List.of("n1", "n2")
-        .forEach(name -> nodes.add(Node.fromFile(cluster.configuration(name)).start()));
+    List.of("n1", "n2").forEach(name -> nodes.add(nodes.builder(name).start()));
 
     assertThat(waiting.stream().map(CompletableFuture::join).distinct())
         .hasSize(2500)

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.Cluster;
 import dev.troupe.cluster.Factory;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
@@ -22,11 +23,9 @@ import dev.troupe.process.supervision.Strategy;
 import dev.troupe.process.supervision.Supervisor;
 import dev.troupe.process.supervision.SupervisorSpec;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,24 +38,17 @@ class RemoteChildrenTest {
       new Factory<>("session", String.class, String.class);
 
   @TempDir Path temporary;
-  private final List<Node> nodes = new ArrayList<>();
+  @AutoClose private final InJvmCluster nodes = new InJvmCluster();
   private final CountDownLatch twoStarts = new CountDownLatch(2);
 
   @BeforeEach
   void startNodes() {
-    var plans = Plans.threeOnLoopback();
-    var folder = ClusterFolder.init(temporary.resolve("cluster"), plans);
-    plans.forEach(plan -> nodes.add(Node.fromFile(folder.configuration(plan.name())).start()));
+    nodes.init(temporary.resolve("cluster"), 3).startAll();
     for (Node node : nodes) {
       node.awaitReady(ofMinutes(1));
       node.cluster().define(ROOM, _ -> (_, _) -> {});
       node.cluster().define(SESSION, role -> session(node, role));
     }
-  }
-
-  @AfterEach
-  void close() {
-    nodes.forEach(Node::close);
   }
 
   /** The control. */

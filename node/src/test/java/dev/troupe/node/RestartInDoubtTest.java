@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.cluster.view.Address;
-import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.admin.Endpoint;
 import dev.troupe.node.admin.Json;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.node.inspect.Risk;
 import dev.troupe.node.inspect.Status;
 import dev.troupe.node.inspect.Vitals;
@@ -21,9 +20,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -37,22 +34,21 @@ import org.junit.jupiter.api.io.TempDir;
 class RestartInDoubtTest {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
-  private final List<Node> nodes = new ArrayList<>();
+  private final InJvmCluster nodes = new InJvmCluster();
 
   @TempDir Path folder;
 
   @AfterEach
   void stopAll() {
-    nodes.forEach(Node::close);
+    nodes.close();
   }
 
   /** The two that are away and the one that has lost its store may have had a write alone. */
   @Test
   void anAgreedReadStaysUnsureAfterTheRestartOfANodeWhoseStoreWasSetAside() throws IOException {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-    ClusterFolder.init(folder, IntStream.range(0, 7).mapToObj(i -> plan(i, port)).toList());
+    nodes.init(folder, 7);
     IntStream.range(0, 7).forEach(i -> nodes.add(start(i)));
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes.awaitReady(PATIENCE);
     List<Integer> bystanders = members(false);
     List<Integer> voters = members(true);
     int damaged = voters.getFirst();
@@ -96,10 +92,9 @@ class RestartInDoubtTest {
   /** D50. While a member is away, the old start is not excused. */
   @Test
   void theRiskOfDownCountsADiskThatWasGivenUpBefore() {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-    ClusterFolder.init(folder, IntStream.range(0, 7).mapToObj(i -> plan(i, port)).toList());
+    nodes.init(folder, 7);
     IntStream.range(0, 7).forEach(i -> nodes.add(start(i)));
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes.awaitReady(PATIENCE);
     List<Integer> bystanders = members(false);
     List<Integer> voters = members(true);
     int replaced = voters.getFirst();
@@ -124,10 +119,9 @@ class RestartInDoubtTest {
   /** D51. All nodes run, but the lost disk and any two in doubt may have had a write alone. */
   @Test
   void aRefusedLeaveNamesTheLostDiskAndSucceedsOnceThatIsGivenUp() throws IOException {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-    ClusterFolder.init(folder, IntStream.range(0, 5).mapToObj(i -> plan(i, port)).toList());
+    nodes.init(folder, 5);
     IntStream.range(0, 5).forEach(i -> nodes.add(start(i)));
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes.awaitReady(PATIENCE);
     assertThat(nodes.get(1).state().flag("order").enable().retrying(PATIENCE))
         .succeedsWithin(PATIENCE);
     String earlier = nodes.getFirst().cluster().self().id().toString();
@@ -137,7 +131,7 @@ class RestartInDoubtTest {
       Files.deleteIfExists(dataOf(i).resolve("vouched")); // It is in doubt, as after a crash.
       nodes.set(i, start(i));
     }
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes.awaitReady(PATIENCE);
     Node leaver = nodes.getLast();
     SharedFlag flag = nodes.get(1).state().flag("order");
 
@@ -203,14 +197,6 @@ class RestartInDoubtTest {
   }
 
   private Node start(int i, Path data) {
-    return Node.fromFile(ClusterFolder.open(folder).configuration("n" + i))
-        .dataFolder(data)
-        .set("shards", "64")
-        .onFailure(_ -> {})
-        .start();
-  }
-
-  private static Plan plan(int i, int port) {
-    return new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("data"));
+    return nodes.builder("n" + i).dataFolder(data).set("shards", "64").onFailure(_ -> {}).start();
   }
 }

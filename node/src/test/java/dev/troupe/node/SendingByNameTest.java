@@ -9,7 +9,7 @@ import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
 import dev.troupe.names.Placement;
 import dev.troupe.names.Registration;
-import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
@@ -29,7 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -43,28 +43,13 @@ class SendingByNameTest {
 
   record Question(Pid<Boolean> replyTo) {}
 
-  private static List<Node> nodes = List.of();
+  @AutoClose private static final InJvmCluster nodes = new InJvmCluster();
 
   private final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
 
   @BeforeAll
   static void start(@TempDir Path folder) {
-    List<Plan> plans = Plans.threeOnLoopback();
-    var cluster = ClusterFolder.init(folder, plans);
-    nodes =
-        plans.stream()
-            .map(
-                plan ->
-                    Node.fromFile(cluster.configuration(plan.name()))
-                        .messages(Question.class)
-                        .start())
-            .toList();
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
-  }
-
-  @AfterAll
-  static void close() {
-    nodes.forEach(Node::close);
+    nodes.init(folder, 3).startAll(node -> node.messages(Question.class)).awaitReady(PATIENCE);
   }
 
   @Test

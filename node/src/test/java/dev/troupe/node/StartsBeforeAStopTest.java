@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
+import dev.troupe.node.fixture.InJvmCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,8 +25,7 @@ class StartsBeforeAStopTest {
   private static final KeepAliveOptions NEARBY =
       KeepAliveOptions.DEFAULT.withPlacement(Placement.NEAR_CALLER);
 
-  private final List<ClusterFolder.Plan> plans = Plans.threeOnLoopback();
-  private final List<Node> nodes = new ArrayList<>();
+  private final InJvmCluster nodes = new InJvmCluster();
   private final List<KeepAlive<String>> kinds = new ArrayList<>();
   private final CountDownLatch running = new CountDownLatch(ROOMS);
 
@@ -33,7 +33,7 @@ class StartsBeforeAStopTest {
 
   @AfterEach
   void stopAll() {
-    nodes.forEach(Node::close);
+    nodes.close();
     nodes.clear();
     kinds.clear();
   }
@@ -55,7 +55,7 @@ class StartsBeforeAStopTest {
 
   /** All rooms run on the first node. */
   private void startRoomsAndStop(Consumer<List<Node>> stop) throws InterruptedException {
-    ClusterFolder.init(folder, plans);
+    nodes.init(folder, 3);
     startAll();
     for (int room = 0; room < ROOMS; room++) {
       kinds.getFirst().get("room" + room).send("hello");
@@ -75,11 +75,11 @@ class StartsBeforeAStopTest {
   }
 
   private void startAll() {
-    for (var plan : plans) {
-      Node node = Node.fromFile(ClusterFolder.open(folder).configuration(plan.name())).start();
+    for (String name : nodes.names()) {
+      Node node = nodes.builder(name).start();
       nodes.add(node);
       kinds.add(node.keepAlive("room", _ -> (_, _) -> running.countDown(), NEARBY));
     }
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes.awaitReady(PATIENCE);
   }
 }

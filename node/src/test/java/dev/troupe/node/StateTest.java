@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.cluster.view.Address;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Pid;
 import dev.troupe.state.Kind;
 import dev.troupe.state.Presence;
@@ -16,8 +16,6 @@ import dev.troupe.state.Subscription;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +28,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,29 +38,15 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class StateTest {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
-  private static final List<Node> nodes = new ArrayList<>();
+  @AutoClose private static final InJvmCluster nodes = new InJvmCluster();
 
   record Status(String text) {}
 
   record Seen(Presence.Change<Status> change) {}
 
   @BeforeAll
-  static void startCluster(@TempDir Path folder) throws IOException {
-    var plans = new ArrayList<ClusterFolder.Plan>();
-    for (String name : List.of("a", "b", "c")) {
-      try (var free = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
-        var address = new Address("127.0.0.1", free.getLocalPort());
-        plans.add(new ClusterFolder.Plan(name, address, name, folder.resolve(name)));
-      }
-    }
-    var settings = ClusterFolder.init(folder.resolve("settings"), plans);
-    plans.forEach(plan -> nodes.add(Node.fromFile(settings.configuration(plan.name())).start()));
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    nodes.forEach(Node::close);
+  static void startCluster(@TempDir Path folder) {
+    nodes.inZones(3).init(folder, 3).startAll().awaitReady(PATIENCE);
   }
 
   @Test

@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
-import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.InvalidMessageException;
@@ -40,7 +40,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -70,7 +70,7 @@ class TopicsTest {
     }
   }
 
-  private static List<Node> nodes = List.of();
+  @AutoClose private static final InJvmCluster nodes = new InJvmCluster();
   private static final List<Topics<Headline>> NEWS = new ArrayList<>();
   private static final List<EntityTopics<Say, Said>> ROOMS = new ArrayList<>();
 
@@ -79,16 +79,9 @@ class TopicsTest {
 
   @BeforeAll
   static void start(@TempDir Path folder) {
-    List<Plan> plans = Plans.threeOnLoopback();
-    var cluster = ClusterFolder.init(folder, plans);
-    nodes =
-        plans.stream()
-            .map(
-                plan ->
-                    Node.fromFile(cluster.configuration(plan.name()))
-                        .set("mailbox-budget-mb", "64"))
-            .map(builder -> builder.messages(Say.class, FromRoom.class).start())
-            .toList();
+    nodes
+        .init(folder, 3)
+        .startAll(node -> node.set("mailbox-budget-mb", "64").messages(Say.class, FromRoom.class));
     for (Node node : nodes) {
       Topics<Headline> news = node.topics("news", Headline.class); // On every node that uses them.
       EntityTopics<Say, Said> rooms =
@@ -96,12 +89,7 @@ class TopicsTest {
       NEWS.add(news);
       ROOMS.add(rooms);
     }
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
-  }
-
-  @AfterAll
-  static void close() {
-    nodes.forEach(Node::close);
+    nodes.awaitReady(PATIENCE);
   }
 
   @Test

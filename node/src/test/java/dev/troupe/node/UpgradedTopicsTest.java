@@ -3,7 +3,7 @@ package dev.troupe.node;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Pid;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
@@ -15,12 +15,10 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.LinkedBlockingQueue;
 import javax.tools.ToolProvider;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,23 +27,16 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class UpgradedTopicsTest {
   @TempDir private Path folder;
-  private final List<Node> nodes = new ArrayList<>();
-
-  @AfterEach
-  void close() {
-    nodes.forEach(Node::close);
-  }
+  @AutoClose private final InJvmCluster nodes = new InJvmCluster();
 
   @Test
   void aNewFieldPassesThroughAnOwnerThatDoesNotKnowIt() throws Exception {
     Object older = compile("old", "record Doc(String title)", "\"plan\"");
     Object newer = compile("new", "record Doc(String title, String owner)", "\"plan\", \"ada\"");
-    List<Plan> plans = Plans.threeOnLoopback();
-    var cluster = ClusterFolder.init(folder.resolve("cluster"), plans);
-    plans.forEach(plan -> nodes.add(Node.fromFile(cluster.configuration(plan.name())).start()));
+    nodes.init(folder.resolve("cluster"), 3).startAll();
     Topics<Object> docs = nodes.getFirst().topics("docs", classOf(newer));
     nodes.stream().skip(1).forEach(node -> node.topics("docs", classOf(older)));
-    nodes.forEach(node -> node.awaitReady(Duration.ofSeconds(60)));
+    nodes.awaitReady(Duration.ofSeconds(60));
     var events = new LinkedBlockingQueue<Event<Object>>();
     Pid<Event<Object>> subscriber = nodes.getFirst().spawn((_, event) -> events.add(event));
 

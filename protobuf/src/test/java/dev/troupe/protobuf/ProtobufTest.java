@@ -13,11 +13,8 @@ import com.google.protobuf.Struct;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.Value;
 import dev.troupe.cluster.codec.Codec;
-import dev.troupe.cluster.view.Address;
 import dev.troupe.log.Saved;
-import dev.troupe.node.ClusterFolder;
-import dev.troupe.node.ClusterFolder.Plan;
-import dev.troupe.node.Node;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.InvalidMessageException;
@@ -29,7 +26,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,19 +53,7 @@ class ProtobufTest {
 
   @Test
   void theyAreMessagesSavedStatePostsAndElementsAmongThreeNodes(@TempDir Path folder) {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-    var plans =
-        IntStream.range(0, 3)
-            .mapToObj(
-                i -> new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("data")))
-            .toList();
-    var cluster = ClusterFolder.init(folder, plans);
-    var nodes =
-        plans.stream()
-            .map(
-                plan ->
-                    Node.fromFile(cluster.configuration(plan.name())).messages(Merge.class).start())
-            .toList();
+    var nodes = new InJvmCluster().init(folder, 3).startAll(node -> node.messages(Merge.class));
     try {
       var profiles =
           nodes.stream()
@@ -80,7 +64,7 @@ class ProtobufTest {
               .toList();
       var news =
           nodes.stream().map(node -> node.topics("news", StringValue.class).get("all")).toList();
-      nodes.forEach(node -> node.awaitReady(PATIENCE));
+      nodes.awaitReady(PATIENCE);
 
       Struct last = struct();
       for (int i = 0; i < 3; i++) {
@@ -116,7 +100,7 @@ class ProtobufTest {
       assertThat(nodes.get(1).state().set("seen", Struct.class).contains(struct("b", "a")).join())
           .isTrue();
     } finally {
-      nodes.forEach(Node::close);
+      nodes.close();
     }
   }
 

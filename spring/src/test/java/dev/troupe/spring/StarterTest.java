@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.cluster.view.Address;
 import dev.troupe.names.KeepAlive;
-import dev.troupe.node.ClusterFolder;
-import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.Node;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Pid;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.observation.Observation;
@@ -19,8 +17,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -147,19 +143,13 @@ class StarterTest {
   @Test
   @SuppressWarnings("unchecked")
   void anEntityBeanIsDeclaredAndItsMessagesAreRegisteredEvenIfBeansAreLazy(@TempDir Path folder) {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-    var plans =
-        IntStream.range(0, 3)
-            .mapToObj(
-                i -> new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("data")))
-            .toList();
-    var cluster = ClusterFolder.init(folder, plans);
+    var cluster = new InJvmCluster().init(folder, 3);
     var contexts =
-        plans.stream()
+        cluster.names().stream()
             .map(
-                plan ->
+                name ->
                     run(
-                        "--troupe.config=" + cluster.configuration(plan.name()),
+                        "--troupe.config=" + cluster.settingsOf(name),
                         "--troupe.await-ready=false",
                         "--spring.main.lazy-initialization=true"))
             .toList();

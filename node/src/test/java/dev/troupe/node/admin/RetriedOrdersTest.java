@@ -3,10 +3,7 @@ package dev.troupe.node.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.cluster.view.Address;
-import dev.troupe.node.ClusterFolder;
-import dev.troupe.node.ClusterFolder.Plan;
-import dev.troupe.node.Node;
+import dev.troupe.node.fixture.InJvmCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -15,11 +12,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RetriedOrdersTest {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
-  private final List<Node> nodes = new ArrayList<>();
+  private final InJvmCluster nodes = new InJvmCluster();
   private final HttpClient http = HttpClient.newHttpClient();
 
   @TempDir Path folder;
@@ -37,16 +31,11 @@ class RetriedOrdersTest {
   /** Only two of three nodes start, on blank disks, so an order to found a cluster waits. */
   @BeforeEach
   void startTwoOfThree() {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-    Path marked = Path.of("data");
-    List<Plan> plans =
-        IntStream.range(0, 3)
-            .mapToObj(i -> new Plan("n" + i, new Address("127.0.0.1", port + i), "z", marked))
-            .toList();
-    var cluster = ClusterFolder.init(folder, plans);
+    nodes.init(folder, 3);
     for (String name : List.of("n0", "n1")) {
       nodes.add(
-          Node.fromFile(cluster.configuration(name))
+          nodes
+              .builder(name)
               .dataFolder(folder.resolve(name).resolve("blank"))
               .onFailure(_ -> {})
               .start());
@@ -56,7 +45,7 @@ class RetriedOrdersTest {
   @AfterEach
   void stop() {
     http.shutdownNow();
-    nodes.forEach(Node::close);
+    nodes.close();
   }
 
   @Test

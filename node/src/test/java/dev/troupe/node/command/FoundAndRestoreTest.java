@@ -4,21 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.troupe.cluster.view.Address;
 import dev.troupe.names.Registration;
-import dev.troupe.node.ClusterFolder;
-import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Pid;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -35,23 +31,18 @@ class FoundAndRestoreTest {
 
   private static final List<String> NAMES = List.of("n0", "n1", "n2");
 
-  private final List<Node> nodes = new ArrayList<>();
+  private final InJvmCluster nodes = new InJvmCluster();
 
   @TempDir Path folder;
 
   @BeforeEach
   void makeSettings() {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-    List<Plan> plans = new ArrayList<>();
-    for (String name : NAMES) {
-      plans.add(new Plan(name, new Address("127.0.0.1", port++), "z", Path.of("unused")));
-    }
-    ClusterFolder.init(folder, plans);
+    nodes.init(folder, NAMES.size());
   }
 
   @AfterEach
   void stopAll() {
-    nodes.forEach(Node::close);
+    nodes.close();
     nodes.clear();
   }
 
@@ -97,8 +88,8 @@ class FoundAndRestoreTest {
   /** D45. */
   @Test
   void onlyAStoppedNodesOwnFolderIsMarkedAsRestoredAndOnlyUnderANewName() throws IOException {
-    Path file = ClusterFolder.open(folder).configuration("n0");
-    Path data = folder.resolve("n0/unused");
+    Path file = nodes.settingsOf("n0");
+    Path data = folder.resolve("n0/data");
     NodeBuilder renamed = Node.fromFile(file).cluster("restored").onFailure(_ -> {});
     assertThatThrownBy(renamed::markRestored).hasMessageContaining("holds no node's data");
     nodes.add(Node.fromFile(file).onFailure(_ -> {}).start());
@@ -117,7 +108,7 @@ class FoundAndRestoreTest {
   }
 
   private long token() {
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes.awaitReady(PATIENCE);
     var name = nodes.getFirst().name("leader", String.class);
     Pid<String> holder = nodes.getFirst().spawn((Behavior<String>) (_, _) -> {});
     Awaitility.await()
@@ -134,9 +125,7 @@ class FoundAndRestoreTest {
   }
 
   private NodeBuilder builder(String name, String disks) {
-    return Node.fromFile(ClusterFolder.open(folder).configuration(name))
-        .dataFolder(folder.resolve(disks).resolve(name))
-        .onFailure(_ -> {});
+    return nodes.builder(name).dataFolder(folder.resolve(disks).resolve(name)).onFailure(_ -> {});
   }
 
   private int troupe(String disks, String... words) {

@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.cluster.view.Address;
-import dev.troupe.node.ClusterFolder;
-import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.Node;
+import dev.troupe.node.fixture.InJvmCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -20,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,10 +34,7 @@ class StaleAdminUrlTest {
 
   @Test
   void aCommandDoesNotShowTheTokenToWhoeverHasTheDeadNodesPort() throws Exception {
-    var address = new Address("127.0.0.1", ThreadLocalRandom.current().nextInt(10_000, 30_000));
-    Path settings =
-        ClusterFolder.init(folder, List.of(new Plan("n0", address, "z", Path.of("data"))))
-            .configuration("n0");
+    Path settings = new InJvmCluster().init(folder, 1).settingsOf("n0");
     URI url = startAndKill(settings);
 
     List<String> overheard = new CopyOnWriteArrayList<>();

@@ -1,8 +1,6 @@
 package dev.troupe.tidewire.demo;
 
-import dev.troupe.cluster.view.Address;
-import dev.troupe.node.ClusterFolder;
-import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.testkit.cluster.ForkedCluster;
 import dev.troupe.testkit.cluster.JavaCommand;
 import dev.troupe.testkit.cluster.LocalCluster;
 import dev.troupe.testkit.cluster.LocalNode;
@@ -18,7 +16,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The demo's nodes. */
 final class Fleet implements AutoCloseable {
@@ -32,12 +29,10 @@ final class Fleet implements AutoCloseable {
   /** Prepares the nodes, with the rooms dealt out among them. */
   Fleet(Path folder, Path secret, List<String> rooms) {
     cluster = LocalCluster.open(folder);
-    List<LocalNode> machines = Stream.generate(cluster::add).limit(NODES).toList();
-    var settings =
-        ClusterFolder.init(folder.resolve("cluster"), machines.stream().map(Fleet::plan).toList());
-    for (LocalNode machine : machines) {
+    var forked = ForkedCluster.init(cluster, NODES, 1, Fleet::freePort);
+    for (LocalNode machine : forked.founders()) {
       var arguments = new ArrayList<String>();
-      arguments.add(settings.configuration(machine.name()).toString());
+      arguments.add(forked.settingsOf(machine.name()).toString());
       arguments.add(secret.toString());
       for (int room = machine.index(); room < rooms.size(); room += NODES) {
         arguments.add(rooms.get(room));
@@ -80,14 +75,11 @@ final class Fleet implements AutoCloseable {
     cluster.close();
   }
 
-  private static Plan plan(LocalNode machine) {
-    int port =
-        IntStream.range(machine.port(), machine.port() + PORTS_PER_NODE)
-            .filter(candidate -> isFree(machine.host(), candidate))
-            .findFirst()
-            .orElseThrow(() -> new IllegalStateException("No free port near " + machine.address()));
-    return new Plan(
-        machine.name(), new Address(machine.host(), port), "demo", machine.dataFolder());
+  private static int freePort(LocalNode machine) {
+    return IntStream.range(machine.port(), machine.port() + PORTS_PER_NODE)
+        .filter(candidate -> isFree(machine.host(), candidate))
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("No free port near " + machine.address()));
   }
 
   private static boolean isFree(String host, int port) {

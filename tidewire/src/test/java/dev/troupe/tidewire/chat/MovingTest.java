@@ -3,12 +3,9 @@ package dev.troupe.tidewire.chat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.cluster.view.Address;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
-import dev.troupe.node.ClusterFolder;
-import dev.troupe.node.ClusterFolder.Plan;
-import dev.troupe.node.Node;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.RestartLimit;
@@ -25,13 +22,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -45,7 +41,7 @@ class MovingTest {
   private static final ConditionFactory SOON =
       await().atMost(PATIENCE).pollInterval(Duration.ofMillis(5));
 
-  private final List<Node> nodes = new ArrayList<>();
+  @AutoClose private final InJvmCluster nodes = new InJvmCluster();
   private final List<Chat> chats = new ArrayList<>();
 
   /** Checks that posts come without a hole or a repeat, whatever it is told between them. */
@@ -137,24 +133,10 @@ class MovingTest {
 
   @BeforeAll
   void start(@TempDir Path folder) {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-    List<Plan> plans =
-        IntStream.range(0, 3)
-            .mapToObj(i -> new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("d")))
-            .toList();
-    var cluster = ClusterFolder.init(folder, plans);
+    nodes.init(folder, 3);
     Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
-    plans.forEach(
-        plan ->
-            nodes.add(
-                Node.fromFile(cluster.configuration(plan.name())).messages(messages).start()));
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes.startAll(node -> node.messages(messages)).awaitReady(PATIENCE);
     nodes.forEach(node -> chats.add(new Chat(node, LIMIT)));
-  }
-
-  @AfterAll
-  void stop() {
-    nodes.forEach(Node::close);
   }
 
   @Test

@@ -4,18 +4,14 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.cluster.view.Address;
-import dev.troupe.node.ClusterFolder;
-import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.Node;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.chat.Notice.Members;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -30,7 +26,7 @@ class UnsavedUserTest implements Hooks {
 
   @TempDir Path folder;
 
-  private final List<Node> nodes = new ArrayList<>();
+  private final InJvmCluster nodes = new InJvmCluster();
 
   /** The guest lists the room without a join, which would stir it. */
   @Override
@@ -46,18 +42,16 @@ class UnsavedUserTest implements Hooks {
 
   @Test
   void aMemberWhoFirstSignedInWhileNothingCouldBeSavedIsListedAfterARestart() throws Exception {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-    var cluster =
-        ClusterFolder.init(folder, IntStream.range(0, NODES).mapToObj(i -> plan(i, port)).toList());
-    Chat chat = startAll(cluster);
+    nodes.init(folder, NODES);
+    Chat chat = startAll();
     nodes.removeLast().close();
     var ada = new Person(chat, "ada");
     Thread.sleep(UNTIL_THE_START_HAS_FAILED); // Nothing shows that.
-    start(cluster, NODES - 1);
+    start(NODES - 1);
     await().atMost(PATIENCE).until(() -> join(ada) instanceof Notice.Done);
 
     stopAll();
-    var guest = new Person(startAll(cluster), "guest");
+    var guest = new Person(startAll(), "guest");
 
     Notice.Answer list =
         await()
@@ -76,21 +70,14 @@ class UnsavedUserTest implements Hooks {
     return asker.next(Notice.Answer.class);
   }
 
-  private static Plan plan(int node, int port) {
-    return new Plan("n" + node, new Address("127.0.0." + (11 + node), port), "z", Path.of("d"));
-  }
-
-  private Chat startAll(ClusterFolder cluster) {
-    List<Chat> chats = IntStream.range(0, NODES).mapToObj(node -> start(cluster, node)).toList();
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+  private Chat startAll() {
+    List<Chat> chats = IntStream.range(0, NODES).mapToObj(node -> start(node)).toList();
+    nodes.awaitReady(PATIENCE);
     return chats.getFirst();
   }
 
-  private Chat start(ClusterFolder cluster, int index) {
-    Node node =
-        Node.fromFile(cluster.configuration("n" + index))
-            .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
-            .start();
+  private Chat start(int index) {
+    Node node = nodes.builder("n" + index).messages(Chat.MESSAGES.toArray(Class<?>[]::new)).start();
     nodes.add(node);
     return new Chat(node, RestartLimit.DEFAULT, this);
   }

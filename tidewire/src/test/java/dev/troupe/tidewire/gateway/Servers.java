@@ -1,8 +1,6 @@
 package dev.troupe.tidewire.gateway;
 
-import dev.troupe.cluster.view.Address;
-import dev.troupe.node.ClusterFolder;
-import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.testkit.cluster.ForkedCluster;
 import dev.troupe.testkit.cluster.JavaCommand;
 import dev.troupe.testkit.cluster.LocalCluster;
 import dev.troupe.testkit.cluster.LocalNode;
@@ -20,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
-import java.util.stream.Stream;
 
 /** Real JVMs that run {@code bin/tidewire serve}. Node 0 lets its clients send very fast. */
 final class Servers implements AutoCloseable {
@@ -51,16 +48,15 @@ final class Servers implements AutoCloseable {
       jar.write(Rules.class.getName().getBytes(StandardCharsets.UTF_8));
     }
     cluster = LocalCluster.open(folder);
-    List<LocalNode> nodes = Stream.generate(cluster::add).limit(count).toList();
-    var settings =
-        ClusterFolder.init(folder.resolve("cluster"), nodes.stream().map(Servers::plan).toList());
+    var forked = ForkedCluster.init(cluster, count, 1);
+    List<LocalNode> nodes = forked.founders();
     for (LocalNode node : nodes) {
       node.start(
           change.apply(
               JavaCommand.of(
                       Tidewire.class,
                       "serve",
-                      settings.configuration(node.name()).toString(),
+                      forked.settingsOf(node.name()).toString(),
                       "--secret=" + secret,
                       "--hooks=" + hooks,
                       "--listen=127.0.0.1:0",
@@ -108,9 +104,5 @@ final class Servers implements AutoCloseable {
   @Override
   public void close() {
     cluster.close();
-  }
-
-  private static Plan plan(LocalNode node) {
-    return new Plan(node.name(), Address.parse(node.address()), "test", node.dataFolder());
   }
 }

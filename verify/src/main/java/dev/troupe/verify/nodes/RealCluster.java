@@ -1,9 +1,7 @@
 package dev.troupe.verify.nodes;
 
-import dev.troupe.cluster.view.Address;
-import dev.troupe.node.ClusterFolder;
-import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.testkit.cluster.Damage;
+import dev.troupe.testkit.cluster.ForkedCluster;
 import dev.troupe.testkit.cluster.JavaCommand;
 import dev.troupe.testkit.cluster.LocalCluster;
 import dev.troupe.testkit.cluster.LocalNode;
@@ -29,7 +27,7 @@ public final class RealCluster implements AutoCloseable {
   private final LocalCluster network;
   private final Class<? extends NodeProgram> program;
   private final String[] jvmOptions;
-  private final ClusterFolder settings;
+  private final ForkedCluster forked;
   private final List<RealNode> nodes = new CopyOnWriteArrayList<>();
 
   private RealCluster(
@@ -37,8 +35,7 @@ public final class RealCluster implements AutoCloseable {
     this.network = network;
     this.program = program;
     this.jvmOptions = jvmOptions.clone();
-    List<Plan> founders = Stream.generate(network::add).limit(size).map(RealCluster::plan).toList();
-    settings = ClusterFolder.init(network.folder().resolve("settings"), founders);
+    forked = ForkedCluster.init(network, size, ZONES);
     network.nodes().forEach(this::launch);
   }
 
@@ -63,9 +60,7 @@ public final class RealCluster implements AutoCloseable {
 
   /** Starts one more node, without waiting until it is ready. */
   public synchronized RealNode join() {
-    LocalNode machine = network.add();
-    settings.add(plan(machine));
-    return launch(machine);
+    return launch(forked.initJoiner());
   }
 
   /** Starts a node again on a new machine with an empty disk, whether or not it still runs. */
@@ -123,16 +118,11 @@ public final class RealCluster implements AutoCloseable {
   }
 
   private JavaCommand command(String name) {
-    String file = settings.configuration(name).toString();
+    String file = forked.settingsOf(name).toString();
     int cores = Math.min(4, Runtime.getRuntime().availableProcessors());
     return JavaCommand.of(NodeMain.class, file, program.getName())
         .withJvmOptions("-Xmx1g", "-XX:ActiveProcessorCount=" + cores)
         .withJvmOptions("-Dlogback.configurationFile=logback-node.xml")
         .withJvmOptions(jvmOptions);
-  }
-
-  private static Plan plan(LocalNode machine) {
-    var address = new Address(machine.host(), machine.port());
-    return new Plan(machine.name(), address, "z" + machine.index() % ZONES, machine.dataFolder());
   }
 }

@@ -1,8 +1,6 @@
 package dev.troupe.verify.faults.nemesis;
 
-import dev.troupe.cluster.view.Address;
-import dev.troupe.node.ClusterFolder;
-import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.testkit.cluster.ForkedCluster;
 import dev.troupe.testkit.cluster.JavaCommand;
 import dev.troupe.testkit.cluster.LocalCluster;
 import dev.troupe.testkit.cluster.LocalNode;
@@ -19,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 
 /** The machines of a run, in three zones, with a few spares that may join. */
 public final class Fleet implements AutoCloseable {
@@ -34,7 +31,7 @@ public final class Fleet implements AutoCloseable {
   private final List<Machine> members = new CopyOnWriteArrayList<>();
   private final Queue<Machine> spares = new ArrayDeque<>();
   private final BiFunction<LocalNode, Path, JavaCommand> command;
-  private final ClusterFolder folder;
+  private final ForkedCluster forked;
   private final Thread keeper;
   private volatile boolean closed;
 
@@ -50,15 +47,15 @@ public final class Fleet implements AutoCloseable {
       Recorder recorder) {
     this.network = network;
     this.recorder = recorder;
-    // Spares exist from the start, so that a cut can put each on a side before it joins.
-    List<LocalNode> nodes = Stream.generate(network::add).limit(size + SPARES).toList();
-    List<Plan> plans = nodes.stream().map(Fleet::plan).toList();
     this.command = command;
-    folder = ClusterFolder.init(network.folder().resolve("settings"), plans.subList(0, size));
-    plans.subList(size, plans.size()).forEach(folder::add);
-    for (LocalNode node : nodes) {
+    forked = ForkedCluster.init(network, size, ZONES);
+    // Spares exist from the start, so that a cut can put each on a side before it joins.
+    for (int spare = 0; spare < SPARES; spare++) {
+      forked.initJoiner();
+    }
+    for (LocalNode node : network.nodes()) {
       var machine =
-          new Machine(node, command.apply(node, folder.configuration(node.name())), recorder);
+          new Machine(node, command.apply(node, forked.settingsOf(node.name())), recorder);
       (node.index() < size ? members : spares).add(machine);
     }
     keeper = Thread.ofPlatform().daemon().name("keeper").start(this::keepRunning);
@@ -106,7 +103,7 @@ public final class Fleet implements AutoCloseable {
     LocalNode node = network.add();
     JavaCommand elsewhere =
         command
-            .apply(node, folder.configuration(original.name()))
+            .apply(node, forked.settingsOf(original.name()))
             .withEnvironment("TROUPE_NODE_ADDRESS", node.address())
             .withEnvironment("TROUPE_NODE_DATA", node.dataFolder().toString());
     return new Machine(node, elsewhere, recorder);
@@ -147,10 +144,5 @@ public final class Fleet implements AutoCloseable {
       members.forEach(Machine::startIfDown);
       Waiting.sleep(GLANCE);
     }
-  }
-
-  private static Plan plan(LocalNode node) {
-    var address = new Address(node.host(), node.port());
-    return new Plan(node.name(), address, "z" + node.index() % ZONES, node.dataFolder());
   }
 }
