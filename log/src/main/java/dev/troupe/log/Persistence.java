@@ -39,6 +39,11 @@ public interface Persistence {
    * takes one more round trip. A save needs only a majority of the name's seats. In a cluster of
    * three that is two disks, so it goes on while a node is dead, and survives only one lost disk.
    *
+   * <p>Neither its start nor its end is written to disk, which suits many that each run briefly. So
+   * after a restart of the whole cluster, or the loss of its node while the name's seats change,
+   * only a use or a {@linkplain Saved#remind reminder} starts it again. Save a reminder with notes
+   * that it must act on unasked.
+   *
    * @param none the state of an id that has no notes
    */
   <M, S> KeepAlive<M> keepWithNotes(

@@ -61,6 +61,11 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
     return true;
   }
 
+  @Override
+  public boolean storesStarts() {
+    return !holdsNotes;
+  }
+
   S decode(String id, Bytes stored) {
     try {
       return stored.length() == 0 ? initial : codec.decodeStored(stored.toArray(), type);

@@ -44,6 +44,9 @@ abstract class ActivationRecord extends Resident {
   /** Whether it belongs in the ledger. */
   abstract boolean isKept();
 
+  /** See {@link dev.troupe.names.resource.Resource.Factory#storesStarts}. */
+  abstract boolean storesStarts();
+
   abstract boolean mayLeave();
 
   /** Whether it has left this node for good. */
@@ -92,16 +95,24 @@ abstract class ActivationRecord extends Resident {
   final boolean ensureSaved() {
     if (saving == Saving.UNKNOWN || saving == Saving.SEEN) {
       prove();
-      saving = Saving.WRITING;
-      entityHost.ledgerClient.save(this);
+      if (storesStarts()) {
+        saving = Saving.WRITING;
+        entityHost.ledgerClient.save(this);
+      } else {
+        saving = Saving.ACKNOWLEDGED;
+      }
     }
     return saving == Saving.ACKNOWLEDGED;
   }
 
   /** See {@link LedgerClient#remove}. */
   final void removeStarts(BooleanSupplier isEnded, Runnable then) {
-    entityHost.ledgerClient.remove(
-        name(), stamp, () -> isEnded.getAsBoolean() && entityHost.directory.holds(this), then);
+    if (storesStarts() || hasPast) {
+      entityHost.ledgerClient.remove(
+          name(), stamp, () -> isEnded.getAsBoolean() && entityHost.directory.holds(this), then);
+    } else {
+      entityHost.rpc.soon(then);
+    }
     saving = Saving.UNKNOWN;
     stamp = 0;
   }

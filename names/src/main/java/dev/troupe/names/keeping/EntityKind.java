@@ -69,6 +69,10 @@ public final class EntityKind {
     return resources == null || resources.isDrained();
   }
 
+  boolean storesStarts() {
+    return resources == null || resources.storesStarts();
+  }
+
   void onGivenUp(String id, Reason reason) {
     givenUp.put(id, NamesAnswer.GivenUp.shorten(reason));
     escalations.incrementAndGet();

@@ -67,6 +67,11 @@ abstract class KeptName extends ActivationRecord {
   }
 
   @Override
+  boolean storesStarts() {
+    return kind.storesStarts();
+  }
+
+  @Override
   public boolean signs() {
     return hasResource();
   }

@@ -20,6 +20,14 @@ public interface Resource {
 
     /** Whether no other node still needs something from here. A drain waits for that. */
     boolean isDrained();
+
+    /**
+     * Whether each start is written to disk, so that the process runs again after a restart of the
+     * whole cluster. Otherwise only the name's replicas remember it.
+     */
+    default boolean storesStarts() {
+      return true;
+    }
   }
 
   /**

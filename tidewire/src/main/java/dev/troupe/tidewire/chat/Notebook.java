@@ -4,6 +4,7 @@ import dev.troupe.log.Saved;
 import dev.troupe.process.Context;
 import dev.troupe.process.TypeName;
 import dev.troupe.topics.Position;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +44,13 @@ final class Notebook {
 
   /** Has the edits saved. */
   record Flush() implements User.Local {}
+
+  /** The reminder that starts a user whose notes have outlived it. */
+  @TypeName("tidewire.Resume")
+  record Resume() implements User.Local {}
+
+  private static final String RESUME = "resume";
+  private static final Duration BETWEEN_REMINDERS = Duration.ofMinutes(1);
 
   private record Draft(
       Map<String, Note> byRoom, List<Runnable> whenSaved, CompletableFuture<Boolean> flushed) {}
@@ -101,6 +109,9 @@ final class Notebook {
     Draft edits = Objects.requireNonNull(draft);
     draft = null;
     edits.flushed().complete(true);
+    if (saved.reminders().isEmpty()) {
+      var _ = saved.remindEvery(self, RESUME, BETWEEN_REMINDERS, new Resume());
+    }
     self.onComplete(
         saved.save(new Notes(edits.byRoom())), _ -> edits.whenSaved().forEach(Runnable::run));
     current = saved.get().byRoom();
@@ -111,6 +122,7 @@ final class Notebook {
     if (saved.get() == Notes.NONE) {
       then.run();
     } else {
+      var _ = saved.cancelReminder(RESUME);
       self.onComplete(saved.clear(), _ -> then.run());
     }
   }

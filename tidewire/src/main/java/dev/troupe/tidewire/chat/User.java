@@ -37,6 +37,7 @@ final class User implements Behavior<UserMessage>, Memberships.Listener {
           Memberships.NoWord,
           Memberships.Load,
           Notebook.Flush,
+          Notebook.Resume,
           Listing.Retry {
     record Answer(ListRooms question) implements Local {}
 
@@ -93,6 +94,7 @@ final class User implements Behavior<UserMessage>, Memberships.Listener {
       case Memberships.NoWord _ -> memberships.onNoWord(self);
       case Memberships.Load _ -> memberships.load(self);
       case Notebook.Flush _ -> notes.flush(self);
+      case Notebook.Resume _ -> {} // Each run takes up the notes as it starts.
       case Listing.Retry _ -> listing.retry(self);
       case Local.Look _ -> look(self);
       case Local.Announce(var waited) -> announce(self, waited);
