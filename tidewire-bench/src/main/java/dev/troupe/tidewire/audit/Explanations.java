@@ -83,7 +83,7 @@ public final class Explanations {
       case EVICTED -> seat.slow() || isOverloaded(time) || mayHaveLostState(seat, time);
       // The user has left and joined again without this client hearing of it. JoinAudit checks
       // that.
-      case INVALID_POSITION -> world.workload().membershipChurn() > 0 && !isCalm(time);
+      case INVALID_POSITION, REJOINED -> world.workload().membershipChurn() > 0 && !isCalm(time);
       case LIVE, JOINED, FORGOTTEN, DISPLACED, SIGNING_IN, FINISHED, LEFT -> false;
       case UNEXPECTED, UNREADABLE -> false;
     };

@@ -29,10 +29,11 @@ record JoinAudit(long skew, KnownPosts posts, Explanations explanations, Finding
       heardOfRoom = before == Cause.LEFT ? stretch.from() : heardOfRoom;
       checkPosts(stretch, membership, Math.max(signedIn, toldUpTo), heardOfRoom);
       before = stretch.ended();
-      if (before == Cause.LEFT || before == Cause.INVALID_POSITION) {
+      boolean isMovedOn = before == Cause.INVALID_POSITION || before == Cause.REJOINED;
+      if (before == Cause.LEFT || isMovedOn) {
         long left = membership.nextLeave(toldUpTo).orElse(NEVER);
         long rejoined = membership.nextJoin(left).orElse(NEVER);
-        if (before == Cause.INVALID_POSITION && rejoined > stretch.to() + skew) {
+        if (isMovedOn && rejoined > stretch.to() + skew) {
           findings.violation("A position was denied to a user who had not joined again", stretch);
         }
         toldUpTo = left <= stretch.to() + skew ? rejoined : toldUpTo;

@@ -77,9 +77,7 @@ final class SignalAudit {
     Stretch stretch = timeline.get(index);
     Cause cause = stretch.ended();
     findings.add(cause.isGap() ? Count.GAPS : Count.SUSPENSIONS, 1);
-    // A client that was away while its user left and joined again is rightly moved on to the join.
-    boolean isLoss = cause.isGap() && cause != Cause.INVALID_POSITION;
-    if (isLoss && world.workload().hasDurablePosts()) {
+    if (cause.isGap() && world.workload().hasDurablePosts()) {
       findings.violation("A client was told of a gap, though posts are durable", stretch);
     } else if (!explains(stretch, stretch.to(), cause) && !outageExplains(timeline, index)) {
       findings.violation("No event or overload explains the signal " + cause, stretch);

@@ -40,6 +40,7 @@ record ServerMessage(JsonNode json) {
       case "signed_in" -> new Notice.SignedIn(texts("rooms"));
       case "interrupted" -> new Notice.Interrupted(reason());
       case "left" -> new Notice.Left(text("room"));
+      case "rejoined" -> new Notice.Rejoined(text("room"), position());
       case "presence" -> new Notice.Online(text("user"), number("sessions"));
       case "watch_refused" -> new Notice.WatchRefused(text("user"));
       case "done" -> new Notice.Done(id());

@@ -31,6 +31,8 @@ public enum Cause {
   /** Any other death. Nothing explains it. */
   UNEXPECTED,
 
+  /** The client was moved on from its user's leave to the next join. That excuses no post. */
+  REJOINED,
   /** A gap, since the room has lost its history. */
   NEW_EPOCH,
   /** A gap, since the posts are no longer retained. */

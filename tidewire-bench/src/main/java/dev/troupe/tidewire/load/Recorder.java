@@ -7,6 +7,7 @@ import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.chat.SessionMessage;
+import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.witness.Tally;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
@@ -115,6 +116,7 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
       case Notice.WatchRefused _ -> watchedSessions = -1;
       case Notice.Signalled _ -> {} // No workload listens.
       case Notice.Left(var room) -> ifRecording(() -> onLeft(room));
+      case Notice.Rejoined(var room, var position) -> ifRecording(() -> onRejoined(room, position));
       case Notice.Interrupted(var reason) -> ifRecording(() -> interrupted(Causes.of(reason)));
       case Notice.SignedIn(var rooms) -> ifRecording(() -> onSignedIn(rooms));
     }
@@ -243,6 +245,14 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
   private void onLeft(String room) {
     forgetOmitted(room);
     left(Ids.number(room));
+  }
+
+  private void onRejoined(String room, Position position) {
+    if (forgetOmitted(room)) {
+      joined(Ids.number(room), position);
+    } else {
+      gap(Ids.number(room), position, Cause.REJOINED);
+    }
   }
 
   private boolean forgetOmitted(String room) {

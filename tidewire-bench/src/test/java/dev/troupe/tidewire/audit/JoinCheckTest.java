@@ -13,9 +13,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A fault does not let a client read from before its join. Each story happens during a cut. */
 class JoinCheckTest {
-  private final Story story =
-      Story.withMembershipChurn(
-          "{'at_s': 10, 'kind': 'partition', 'sides': [[0, 1], [2]], 'for_s': 20}");
+  private static final String CUT =
+      "{'at_s': 10, 'kind': 'partition', 'sides': [[0, 1], [2]], 'for_s': 20}";
+
+  private Story story = Story.withMembershipChurn(CUT);
   private final Path folder;
 
   JoinCheckTest(@TempDir Path folder) {
@@ -107,6 +108,39 @@ class JoinCheckTest {
     assertThat(complaints()).singleElement().asString().contains("not joined again");
   }
 
+  @Test
+  void withDurablePostsItIsToldOfTheJoinInstead() throws IOException {
+    keepPosts();
+    leaveAndJoinAgain();
+    moveOn(Cause.REJOINED);
+
+    assertThat(complaints()).isEmpty();
+  }
+
+  @Test
+  void andOfNoGap() throws IOException {
+    keepPosts();
+    leaveAndJoinAgain();
+    denyPosition();
+
+    assertThat(complaints()).singleElement().asString().contains("told of a gap");
+  }
+
+  @Test
+  void thatNoticeNeedsAJoinAndExcusesNoPost() throws IOException {
+    keepPosts();
+    story.post();
+    moveOn(Cause.REJOINED);
+
+    assertThat(complaints().toString()).contains("not joined again", "missed a durable post");
+  }
+
+  private void keepPosts() {
+    story = Story.withDurablePosts(CUT);
+    story.deliver(story.post());
+    story.at(11);
+  }
+
   /** Returns a post of the time between. The client hears nothing of it all. */
   private Posted leaveAndJoinAgain() {
     story.change(false, Answer.ACCEPTED);
@@ -122,8 +156,12 @@ class JoinCheckTest {
   }
 
   private void denyPosition() {
+    moveOn(Cause.INVALID_POSITION);
+  }
+
+  private void moveOn(Cause cause) {
     story.reconnect();
-    story.client.gap(0, story.head, Cause.INVALID_POSITION);
+    story.client.gap(0, story.head, cause);
     story.live();
   }
 

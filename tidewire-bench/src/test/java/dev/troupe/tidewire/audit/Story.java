@@ -103,7 +103,7 @@ final class Story {
   }
 
   static Story withDurablePosts(String events) {
-    return new Story(events, 1, false, 0, true);
+    return new Story(events, 1, false, 1, true);
   }
 
   /** User 0's second client, if it has two. */

@@ -17,6 +17,12 @@ public sealed interface Notice {
   /** The user is no longer a member. No event of the room follows, unless it joins again. */
   record Left(String room) implements Notice {}
 
+  /**
+   * The user has left and joined again while the client was behind. It has had all posts up to the
+   * leave, and goes on after the position of the join.
+   */
+  record Rejoined(String room, Position position) implements Notice {}
+
   /** A watched user has so many sessions. */
   record Online(String user, int sessions) implements Notice {}
 

@@ -22,7 +22,9 @@ record PastMemberships(Chat chat, Duration keepPosts) {
   @TypeName("tidewire.Span")
   record Span(String room, Position from, Position until, long leftAtMillis) {
     boolean hasPostsAfter(Position reached) {
-      return until.epoch() == reached.epoch() && until.offset() > reached.offset();
+      return until.epoch() == reached.epoch()
+          && until.offset() > reached.offset()
+          && !until.equals(from);
     }
   }
 
@@ -42,16 +44,14 @@ record PastMemberships(Chat chat, Duration keepPosts) {
         .head()
         .thenCompose(
             head ->
-                head.equals(joinedAt)
-                    ? CompletableFuture.completedFuture(true)
-                    : setOf(user)
-                        .add(new Span(room, joinedAt, head, System.currentTimeMillis()))
-                        .outcome()
-                        .thenApply(WriteOutcome.Acknowledged.class::isInstance));
+                setOf(user)
+                    .add(new Span(room, joinedAt, head, System.currentTimeMillis()))
+                    .outcome()
+                    .thenApply(WriteOutcome.Acknowledged.class::isInstance));
   }
 
-  CompletableFuture<Set<Span>> of(String user) {
-    return setOf(user).readAgreed().thenApply(Agreed::value);
+  CompletableFuture<Agreed<Set<Span>>> of(String user) {
+    return setOf(user).readAgreed();
   }
 
   private void prune(String user, Set<Span> all) {

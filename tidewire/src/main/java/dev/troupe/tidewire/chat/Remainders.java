@@ -38,6 +38,8 @@ final class Remainders {
     /** Null until they have been read. */
     @Nullable List<Span> spans;
 
+    boolean hasAllSpans;
+
     /** Nothing is kept between {@link #reached} and this offset. */
     long emptyThrough;
 
@@ -56,6 +58,18 @@ final class Remainders {
               .filter(it -> it.hasPostsAfter(reached))
               .min(Comparator.comparingLong(it -> it.until().offset()))
               .orElse(null);
+    }
+
+    /** Whether the client is known to have read up to a leave. */
+    boolean isAfterALeave() {
+      return spans != null
+          && spans.stream()
+              .map(Span::until)
+              .anyMatch(
+                  until ->
+                      hasAllSpans
+                          ? until.epoch() == reached.epoch() && until.offset() <= reached.offset()
+                          : until.equals(reached));
     }
 
     boolean isDone() {
@@ -96,11 +110,14 @@ final class Remainders {
   }
 
   /** Takes away the rooms that have nothing left to read, each with the client's position. */
-  Map<String, Position> takeFinished() {
+  Map<String, Position> takeFinished(Map<String, Position> joinedAt) throws Exception {
     var finished = new HashMap<String, Position>();
-    open.values().stream()
-        .filter(Remainder::isDone)
-        .forEach(it -> finished.put(it.room, it.reached));
+    for (Remainder rest : open.values()) {
+      if (rest.isDone()) {
+        rejoinAt(rest, joinedAt.getOrDefault(rest.room, rest.reached));
+        finished.put(rest.room, rest.reached);
+      }
+    }
     open.keySet().removeAll(finished.keySet());
     return finished;
   }
@@ -123,7 +140,8 @@ final class Remainders {
         chat.pastMemberships().of(client.user()),
         all -> {
           for (Remainder each : asked) {
-            each.spans = all.stream().filter(it -> it.room().equals(each.room)).toList();
+            each.spans = all.value().stream().filter(it -> it.room().equals(each.room)).toList();
+            each.hasAllSpans = all.byAllHomes();
           }
           goOn();
         },
@@ -145,6 +163,7 @@ final class Remainders {
             rest.emptyThrough = through;
             rest.reach = Math.max(1, (span.until().offset() - through) / 2);
           } else {
+            rejoinAt(rest, span.from());
             skipTo(rest, start, Event.Cause.INVALID_POSITION);
             deliver(rest, page.messages(), through);
           }
@@ -166,6 +185,16 @@ final class Remainders {
       client.onEvent(post);
     }
     skipTo(rest, through, Event.Cause.EVICTED);
+  }
+
+  /** Where it is not sure that the client is owed nothing before the join, a gap must say so. */
+  private void rejoinAt(Remainder rest, Position join) throws Exception {
+    if (join.epoch() == rest.reached.epoch()
+        && join.offset() > rest.reached.offset()
+        && rest.isAfterALeave()) {
+      rest.reached = join;
+      client.onNotice(new Notice.Rejoined(rest.room, join));
+    }
   }
 
   private void skipTo(Remainder rest, long offset, Event.Cause cause) throws Exception {

@@ -341,7 +341,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private void readRemainders(Context<SessionMessage> self) throws Exception {
     Map<String, Position> joinedAt = Objects.requireNonNull(listed);
-    Map<String, Position> finished = remainders(self).takeFinished();
+    Map<String, Position> finished = remainders(self).takeFinished(joinedAt);
     for (var room : finished.entrySet()) {
       if (!joinedAt.containsKey(room.getKey())) {
         tellLeft(room.getKey(), room.getValue());

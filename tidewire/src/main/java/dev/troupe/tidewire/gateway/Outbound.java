@@ -19,6 +19,8 @@ final class Outbound {
               typed("signed_in").put("user", self).put("node", node).putTexts("rooms", rooms);
           case Notice.Interrupted(var reason) -> typed("interrupted").put("reason", word(reason));
           case Notice.Left(var room) -> typed("left").put("room", room);
+          case Notice.Rejoined(var room, var position) ->
+              typed("rejoined").put("room", room).put("position", position.toString());
           case Notice.Online(var user, int sessions) ->
               typed("presence").put("user", user).put("sessions", sessions);
           case Notice.WatchRefused(var user, var why) ->

@@ -7,7 +7,9 @@ import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.State;
+import dev.troupe.topics.Position;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -63,17 +65,34 @@ class RemaindersTest {
 
   @Test
   void ofSeveralMembershipsItGetsAllButWhatWasSaidBetweenThem() {
+    var joins = new ArrayList<Position>();
     for (String text : List.of("first", "second")) {
       host.say(ROOM, text);
       change(new Request.Leave(1, ROOM));
-      host.say(ROOM, "secret");
+      joins.add(((Notice.Accepted) host.say(ROOM, "secret")).position());
       change(new Request.Join(2, ROOM));
     }
     host.say(ROOM, "third");
 
     phone.signIn(chat);
 
-    assertThat(phone.hearUpTo("third")).containsExactly("first", "Gap", "second", "Gap", "third");
+    assertThat(phone.hearUpTo("third")).containsExactly("first", "second", "third");
+    for (Position join : joins) {
+      assertThat(phone.next(Notice.Rejoined.class)).isEqualTo(new Notice.Rejoined(ROOM, join));
+    }
+  }
+
+  @Test
+  void itIsToldOfAGapIfNothingShowsThatItHasReadUpToALeave() {
+    host.say(ROOM, "missed");
+    chat.storedRoomsOf("ada").remove(ROOM).join();
+    desk.next(Notice.Left.class);
+    change(new Request.Join(2, ROOM));
+    host.say(ROOM, "next");
+
+    phone.signIn(chat);
+
+    assertThat(phone.hearUpTo("next")).containsExactly("Gap", "next");
   }
 
   @Test
