@@ -12,11 +12,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +70,6 @@ final class SeatLinks {
       if (count < tickets.size()) {
         link.unanswered.put(answers.first() + count, tickets.subList(count, tickets.size()));
       }
-      link.lastAnswered = Math.max(link.lastAnswered, answers.first() + count - 1);
       link.sendSoon();
       for (int i = 0; i < count; i++) {
         Ticket ticket = tickets.get(i);
@@ -89,11 +89,10 @@ final class SeatLinks {
     private final Deque<Ticket> unsent = new ArrayDeque<>();
 
     /** By the number of their first. */
-    private final Map<Long, List<Ticket>> unanswered = new LinkedHashMap<>();
+    private final SortedMap<Long, List<Ticket>> unanswered = new TreeMap<>();
 
     private long unansweredBytes;
     private long lastSent;
-    private long lastAnswered;
     private long lateUntil;
 
     private Link(NodeId node) {
@@ -111,7 +110,7 @@ final class SeatLinks {
     }
 
     boolean isLate() {
-      return lastAnswered < lateUntil;
+      return !unanswered.isEmpty() && unanswered.firstKey() <= lateUntil;
     }
 
     private void sendSoon() {

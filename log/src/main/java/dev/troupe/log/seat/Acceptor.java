@@ -31,6 +31,7 @@ import java.util.List;
 public final class Acceptor {
   private static final Verdict NOT_NOW = new Verdict.NotNow();
   private static final Verdict STORED = new Verdict.Stored();
+  private static final Verdict NO_HEAD = new Verdict.Promised(Head.NONE);
 
   /** A small request can have a large answer, so the asker's window does not bound these. */
   private static final long MOST_UNSENT_BYTES = 4 << 20;
@@ -62,16 +63,23 @@ public final class Acceptor {
     this.store = store;
   }
 
-  /** The requests of one message are one job for the store. */
+  /**
+   * The requests of one message are one job for the store. But most reads are of unknown names, and
+   * those at the front wait for neither its thread nor a sync.
+   */
   public void onRequests(NodeId from, Requests requests) {
     List<Request> all = requests.all();
+    int unknown = 0;
+    while (unknown < all.size() && readsAnUnknownName(all.get(unknown))) {
+      unknown++;
+    }
+    if (unknown > 0) {
+      onApplied(from, requests, new Applied(nCopies(unknown, NO_HEAD), new BitSet(), new BitSet()));
+      return;
+    }
     var served = new BitSet(all.size());
     for (int i = 0; i < all.size(); i++) {
-      Request request = all.get(i);
-      int shard = request.shard();
-      if (seats.serves(shard, request.roster()) && seats.votes(shard)) {
-        served.set(i);
-      }
+      served.set(i, isServed(all.get(i)));
     }
     Runnable decline =
         () -> onApplied(from, requests, new Applied(nCopies(all.size(), NOT_NOW), served, served));
@@ -83,6 +91,16 @@ public final class Acceptor {
           applied -> onApplied(from, requests, applied),
           decline);
     }
+  }
+
+  private boolean isServed(Request request) {
+    return seats.serves(request.shard(), request.roster()) && seats.votes(request.shard());
+  }
+
+  private boolean readsAnUnknownName(Request request) {
+    return request.operation() instanceof LogOperation.Read read
+        && isServed(request)
+        && store.surelyLacks(request.shard(), read.name());
   }
 
   private static Applied applySome(Entries entries, List<Request> all, BitSet served) {

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,9 @@ public final class Entries {
 
   private static final int SLOTS_AT_ONCE = 128;
 
+  /** A shard with more would fill its filter, or hold up commits while that is made. */
+  private static final long MOST_BYTES_TO_FILTER = 4 << 20;
+
   private final Table table;
   private final Draft draft;
   private final Journal journal;
@@ -51,6 +55,10 @@ public final class Entries {
   private final Deque<CachedSlot> oldestFirst = new ArrayDeque<>();
   private final Appender appender = new Appender();
   private final List<Floor> floors = new ArrayList<>();
+
+  /** By shard, the last that was made. */
+  private final Map<Integer, NameFilter> filters = new HashMap<>();
+
   private long heldBytes;
   private long bytesToPass;
   private int touched;
@@ -85,7 +93,9 @@ public final class Entries {
 
   /** A name that is unknown here has no promise and no head. */
   public SeatEntry get(int shard, Bytes name) {
-    return slot(shard, name).entry;
+    return filters.get(shard) instanceof NameFilter filter && filter.rulesOut(name)
+        ? new SeatEntry(name, Ballot.NONE, Head.NONE)
+        : slot(shard, name).entry;
   }
 
   public void put(int shard, SeatEntry entry) {
@@ -156,6 +166,33 @@ public final class Entries {
   public void delete(int shard, Bytes name) {
     put(shard, new SeatEntry(name, Ballot.NONE, Head.NONE));
     write(slot(shard, name));
+    if (filters.get(shard) instanceof NameFilter filter) {
+      filter.onDeletion();
+    }
+  }
+
+  /** Makes a filter of a shard's names. That is kept up to date, in place of any earlier one. */
+  NameFilter newFilter(int shard) {
+    var filter = new NameFilter();
+    filters.put(shard, filter);
+    heldIn(shard).keySet().forEach(filter::add);
+    long enough = bytesTouched() + MOST_BYTES_TO_FILTER;
+    draft.scan(
+        LogLayout.headKey(shard, Bytes.EMPTY),
+        LogLayout.headKey(shard + 1, Bytes.EMPTY),
+        (key, _) -> {
+          filter.add(nameIn(key));
+          return bytesTouched() < enough;
+        });
+    if (bytesTouched() < enough) {
+      filter.onComplete();
+    }
+    return filter;
+  }
+
+  private static Bytes nameIn(byte[] headKey) {
+    int from = LogLayout.HEAD_PREFIX_BYTES;
+    return Bytes.copyOf(headKey, from, headKey.length - from);
   }
 
   /** Visits a shard's entries above a name, in order, until told "false". It may only read. */
@@ -165,10 +202,7 @@ public final class Entries {
     draft.scan(
         Arrays.copyOf(last, last.length + 1),
         LogLayout.headKey(shard + 1, Bytes.EMPTY),
-        (key, row) -> {
-          int from = LogLayout.HEAD_PREFIX_BYTES;
-          return visitor.test(LogSlot.entryIn(Bytes.copyOf(key, from, key.length - from), row));
-        });
+        (key, row) -> visitor.test(LogSlot.entryIn(nameIn(key), row)));
   }
 
   /** What the blocks take that have left their heads and the journal. */
@@ -237,6 +271,9 @@ public final class Entries {
     CachedSlot held = slot.held;
     if (held == null) {
       held = slot.held = new CachedSlot(slot.shard, slot.name);
+      if (filters.get(slot.shard) instanceof NameFilter filter) {
+        filter.add(slot.name);
+      }
       held.since = number;
       heldIn(slot.shard).put(slot.name, held);
       oldestFirst.add(held);

@@ -2,13 +2,16 @@ package dev.troupe.log.store;
 
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +48,9 @@ public final class StorePipeline {
   /** The batches that are written, and wait for a sync. */
   private final Deque<Batch> written = new ArrayDeque<>();
 
+  /** By shard. Each comes as a job's result, and so rests on no deletion that is not synced. */
+  private final Map<Integer, NameFilter> filters = new HashMap<>();
+
   /** While a batch is running, only that touches these two. */
   private @Nullable Entries entries;
 
@@ -80,6 +86,19 @@ public final class StorePipeline {
   /** The same for reads and repairs. Each batch takes only a few, so commits overtake them. */
   public <T> void submitUnhurried(Function<Entries, T> work, Consumer<T> done, Runnable failed) {
     add(unhurried, new Job<>(work, done, failed));
+  }
+
+  /** Whether it is known, without a job, that no job has left an entry of that name. */
+  public boolean surelyLacks(int shard, Bytes name) {
+    if (filters.get(shard) instanceof NameFilter filter && !filter.hasDeletedNames()) {
+      return filter.rulesOut(name);
+    }
+    filters.put(shard, new NameFilter());
+    submitUnhurried(
+        open -> open.newFilter(shard),
+        made -> filters.put(shard, made),
+        () -> filters.remove(shard));
+    return false;
   }
 
   private void add(Deque<Job<?>> queue, Job<?> job) {
@@ -214,6 +233,7 @@ public final class StorePipeline {
       return;
     }
     entries = null;
+    filters.clear();
     if (failure.isDamaged()) {
       isDamaged = true;
       LOG.error("The logs are damaged, so they are set aside and fetched again", failure);
