@@ -10,8 +10,9 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
- * Draws one fencing token: reads the highest from a majority, and writes the next to a majority.
- * The token may be used only if the hold is still valid after that, so any later holder reads it.
+ * Draws one fencing token: a majority each count one up, and the highest result is the token. If
+ * they differ, a second round writes that to a majority. The token may be used only if the hold is
+ * still valid after that, so any later holder reads it.
  *
  * <p>A replica that has restarted has forgotten the tokens, and a group that has changed twice may
  * share no majority with the one that stored them. Both take a newer view. So a token begins with
@@ -25,6 +26,7 @@ public final class Fencing {
   private final Group group;
   private final Consumer<OptionalLong> then;
   private long highest;
+  private long lowest = Long.MAX_VALUE;
 
   private Fencing(NamesRpc rpc, Hold hold, Consumer<OptionalLong> then) {
     this.rpc = rpc;
@@ -36,7 +38,7 @@ public final class Fencing {
   /** Gives {@code then} a token for the hold's whole shard, or nothing if this try has failed. */
   public static void draw(NamesRpc rpc, Hold hold, Consumer<OptionalLong> then) {
     var fencing = new Fencing(rpc, hold, then);
-    fencing.raise(floorOf(rpc.view()), fencing::write);
+    fencing.raise(floorOf(rpc.view()), true, fencing::write);
   }
 
   /** A number above every token that begins with an older view. */
@@ -44,17 +46,21 @@ public final class Fencing {
     return view.number() << COUNT_BITS;
   }
 
-  private void write() {
-    long token = highest + 1;
-    if (token >> COUNT_BITS != highest >> COUNT_BITS) {
-      // The shard has used up this view's billion tokens, and must not take those of the next.
-      then.accept(OptionalLong.empty());
-      return;
-    }
-    raise(token, () -> then.accept(OptionalLong.of(token)));
+  /** A shard that has used up a view's billion tokens must not take those of the next. */
+  static boolean isLastOfItsView(long token) {
+    return (token + 1) >> COUNT_BITS != token >> COUNT_BITS;
   }
 
-  private void raise(long atLeast, Runnable next) {
+  private void write() {
+    long token = highest;
+    if (lowest == token) {
+      then.accept(OptionalLong.of(token));
+    } else {
+      raise(token, false, () -> then.accept(OptionalLong.of(token)));
+    }
+  }
+
+  private void raise(long atLeast, boolean draws, Runnable next) {
     var poll =
         new VoteCounter(
             group.seats().size(),
@@ -73,7 +79,7 @@ public final class Fencing {
       } else {
         rpc.ask(
             replica,
-            new NamesQuestion.Fence(shard.number(), atLeast),
+            new NamesQuestion.Fence(shard.number(), atLeast, draws),
             answer -> poll.count(note(answer)));
       }
     }
@@ -82,6 +88,7 @@ public final class Fencing {
   private boolean note(NamesAnswer answer) {
     if (answer instanceof NamesAnswer.Token(long value)) {
       highest = Math.max(highest, value);
+      lowest = Math.min(lowest, value);
       return true;
     }
     return false;

@@ -140,7 +140,7 @@ public final class LockReplica {
       case NamesQuestion.ListKind(int shard, String kind, String after) ->
           new NamesAnswer.Listed(grants(shard).namesOf(kind, after));
       case NamesQuestion.HasLease(List<NodeId> nodes) -> longestLease(nodes, now);
-      case NamesQuestion.Fence(int shard, long atLeast) -> fence(shard, atLeast);
+      case NamesQuestion.Fence fence -> fence(fence);
     };
   }
 
@@ -263,9 +263,15 @@ public final class LockReplica {
   }
 
   /** A restart forgets the token, but it also brings a newer view, and so a higher floor. */
-  private NamesAnswer fence(int shard, long atLeast) {
-    long floor = Fencing.floorOf(rpc.view());
-    return new NamesAnswer.Token(tokens.merge(shard, Math.max(floor, atLeast), Math::max));
+  private NamesAnswer fence(NamesQuestion.Fence fence) {
+    long floor = Math.max(Fencing.floorOf(rpc.view()), fence.atLeast());
+    long token = tokens.merge(fence.shard(), floor, Math::max);
+    if (!fence.draws()) {
+      return new NamesAnswer.Token(token);
+    }
+    return Fencing.isLastOfItsView(token)
+        ? NamesAnswer.Plain.UNSURE
+        : new NamesAnswer.Token(tokens.merge(fence.shard(), 1L, Long::sum));
   }
 
   private @Nullable GrantedLease liveGrantedLease(NodeId node, long lease, long now) {

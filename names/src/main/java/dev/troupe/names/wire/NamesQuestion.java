@@ -38,8 +38,10 @@ public sealed interface NamesQuestion {
    */
   record HasLease(List<NodeId> nodes) implements ToReplica {}
 
-  /** Raise your fencing token to at least this, and tell what it is then. */
-  record Fence(int shard, long atLeast) implements ToReplica {}
+  /**
+   * Raise your fencing token to at least this, add one if it {@code draws}, and tell the result.
+   */
+  record Fence(int shard, long atLeast, boolean draws) implements ToReplica {}
 
   /**
    * Which process of yours holds the name? If {@code caching}, recall it before it lets go alive.
