@@ -170,7 +170,7 @@ public final class ChangeFeeds {
       return;
     }
     queue
-        .clients()
+        .subscriptions()
         .run(
             readings.stream().mapToInt(reading -> Query.weight(reading.limit)).sum(),
             store -> readings.stream().map(reading -> sliceFor(reading, store)).toList(),
@@ -302,7 +302,7 @@ public final class ChangeFeeds {
     List<Place> gone = followed.takeUnfollowed();
     if (!gone.isEmpty()) {
       queue
-          .clients()
+          .subscriptions()
           .run(
               0,
               store -> {

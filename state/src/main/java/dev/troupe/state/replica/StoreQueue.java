@@ -70,6 +70,7 @@ public final class StoreQueue {
   private final boolean hasOtherCopies;
   private final Listener listener;
   private final JobQueue clients = new JobQueue(this, CLIENTS_PER_TURN);
+  private final JobQueue overtaking = new JobQueue(this, CLIENTS_PER_TURN);
   private final JobQueue repair = new JobQueue(this, REPAIR_PER_TURN);
   private final Allowance allowance = new Allowance();
   private final BatchTimer nextSync;
@@ -190,7 +191,15 @@ public final class StoreQueue {
     return failures;
   }
 
-  /** For writes, reads and subscriptions. */
+  /**
+   * For subscriptions, whose jobs keep their order. They pass the changes that only wait for more
+   * to share their sync, and hear of those afterwards.
+   */
+  JobQueue subscriptions() {
+    return isTurnDue && overtaking.isEmpty() ? clients : overtaking;
+  }
+
+  /** For writes and reads. */
   public JobQueue clients() {
     return clients;
   }
@@ -208,6 +217,8 @@ public final class StoreQueue {
   void add(JobQueue line, Job<?> job, WriteUrgency urgency) {
     if (failing || !line.offer(job)) {
       host.execute(job.failed());
+    } else if (line == overtaking) {
+      startTurnIfIdle();
     } else if (nextSync.add(urgency)) {
       hurry();
     }
@@ -215,7 +226,13 @@ public final class StoreQueue {
 
   private void hurry() {
     isTurnDue = !clients.isEmpty() || !repair.isEmpty();
-    if (isTurnDue && idle != null) {
+    if (isTurnDue) {
+      startTurnIfIdle();
+    }
+  }
+
+  private void startTurnIfIdle() {
+    if (idle != null) {
       // What has already arrived may as well share the sync.
       FactStore store = idle;
       idle = null;
@@ -253,17 +270,20 @@ public final class StoreQueue {
       setAsideAsStale();
       return;
     }
-    if (!isTurnDue) {
+    if (!isTurnDue && overtaking.isEmpty()) {
       idle = store;
       return;
     }
-    if (clients.hasChanges()) {
-      nextSync.onBatch();
-    }
     var jobs = new ArrayList<Job<?>>();
-    repair.takeTurn(jobs);
-    clients.takeTurn(jobs);
-    isTurnDue = !clients.isEmpty() || !repair.isEmpty();
+    overtaking.takeTurn(jobs);
+    if (isTurnDue) {
+      if (clients.hasChanges()) {
+        nextSync.onBatch();
+      }
+      repair.takeTurn(jobs);
+      clients.takeTurn(jobs);
+      isTurnDue = !clients.isEmpty() || !repair.isEmpty();
+    }
     running = jobs;
     watchForHang();
     long view = nextStamp.view() > 0 ? nextStamp.view() : store.stamp().view();
@@ -356,6 +376,7 @@ public final class StoreQueue {
     failures++;
     listener.onLost();
     var jobs = new ArrayList<>(running);
+    overtaking.takeAll(jobs);
     repair.takeAll(jobs);
     clients.takeAll(jobs);
     isTurnDue = false;
