@@ -55,7 +55,7 @@ public interface Persistence {
 
   /**
    * Asks whether a process of a kind {@linkplain #keepWithNotes with notes} has none. Any node may
-   * ask. That starts no process, disturbs none that runs, and writes nothing.
+   * ask. That starts no process, and disturbs none that runs.
    *
    * @return true only if all notes that were saved before this call have been cleared. False,
    *     within 5 s, if there are any or that is not sure; then ask the process

@@ -45,7 +45,9 @@ abstract class ActivationRecord extends Resident {
   abstract boolean isKept();
 
   /** See {@link dev.troupe.names.resource.Resource.Factory#storesStarts}. */
-  abstract boolean storesStarts();
+  boolean storesStarts() {
+    return true;
+  }
 
   abstract boolean mayLeave();
 

@@ -9,6 +9,7 @@ import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Horizon;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
+import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.node.Node;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
@@ -172,6 +173,34 @@ class NotesTest {
 
     assertThat(herRooms()).containsExactly("hall");
     assertThat(saves()).isZero();
+  }
+
+  /** W352. A stop that was called off has {@code onIdle} run once more, at any time. */
+  @Test
+  void notesAndTheirReminderOutlastAnIdleCallToAUserThatIsNotSettled() {
+    var notes = new CompletableFuture<Set<String>>();
+    var reminders = new CompletableFuture<Set<String>>();
+    node.<UserMessage, Notebook.Notes>keepWithNotes(
+            "unsettled",
+            Notebook.Notes.class,
+            Notebook.Notes.NONE,
+            saved ->
+                (self, message) -> {
+                  if (message instanceof User.Local.Look) {
+                    var book = new Notebook(saved);
+                    book.put(self, "hall", new Notebook.Note(null, true, 1), () -> {});
+                    book.flush(self);
+                    new User(chat, saved).onIdle(self);
+                    notes.complete(saved.get().byRoom().keySet());
+                    reminders.complete(saved.reminders().keySet());
+                  }
+                },
+            KeepAliveOptions.DEFAULT)
+        .get("ada")
+        .send(new User.Local.Look());
+
+    assertThat(notes).succeedsWithin(PATIENCE).isEqualTo(Set.of("hall"));
+    assertThat(reminders.join()).hasSize(1);
   }
 
   private void assertThatHomesWhichLackTheLeaveDoNotBringHerBack() {
