@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A log of {@linkplain #read notes} is open only while it is not empty, so an empty head is the
  * last of its ballot. If a majority holds that very head and has promised no more, no commit is on
- * its way, and the holder starts without a write. If it is only the highest that
- * they hold, the reader first repeats its commit, as the one who made it could.
+ * its way, and the holder starts without a write. If it is only the highest that they hold, the
+ * reader first repeats its commit, as the one who made it could.
  */
 public final class OpenLog {
   /** Whoever holds the name. It is called in steps of the protocol. */
@@ -133,7 +133,8 @@ public final class OpenLog {
   }
 
   /**
-   * The same for any node. It fails where {@link #read} would open the log, and so fences off no holder.
+   * The same for any node. It fails where {@link #read} would open the log, and so fences off no
+   * holder.
    */
   public void peek() {
     onlyReads = true;
