@@ -1,6 +1,7 @@
 package dev.troupe.state;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -8,6 +9,18 @@ import java.util.concurrent.CompletableFuture;
 public interface SharedSet<E> extends Shared<Set<E>, SharedSet.Change<E>> {
   /** What came and went. The first change is the snapshot: all that there is, as {@code added}. */
   record Change<E>(boolean snapshot, Set<E> added, Set<E> removed) {}
+
+  /** Some elements of a set, and how many it has in all. */
+  record Excerpt<E>(List<E> first, int size) {
+    /** Makes the elements immutable. */
+    public Excerpt {
+      first = List.copyOf(first);
+    }
+
+    private static <E> Excerpt<E> of(Set<E> all, int limit) {
+      return new Excerpt<>(all.stream().limit(limit).toList(), all.size());
+    }
+  }
 
   /** Adds an element. */
   Write add(E element);
@@ -23,6 +36,25 @@ public interface SharedSet<E> extends Shared<Set<E>, SharedSet.Change<E>> {
 
   /** Whether the element is in the set. */
   CompletableFuture<Boolean> contains(E element);
+
+  /**
+   * Like {@link #read()}, for up to {@code limit} elements and the size. If the elements are
+   * strings or numbers, the replica counts the rest, and does not send it.
+   *
+   * @param limit at least 1
+   */
+  default CompletableFuture<Excerpt<E>> excerpt(int limit) {
+    return read().thenApply(all -> Excerpt.of(all, limit));
+  }
+
+  /**
+   * The same for {@link #readAgreed()}. One that was counted is not {@link Agreed#byAllHomes} while
+   * other nodes hold writes in place of the homes.
+   */
+  default CompletableFuture<Agreed<Excerpt<E>>> agreedExcerpt(int limit) {
+    return readAgreed()
+        .thenApply(all -> new Agreed<>(Excerpt.of(all.value(), limit), all.byAllHomes()));
+  }
 
   /** The first elements, in an order that is arbitrary but fixed. */
   CompletableFuture<Page<E>> page(int limit);

@@ -15,6 +15,7 @@ import dev.troupe.state.peer.Holders;
 import dev.troupe.state.peer.Holders.Roll;
 import dev.troupe.state.peer.Reach;
 import dev.troupe.state.read.Scan;
+import dev.troupe.state.store.PlaceCount;
 import dev.troupe.state.store.Slice;
 import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
@@ -53,14 +54,19 @@ final class AgreedRead<V> {
   private static final int MOST_ENTITIES = 64;
 
   /** {@code entities} wrote some of its rows, and is cut off just beyond the most. */
-  private record Reading<V>(V value, Dots dots, List<Long> entities) {}
+  private record Reading<V>(
+      V value, PlaceCount count, boolean lacksRows, Dots dots, List<Long> entities) {
+    boolean agreesWith(Reading<V> other) {
+      return count.equals(other.count) && value.equals(other.value);
+    }
+  }
 
   /**
    * What the holders have said. They have removed none of the rows that they were asked about.
    *
    * @param held the encoded dots of their rows
    * @param isEnough whether enough of them have answered
-   * @param hasAllFences whether they were asked for all fences that may matter
+   * @param hasAllFences whether they were asked about all rows and fences that may matter
    */
   private record Hints(Dots askedAbout, Bytes held, boolean isEnough, boolean hasAllFences) {}
 
@@ -168,7 +174,8 @@ final class AgreedRead<V> {
             .distinct()
             .limit(MOST_ENTITIES + 1)
             .toList();
-    return new Reading<>(toValue.apply(slice), Dots.of(slice.rows()), entities);
+    return new Reading<>(
+        toValue.apply(slice), slice.count(), slice.lacksRows(), Dots.of(slice.rows()), entities);
   }
 
   private void onAnswer(
@@ -220,7 +227,9 @@ final class AgreedRead<V> {
 
   private void canvass(Roll roll, Dots shown, Set<Long> entities) {
     boolean waitsForSlow = reach.isConverging();
-    boolean hasAllFences = entities.size() <= MOST_ENTITIES;
+    boolean hasAllFences =
+        entities.size() <= MOST_ENTITIES
+            && answers.values().stream().flatMap(Optional::stream).noneMatch(Reading::lacksRows);
     CompletableFuture<QueryAnswer> all = gateway.canvass(scan, roll, waitsForSlow, shown);
     for (long entity : hasAllFences ? entities : Set.<Long>of()) {
       Scan fences = Scan.all(Fence.keyFor(entity, scan.key()), Bytes.EMPTY);
@@ -247,25 +256,29 @@ final class AgreedRead<V> {
 
   private @Nullable Agreed<V> agreement(Stage current) {
     List<String> homes = homes();
-    List<Optional<V>> values =
-        homes.stream()
-            .filter(answers::containsKey)
-            .map(answers::get)
-            .map(answer -> answer.map(Reading::value))
-            .toList();
-    if (values.isEmpty()
-        || values.getFirst().isEmpty()
-        || !values.stream().allMatch(values.getFirst()::equals)) {
+    Reading<V> common = null;
+    int answered = 0;
+    boolean allInReach = true;
+    for (String home : homes) {
+      if (!(answers.get(home) instanceof Optional<Reading<V>> answer)) {
+        allInReach &= !reach.includes(home);
+      } else if (answer.isEmpty() || (common != null && !common.agreesWith(answer.get()))) {
+        return null;
+      } else {
+        common = answer.get();
+        answered++;
+      }
+    }
+    if (common == null) {
       return null;
     }
-    V value = values.getFirst().orElseThrow();
-    if (values.size() == homes.size()) {
+    V value = common.value;
+    if (answered == homes.size()) {
       return new Agreed<>(value, true);
     }
     long now = gateway.nanoTime();
-    boolean allInReach = homes.stream().filter(reach::includes).allMatch(answers::containsKey);
     boolean allButASlowOne =
-        2 * values.size() > homes.size()
+        2 * answered > homes.size()
             && now - began >= BETWEEN_ROUNDS.toNanos()
             && now - current.since >= LEAST_WAIT;
     return (allInReach && !reach.hasJustHealed()) || (allButASlowOne && !reach.isConverging())

@@ -2,10 +2,13 @@ package dev.troupe.state.handle;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.troupe.state.Agreed;
 import dev.troupe.state.Page;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.Write;
 import dev.troupe.state.crdt.Row;
+import dev.troupe.state.read.Scan;
+import dev.troupe.state.store.Slice;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +55,31 @@ final class SetHandle<E> extends ElementsHandle<E> implements SharedSet<E> {
   @Override
   public CompletableFuture<Page<E>> page(E after, int limit) {
     return location.page(type, requireNonNull(after), limit);
+  }
+
+  @Override
+  public CompletableFuture<Excerpt<E>> excerpt(int limit) {
+    Scan scan = location.counting(limit);
+    return hasOnePlaceForEach()
+        ? location.gateway().read(scan, location.replica(), slice -> excerptOf(slice, limit))
+        : SharedSet.super.excerpt(limit);
+  }
+
+  @Override
+  public CompletableFuture<Agreed<Excerpt<E>>> agreedExcerpt(int limit) {
+    Scan scan = location.counting(limit);
+    return hasOnePlaceForEach()
+        ? new AgreedRead<>(location.gateway(), scan, slice -> excerptOf(slice, limit)).start()
+        : SharedSet.super.agreedExcerpt(limit);
+  }
+
+  private boolean hasOnePlaceForEach() {
+    return location.stem() == null && !mayRespellChildren();
+  }
+
+  private Excerpt<E> excerptOf(Slice slice, int limit) {
+    List<E> first = value(location.checked(slice.rows())).stream().limit(limit).toList();
+    return new Excerpt<>(first, slice.count().places());
   }
 
   @Override

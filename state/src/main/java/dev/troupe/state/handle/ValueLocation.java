@@ -291,6 +291,12 @@ record ValueLocation(
     return gateway.read(scan, replica, slice -> toValue.apply(checked(slice.rows())));
   }
 
+  /** See {@link Scan#counting}. Only for a place that has no other spellings. */
+  Scan counting(int places) {
+    requirePositive(places);
+    return Scan.counting(key, readable(), places);
+  }
+
   /** See {@link dev.troupe.state.Shared#readAgreed}. */
   <T> CompletableFuture<Agreed<T>> readAgreed(Function<List<Row>, T> toValue) {
     var own =

@@ -23,6 +23,8 @@ public record Query(
   public enum Purpose {
     /** A reader, whom only a home that has caught up may answer. */
     READ,
+    /** The same for one who wants the rows counted, and not sent. */
+    COUNT,
     /** A write that takes away only its own node's rows. */
     ADD,
     /** A write that takes away what it finds, and so needs the removal intents too. */
@@ -45,14 +47,14 @@ public record Query(
       return switch (this) {
         case REMOVE -> 0;
         case OVERWRITE, REPLACE, SEARCH_ALL -> 1;
-        case READ, ADD, SEARCH -> Integer.MAX_VALUE;
+        case READ, COUNT, ADD, SEARCH -> Integer.MAX_VALUE;
       };
     }
   }
 
   /** Whether a write asks, for which any node's rows are of use. */
   public boolean observing() {
-    return purpose != Purpose.READ && purpose != Purpose.SEARCH;
+    return purpose != Purpose.READ && purpose != Purpose.COUNT && purpose != Purpose.SEARCH;
   }
 
   /** Whether its answer has a {@link Coverage}. */

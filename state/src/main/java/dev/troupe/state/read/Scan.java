@@ -7,6 +7,7 @@ import dev.troupe.state.message.Query;
 import dev.troupe.state.message.Query.Purpose;
 import dev.troupe.state.message.QueryAnswer;
 import dev.troupe.state.peer.Holders;
+import dev.troupe.state.store.PlaceCount;
 import dev.troupe.state.store.Slice;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,10 +20,17 @@ import org.jspecify.annotations.Nullable;
  * @param from the position to start at, or empty for the first
  * @param limit it stops at so many rows
  * @param maxBytes it also stops with the slice that brings it to so many bytes
+ * @param countsAfter unless it is 0, a read counts all places, and gets the rows of only the first
+ *     so many or a few more
  */
-public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes) {
+public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes, int countsAfter) {
   private static final int FIRST_SLICE = 64;
   private static final int LATER_SLICES = 2048;
+
+  /** One that counts nothing. */
+  public Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes) {
+    this(key, scope, from, limit, maxBytes, 0);
+  }
 
   /** With no bound on the bytes. */
   public Scan(String key, Bytes scope, Bytes from, int limit) {
@@ -32,6 +40,11 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
   /** All rows within a place. */
   public static Scan all(String key, Bytes scope) {
     return new Scan(key, scope, Bytes.EMPTY, Integer.MAX_VALUE);
+  }
+
+  /** The rows of the first so many places within one, and the count of all. */
+  public static Scan counting(String key, Bytes scope, int places) {
+    return new Scan(key, scope, Bytes.EMPTY, Integer.MAX_VALUE, Long.MAX_VALUE, places);
   }
 
   /** Reads the rows from one home; from the node {@code replica} alone, if one is given. */
@@ -126,6 +139,7 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
     private final Consumer<QueryAnswer> done;
     private final List<Row> rows = new ArrayList<>();
     private List<Row> intents = List.of();
+    private PlaceCount count = PlaceCount.NONE;
     private long bytes;
 
     Walk(
@@ -149,20 +163,26 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
 
     private void fetch(Bytes from, int slice) {
       int limit = Math.min(slice, scan.limit - rows.size());
-      var query = new Query(0, scan.key, scan.scope, from, limit, purpose, probe, expected);
-      source.fetch(query, this::fetched);
+      int lacking = scan.countsAfter - count.places();
+      Purpose asked = scan.countsAfter > 0 && lacking <= 0 ? Purpose.COUNT : purpose;
+      limit = lacking > 0 ? Math.min(limit, lacking) : limit;
+      var query = new Query(0, scan.key, scan.scope, from, limit, asked, probe, expected);
+      source.fetch(query, answer -> fetched(from, answer));
     }
 
-    private void fetched(QueryAnswer answer) {
+    private void fetched(Bytes from, QueryAnswer answer) {
       Slice slice = answer.slice();
       rows.addAll(slice.rows());
+      if (scan.countsAfter > 0) {
+        count = count.plus(slice.count()).plus(PlaceCount.of(slice.rows(), from));
+      }
       intents = answer.withIntents(intents);
       bytes += Row.bytes(slice.rows());
       boolean hasRoom = rows.size() < scan.limit && bytes < scan.maxBytes;
       if (answer.caughtUp() && answer.hasSeenAll() && slice.hasMore() && hasRoom) {
         fetch(slice.next(), LATER_SLICES);
       } else {
-        var all = new Slice(rows, slice.next(), rows.isEmpty() ? slice.otherType() : "");
+        var all = new Slice(rows, slice.next(), rows.isEmpty() ? slice.otherType() : "", count);
         done.accept(
             new QueryAnswer(0, answer.standing(), all, intents, answer.removed(), answer.unseen()));
       }

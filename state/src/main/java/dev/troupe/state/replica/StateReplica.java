@@ -189,7 +189,7 @@ public final class StateReplica {
     return new QueryAnswer(
         query.id(),
         isRead ? QueryAnswer.Standing.CAUGHT_UP : QueryAnswer.Standing.PARTIAL,
-        slice,
+        query.purpose() == Query.Purpose.COUNT ? slice.counted(query.from()) : slice,
         intents.get(),
         select(query.probe(), causalContext::removedAmong),
         select(query.expected(), causalContext::unseenAmong));

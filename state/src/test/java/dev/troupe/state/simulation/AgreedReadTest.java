@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +97,46 @@ class AgreedReadTest {
       story.pass(100);
       assertThat(story.on(0).isConverging()).isFalse();
     }
+  }
+
+  @Test
+  void anExcerptCountsEachElementOnceAndFetchesOnlyTheFirst() {
+    var story = new Story(1, 5);
+    List<String> all = IntStream.range(10_000, 15_000).mapToObj(Integer::toString).toList();
+    story.homes(KEY).forEach(writer -> story.await(setOn(story, writer).addAll(all)));
+    story.pass(3_000);
+    SharedSet<String> set = setOn(story, story.others(KEY).getFirst());
+    var home = story.homes(KEY).getFirst().node();
+    long sent = home.bytesSent();
+    var expected = new SharedSet.Excerpt<>(all.subList(0, 100), all.size());
+
+    assertThat(story.await(set.agreedExcerpt(100))).isEqualTo(new Agreed<>(expected, true));
+    assertThat(home.bytesSent() - sent).isLessThan(30_000);
+    assertThat(story.await(set.excerpt(100))).isEqualTo(expected);
+    assertThat(story.await(set.excerpt(9_000))).isEqualTo(new SharedSet.Excerpt<>(all, all.size()));
+  }
+
+  @Test
+  void homesThatCountAsManyButOtherElementsDoNotAgree() {
+    var story = new Story(1, 7);
+    Machine lone = story.homes(KEY).getFirst();
+    SharedSet<String> set = setOn(story, story.homes(KEY).getLast());
+    story.await(set.add("a"));
+    Damage cut = story.isolate(List.of(lone, story.others(KEY).get(0), story.others(KEY).get(1)));
+    story.pass(5_000);
+    story.await(set.add("b"));
+    story.await(setOn(story, lone).add("c"));
+
+    cut.heal();
+    var reads = new ArrayList<CompletableFuture<Agreed<SharedSet.Excerpt<String>>>>();
+    for (int read = 0; read < 1_000; read++) {
+      reads.add(set.agreedExcerpt(1));
+      story.pass(read < 950 ? 1 : 200);
+    }
+
+    assertThat(reads.stream().map(story::await).filter(Agreed::byAllHomes))
+        .isNotEmpty()
+        .allMatch(it -> it.value().size() == 3);
   }
 
   private static SharedSet<String> setOn(Story story, Machine machine) {

@@ -62,15 +62,14 @@ final class MemberLists {
     boolean isWhole = backfilled.isDone();
     var _ =
         of(room)
-            .readAgreed()
+            .agreedExcerpt(Chat.MAX_LISTED)
             .orTimeout(FOR_AGREEMENT.toMillis(), TimeUnit.MILLISECONDS)
-            .exceptionallyCompose(_ -> of(room).read().thenApply(all -> new Agreed<>(all, false)))
+            .exceptionallyCompose(
+                _ -> of(room).excerpt(Chat.MAX_LISTED).thenApply(all -> new Agreed<>(all, false)))
             .thenApply(
                 all ->
                     new Members(
-                        all.value().stream().limit(Chat.MAX_LISTED).toList(),
-                        all.value().size(),
-                        isWhole && all.byAllHomes()))
+                        all.value().first(), all.value().size(), isWhole && all.byAllHomes()))
             .whenComplete(
                 (members, failure) -> {
                   requests.forEach(
