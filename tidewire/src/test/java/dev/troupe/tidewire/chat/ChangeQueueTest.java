@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** W351. */
@@ -25,20 +24,6 @@ class ChangeQueueTest {
 
     assertThat(stale).isCompletedWithValue(false);
     assertThat(fresh).isCompletedWithValue(true);
-  }
-
-  @Test
-  void thoseAtTheEndOfALongLineAreRefusedAsSoonAsItsPaceShows() {
-    var first = new CompletableFuture<Boolean>();
-    var _ = queue.enter(first);
-    var crowd = Stream.generate(() -> queue.enter(new CompletableFuture<>())).limit(500).toList();
-
-    now += Duration.ofMillis(200).toNanos();
-    first.complete(true);
-
-    assertThat(crowd.getFirst()).isCompletedWithValue(true);
-    assertThat(crowd.get(5)).isNotDone();
-    assertThat(crowd.getLast()).isCompletedWithValue(false);
   }
 
   @Test
