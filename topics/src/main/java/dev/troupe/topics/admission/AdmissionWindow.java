@@ -17,8 +17,8 @@ import java.time.Duration;
  * or narrows until a probe takes the target time. So no burst can pile up work, and the queues
  * never run dry. That ends after a second without a refusal.
  *
- * <p>Retries have a far narrower window of their own. So they get what new requests leave, and
- * cause no further refusals, whose retries would prolong an overload.
+ * <p>Retries have a window of their own, which always aims at the user's target. So they get what
+ * new requests leave, and cause no further refusals, whose retries would prolong an overload.
  *
  * <p>It reads no clock, and its user guards it. Times are nanoseconds.
  */
@@ -46,7 +46,7 @@ public final class AdmissionWindow {
   /** A probe shows the window of the round before, so a larger step would overshoot. */
   private static final double LARGEST_STEP = 1.4;
 
-  /** Retries are put off further while over one new request is refused for so many admitted. */
+  /** Retries are put off further while over one request is refused for so many admitted. */
   private static final int ADMITTED_FOR_EACH_REFUSED = 4;
 
   /** However few requests there are, they may be heavy ones. */
@@ -55,7 +55,11 @@ public final class AdmissionWindow {
   /** The target for usual traffic. On cores that other work fills, a probe takes less. */
   private static final long USUAL_TARGET = ALWAYS_LATE / 4;
 
-  private static final int NEW_REQUESTS_FOR_EACH_RETRY = 32;
+  /** So while new requests do not fit, they have nearly all the room. */
+  private static final int LEAST_WINDOW_FOR_A_RETRY = 32;
+
+  /** So while they fit easily, retries get on even if other work keeps probes over the target. */
+  private static final int MOST_NEW_FOR_A_RETRY = 4;
 
   /** The rate of calm is the mean of about so long. */
   private static final long USUAL_OVER = Duration.ofSeconds(4).toNanos();
@@ -86,8 +90,8 @@ public final class AdmissionWindow {
 
   private boolean isShedding;
   private double window;
+  private double retryWindow;
   private long refusedAt;
-  private long newRefusedAt;
   private long retryAfter;
 
   /**
@@ -115,15 +119,22 @@ public final class AdmissionWindow {
 
   /** Whether to take on one request. After this, see whether to {@link #beginProbe}. */
   public boolean admits(boolean isRetry, long now) {
-    isShedding = isShedding(now);
-    if (now - newRefusedAt >= QUIET) {
+    long step = Math.clamp(now - askedAt, 0, LONGEST_STEP);
+    askedAt = now;
+    asked += isRetry ? 0 : 1;
+    if (!isShedding(now)) {
+      isShedding = false;
       retryAfter = 0;
     }
-    boolean isAdmitted = isRetry ? admitsRetry() : admitsNew(now);
-    if (!isAdmitted) {
+    if (isShedding && (isRetry ? admittedRetries >= retryWindow : asked > window)) {
       refusedAt = now;
+      retryAfter = Math.min(LATEST_RETRY, retryAfter + step);
+      return false;
     }
-    return isAdmitted;
+    lookForOverload(now, step);
+    admittedRetries += isRetry ? 1 : 0;
+    retryAfter = Math.max(0, retryAfter - step / ADMITTED_FOR_EACH_REFUSED);
+    return true;
   }
 
   /** Returns whether a round begins. Then send a probe, and call {@link #endProbe} in the end. */
@@ -131,14 +142,13 @@ public final class AdmissionWindow {
     long age = now - probeBegan;
     boolean isDue =
         isShedding
-            ? age >= target || asked >= window || !hasRoomForARetry()
+            ? age >= target || asked >= window || admittedRetries >= retryWindow
             : age >= BETWEEN_PROBES && asked >= narrowest;
     if (isProbeOut || !isDue) {
       return false;
     }
     if (isShedding) {
-      double change = Math.sqrt((double) aim(now) / Math.max(1, lastProbeTook));
-      window = Math.max(narrowest, window * Math.clamp(change, 1 / LARGEST_STEP, LARGEST_STEP));
+      resizeWindows(now);
     } else {
       calmRate += (asked - calmRate * age) / Math.max(USUAL_OVER, age);
     }
@@ -176,31 +186,18 @@ public final class AdmissionWindow {
     return Duration.ofNanos(Math.max(SOONEST_RETRY.toNanos(), retryAfter));
   }
 
-  private boolean admitsNew(long now) {
-    long step = Math.clamp(now - askedAt, 0, LONGEST_STEP);
-    askedAt = now;
-    asked++;
-    lookForOverload(now, step);
-    if (!isShedding) {
-      return true;
-    }
-    if (asked > window) {
-      newRefusedAt = now;
-      retryAfter = Math.min(LATEST_RETRY, retryAfter + step);
-      return false;
-    }
-    retryAfter = Math.max(0, retryAfter - step / ADMITTED_FOR_EACH_REFUSED);
-    return true;
+  private void resizeWindows(long now) {
+    window = Math.max(narrowest, window * changeTowards(aim(now)));
+    double spare = admittedRetries >= retryWindow || lastProbeTook > target
+            ? retryWindow * changeTowards(target)
+            : retryWindow;
+    double least = Math.max(1, asked / MOST_NEW_FOR_A_RETRY);
+    retryWindow = Math.min(Math.max(spare, least), window / LEAST_WINDOW_FOR_A_RETRY);
   }
 
-  private boolean admitsRetry() {
-    boolean hasRoom = !isShedding || hasRoomForARetry();
-    admittedRetries += hasRoom ? 1 : 0;
-    return hasRoom;
-  }
-
-  private boolean hasRoomForARetry() {
-    return admittedRetries < window / NEW_REQUESTS_FOR_EACH_RETRY;
+  private double changeTowards(long wait) {
+    double change = Math.sqrt((double) wait / Math.max(1, lastProbeTook));
+    return Math.clamp(change, 1 / LARGEST_STEP, LARGEST_STEP);
   }
 
   /** Also while it sheds, since a window that is not used widens without end. */
@@ -212,6 +209,7 @@ public final class AdmissionWindow {
       window = isShedding ? Math.min(window, carriedInCalm) : carriedInCalm;
       isShedding = true;
       lateFor = 0;
+      retryWindow = 1;
       refusedAt = now;
     }
   }

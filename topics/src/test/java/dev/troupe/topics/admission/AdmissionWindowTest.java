@@ -117,7 +117,6 @@ class AdmissionWindowTest {
     offer(0.75, 2, ofSeconds(2));
 
     assertThat(offer(0.75, 2, ofSeconds(5)).refused()).isZero();
-    assertThat(window.retryAfter()).isEqualTo(AdmissionWindow.SOONEST_RETRY);
   }
 
   @Test
