@@ -95,7 +95,10 @@ final class RunningNode implements Node {
 
   @Override
   public IoEventLoopGroup newEventLoops(String name, int count) {
-    return SharedEventLoop.newGroup(name, count, parts.scheduler);
+    IoEventLoopGroup loops = SharedEventLoop.newGroup(name, count, parts.scheduler);
+    Runnable onEnded = parts.topics.admitByTheWaitOf(loops);
+    loops.terminationFuture().addListener(_ -> onEnded.run());
+    return loops;
   }
 
   @Override

@@ -9,14 +9,20 @@ import dev.troupe.topics.wire.TopicLinks;
 import dev.troupe.topics.wire.TopicMessage;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's admission control. Its probe goes a request's way: through the workers' queues, and on
- * the live lane to another node and back. On saturated cores the second part is the longer.
+ * A node's admission control. Its probe goes a request's way: through the workers' queues, through
+ * one of the loops that write to clients, and on the live lane to another node and back. On saturated
+ * cores any of these may be the longest.
  *
  * <p>It goes to the node that answered last, and then to others until one answers. So only this
  * node's own trouble, or that of all, holds it up.
@@ -40,10 +46,28 @@ public final class NodeAdmission implements AdmissionControl {
 
   private static final long BEFORE_ANOTHER_PING = Duration.ofMillis(10).toNanos();
 
+  private record Stage(Executor loops, AtomicReference<@Nullable Runnable> waiting) {
+    void pass(Runnable then) {
+      waiting.set(then);
+      try {
+        loops.execute(this::release);
+      } catch (RejectedExecutionException _) {
+        release();
+      }
+    }
+
+    void release() {
+      if (waiting.getAndSet(null) instanceof Runnable then) {
+        then.run();
+      }
+    }
+  }
+
   private final TaskEngine engine;
   private final TopicLinks links;
   private final BriefLock lock = new BriefLock();
   private final AdmissionWindow window;
+  private final List<Stage> stages = new CopyOnWriteArrayList<>();
 
   private final RefusedRequests refused = new RefusedRequests();
   private long round;
@@ -128,16 +152,34 @@ public final class NodeAdmission implements AdmissionControl {
         });
   }
 
+  /** Probes also wait behind these loops' tasks. Run the result once the loops have ended. */
+  public Runnable probeThrough(Executor loops) {
+    var stage = new Stage(loops, new AtomicReference<>());
+    stages.add(stage);
+    return () -> {
+      stages.remove(stage);
+      stage.release(); // Loops that end may drop a task, and the round would never be over.
+    };
+  }
+
   private void takeTurns(int left) {
     if (left > 0) {
       engine.execute(WorkClass.LIVE, () -> takeTurns(left - 1));
     } else {
-      lock.run(
-          () -> {
-            firstPingAt = engine.nanoTime();
-            ping(answeredLast != null ? answeredLast : nextPeer(), firstPingAt);
-          });
+      passLoops(stages.iterator());
     }
+  }
+
+  private void passLoops(Iterator<Stage> rest) {
+    if (rest.hasNext()) {
+      rest.next().pass(() -> passLoops(rest));
+      return;
+    }
+    lock.run(
+        () -> {
+          firstPingAt = engine.nanoTime();
+          ping(answeredLast != null ? answeredLast : nextPeer(), firstPingAt);
+        });
   }
 
   private void ping(@Nullable Link peer, long now) {

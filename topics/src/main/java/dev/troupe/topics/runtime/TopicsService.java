@@ -29,6 +29,7 @@ import dev.troupe.topics.relay.RelayKind;
 import dev.troupe.topics.relay.RelayTable;
 import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.wire.TopicLinks;
+import java.util.concurrent.Executor;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -119,6 +120,11 @@ public final class TopicsService implements PubSub, AutoCloseable {
   @Override
   public AdmissionControl admission() {
     return door;
+  }
+
+  /** See {@link NodeAdmission#probeThrough}. */
+  public Runnable admitByTheWaitOf(Executor loops) {
+    return door.probeThrough(loops);
   }
 
   @Override
