@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
@@ -14,18 +15,28 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A Netty channel as the stream protocol wants to see it. For the network's thread. */
+/**
+ * A Netty channel as the stream protocol wants to see it. The protocol calls it, and is called, on
+ * the network's thread. The channel is served there too, or by one of the {@link SocketThreads}.
+ *
+ * <p>Invariant: whatever is asked of the channel reaches it in order. A move is queued behind what
+ * was asked before, and what is asked during it is held back.
+ */
 final class SocketConnection extends ChannelInboundHandlerAdapter implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(SocketConnection.class);
 
   /** Four TLS records, and small enough for the allocator to pool. */
   static final int BUFFER_BYTES = 64 << 10;
+
+  /** Far more than the windows of a stream let a peer have under way. */
+  private static final int MOST_BYTES_HANDED_OVER = 64 << 20;
 
   private final SocketNetwork network;
   private final Channel channel;
@@ -35,6 +46,16 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
   private final ChannelFutureListener afterWrite;
   private int unflushedBytes;
   private @Nullable Listener listener;
+  private final AtomicInteger bytesHandedOver = new AtomicInteger();
+
+  /** Whether bytes have come. The handshake of TLS is then over, so the channel may move. */
+  private boolean hasRead;
+
+  private EventLoop server;
+
+  /** Null unless the channel is moving. */
+  private @Nullable List<Runnable> heldBack;
+
   private boolean closed;
   private TcpCounts counts = TcpCounts.NONE;
 
@@ -43,6 +64,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     this.channel = channel;
     this.remote = remote.getHostString() + ":" + remote.getPort();
     this.resolved = remote.toString();
+    server = network.loop();
     afterWrite = written -> network.onFailure(written.cause());
   }
 
@@ -63,29 +85,78 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     unflushedBytes += length;
   }
 
-  /** Gathers the pieces into few buffers, so that a small flush is one record and one packet. */
   @Override
   public void flush() {
+    ByteBuffer[] pieces = unflushed.toArray(ByteBuffer[]::new);
+    int count = unflushedBytes;
+    unflushed.clear();
+    unflushedBytes = 0;
+    onServer(() -> send(pieces, count));
+    onPassed(count);
+  }
+
+  /** Gathers the pieces into few buffers, so that a small flush is one record and one packet. */
+  private void send(ByteBuffer[] pieces, int bytes) {
     int piece = 0;
-    while (unflushedBytes > 0) {
-      int size = Math.min(unflushedBytes, BUFFER_BYTES);
+    for (int left = bytes; left > 0; left -= BUFFER_BYTES) {
+      int size = Math.min(left, BUFFER_BYTES);
       ByteBuf out = network.newBuffer(size);
       while (out.readableBytes() < size) {
-        ByteBuffer from = unflushed.get(piece);
+        ByteBuffer from = pieces[piece];
         int count = Math.min(from.remaining(), size - out.readableBytes());
         out.writeBytes(from.array(), from.position(), count);
         piece += from.position(from.position() + count).hasRemaining() ? 0 : 1;
       }
-      unflushedBytes -= size;
       channel.writeAndFlush(out).addListener(afterWrite);
     }
-    unflushed.clear();
   }
 
   @Override
   public void close() {
     closed = true;
-    channel.close();
+    onServer(channel::close);
+  }
+
+  private void onServer(Runnable task) {
+    if (heldBack != null) {
+      heldBack.add(task);
+    } else if (server == network.loop()) {
+      task.run();
+    } else {
+      server.execute(
+          () -> {
+            try {
+              task.run();
+            } catch (RuntimeException | Error failure) { // No later bytes may follow a hole.
+              channel.pipeline().fireExceptionCaught(failure);
+            }
+          });
+    }
+  }
+
+  private void onPassed(int bytes) {
+    boolean belongsAway = network.socketThreads().areNeededAfter(bytes, network.nanoTime());
+    boolean isAway = server != network.loop();
+    if (belongsAway != isAway && heldBack == null && !closed && hasRead) {
+      moveTo(belongsAway ? network.socketThreads().next() : network.loop());
+    }
+  }
+
+  private void moveTo(EventLoop next) {
+    List<Runnable> later = new ArrayList<>();
+    Runnable arrive =
+        () -> {
+          server = next;
+          heldBack = null;
+          later.forEach(this::onServer);
+        };
+    onServer(
+        () ->
+            channel
+                .deregister()
+                .addListener(
+                    _ -> next.register(channel).addListener(_ -> network.execute(arrive))));
+    heldBack = later;
   }
 
   @Override
@@ -113,7 +184,28 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf in = (ByteBuf) message;
+    if (network.loop().inEventLoop()) {
+      read(in);
+    } else {
+      if (bytesHandedOver.addAndGet(in.readableBytes()) > MOST_BYTES_HANDED_OVER) {
+        channel.close();
+      }
+      network.execute(
+          () -> {
+            bytesHandedOver.addAndGet(-in.readableBytes());
+            try {
+              read(in);
+            } catch (RuntimeException | Error failure) {
+              onFailure(failure);
+            }
+          });
+    }
+  }
+
+  private void read(ByteBuf in) {
     try {
+      hasRead = true;
+      onPassed(in.readableBytes());
       if (in.hasArray()) {
         listener().onBytes(in.array(), in.arrayOffset() + in.readerIndex(), in.readableBytes());
         return;
@@ -139,6 +231,15 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    if (network.loop().inEventLoop()) {
+      onFailure(thrown);
+    } else {
+      network.execute(() -> onFailure(thrown));
+      channel.close();
+    }
+  }
+
+  private void onFailure(Throwable thrown) {
     network.onFailure(thrown);
     Throwable cause = thrown instanceof DecoderException ? thrown.getCause() : thrown;
     switch (cause) {

@@ -18,6 +18,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -51,6 +53,7 @@ final class SocketNetwork implements Network {
   private final Complaints complaints = new Complaints(LOG);
   private final InetAddress local;
   private final SharedEventLoop loop;
+  private final SocketThreads socketThreads;
   private final @Nullable HandshakeGuard handshakes;
   private final HostResolver resolver;
   private volatile boolean outOfMemory;
@@ -58,10 +61,9 @@ final class SocketNetwork implements Network {
   SocketNetwork(
       String node, InetAddress local, @Nullable TlsFiles tls, HostResolver.Lookup lookup) {
     this.local = local;
-    loop =
-        new SharedEventLoop(
-            "troupe-network-" + node,
-            epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    IoHandlerFactory handlers = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    loop = new SharedEventLoop("troupe-network-" + node, handlers);
+    socketThreads = new SocketThreads("troupe-sockets-" + node, handlers);
     loop.execute(ThreadPriorities::wakeCallerFirst);
     int maxStrangers = OpenFiles.ofThisJvm().forStrangers();
     handshakes =
@@ -204,6 +206,14 @@ final class SocketNetwork implements Network {
     return handshakes != null ? allocator.heapBuffer(size) : allocator.directBuffer(size);
   }
 
+  EventLoop loop() {
+    return loop;
+  }
+
+  SocketThreads socketThreads() {
+    return socketThreads;
+  }
+
   byte[] scratch() {
     return scratch;
   }
@@ -215,6 +225,7 @@ final class SocketNetwork implements Network {
   /** Closes every socket, after the tasks that wait. */
   void close() {
     loop.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly(5, SECONDS);
+    socketThreads.close();
     if (handshakes != null) {
       handshakes.close();
     }
