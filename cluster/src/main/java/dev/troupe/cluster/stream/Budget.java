@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory that all of a node's outboxes hold, and the marks that follow from it. */
 final class Budget {
-  private static final long ROOMY_MARK_BYTES = 4 << 20;
+  private static final long ROOMY_MARK_BYTES = 16 << 20;
   private static final long TIGHT_MARK_BYTES = 64 << 10;
 
   private final long peerBytes;

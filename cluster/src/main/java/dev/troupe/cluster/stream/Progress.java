@@ -64,7 +64,7 @@ final class Progress {
     // window.
     mark =
         carriesSignals
-            ? Math.max(LOWEST_MARK_BYTES, WINDOWS_TO_THE_MARK * window())
+            ? liveMark()
             : 2 * largestWindow;
     if (position != positionAtTick || outbox.backlog() == 0) {
       positionAtTick = position;
@@ -76,6 +76,12 @@ final class Progress {
     if (carriesSignals && outbox.newestFrame() > position) {
       waiting.addLast(new Waiting(now, outbox.newestFrame()));
     }
+  }
+
+  /** A fast lane has room for half a period, or a collection at the peer would congest it. */
+  private long liveMark() {
+    long usual = Math.clamp(WINDOWS_TO_THE_MARK * window(), LOWEST_MARK_BYTES, 2 * largestWindow);
+    return Math.max(usual, bytesInLastPeriod / 2);
   }
 
   boolean isStuck(long now) {
