@@ -168,7 +168,8 @@ public interface Node extends Processes, Names, Persistence, PubSub, AutoCloseab
    *
    * <p>A loop runs on one thread at a time, but not always the same, so ask {@code inEventLoop()}
    * and keep nothing in a thread-local. Its handlers must not block. As on Troupe's other threads,
-   * a send from one is never held back. {@link #admission} refuses requests while these loops are far behind.
+   * a send from one is never held back. {@link #admission} refuses requests while these loops are
+   * far behind.
    *
    * @param name what the threads are called that serve the loops while the workers cannot
    * @throws IllegalArgumentException unless {@code count} is positive

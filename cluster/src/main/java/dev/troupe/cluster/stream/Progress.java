@@ -62,10 +62,7 @@ final class Progress {
     }
     // Each exchange of a repair waits behind the whole bulk backlog, which need only fill the
     // window.
-    mark =
-        carriesSignals
-            ? liveMark()
-            : 2 * largestWindow;
+    mark = carriesSignals ? liveMark() : 2 * largestWindow;
     if (position != positionAtTick || outbox.backlog() == 0) {
       positionAtTick = position;
       movedAt = now;

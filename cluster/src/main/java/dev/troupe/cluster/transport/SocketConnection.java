@@ -135,10 +135,10 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   private void onPassed(int bytes) {
-    boolean belongsAway = network.socketThreads().areNeededAfter(bytes, network.nanoTime());
+    boolean belongsAway = network.isHeavyAfter(bytes);
     boolean isAway = server != network.loop();
     if (belongsAway != isAway && heldBack == null && !closed && hasRead) {
-      moveTo(belongsAway ? network.socketThreads().next() : network.loop());
+      moveTo(belongsAway ? network.nextSocketThread() : network.loop());
     }
   }
 

@@ -34,6 +34,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,12 +55,18 @@ final class SocketNetwork implements Network {
   private final InetAddress local;
   private final SharedEventLoop loop;
   private final SocketThreads socketThreads;
+  private final IntPredicate isHeavyAfter;
   private final @Nullable HandshakeGuard handshakes;
   private final HostResolver resolver;
   private volatile boolean outOfMemory;
 
   SocketNetwork(
-      String node, InetAddress local, @Nullable TlsFiles tls, HostResolver.Lookup lookup) {
+      String node,
+      InetAddress local,
+      @Nullable TlsFiles tls,
+      HostResolver.Lookup lookup,
+      IntPredicate isHeavyAfter) {
+    this.isHeavyAfter = isHeavyAfter;
     this.local = local;
     IoHandlerFactory handlers = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     loop = new SharedEventLoop("troupe-network-" + node, handlers);
@@ -210,8 +217,13 @@ final class SocketNetwork implements Network {
     return loop;
   }
 
-  SocketThreads socketThreads() {
-    return socketThreads;
+  /** See {@link HeavyTraffic}. */
+  boolean isHeavyAfter(int bytes) {
+    return isHeavyAfter.test(bytes);
+  }
+
+  EventLoop nextSocketThread() {
+    return socketThreads.next();
   }
 
   byte[] scratch() {

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One node's streams, over TCP. Make it, let each channel be served, then start it. */
@@ -50,12 +51,23 @@ public final class Transport implements AutoCloseable {
 
   Transport(StreamSettings settings, Address listen, Security security, HostResolver.Lookup lookup)
       throws IOException {
+    this(settings, listen, security, lookup, new HeavyTraffic());
+  }
+
+  Transport(
+      StreamSettings settings,
+      Address listen,
+      Security security,
+      HostResolver.Lookup lookup,
+      IntPredicate isHeavyAfter)
+      throws IOException {
     tls =
         switch (security) {
           case Security.MutualTls files -> new TlsFiles(files);
           case Security.Plaintext _ -> null;
         };
-    network = new SocketNetwork(settings.self().name(), localHost(listen), tls, lookup);
+    network =
+        new SocketNetwork(settings.self().name(), localHost(listen), tls, lookup, isHeavyAfter);
     try {
       server = network.listen(listen.port(), this::accept);
       streamManager = new StreamManager(withPortOf(server, settings), network);

@@ -95,6 +95,47 @@ class TransportTest {
         .isEqualTo(b.transport().statistics().total().lane(LIVE).bytesSent());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void socketsThatKeepChangingThreadsLoseNothingAndKeepTheirConnection(boolean tls)
+      throws Exception {
+    Security security = tls ? nodes.tls() : new Security.Plaintext();
+    Node a = startRestless("a", security);
+    Node b = startRestless("b", security);
+    a.keep(b);
+    End there = a.streamTo(b);
+    End back = b.streamTo(a);
+    var random = new SplittableRandom(1);
+
+    for (int round = 0; round < 100; round++) {
+      assertThat(sendMixed(there, random, 200) && sendMixed(back, random, 200)).isTrue();
+      awaitAll(there, back);
+      awaitAll(back, there);
+    }
+
+    assertThat(b.transport().statistics().resumptions())
+        .as("new connections, which only a stall of the machine may cause")
+        .isLessThan(10);
+    assertThat(socketThreadsOf("a")).isPositive();
+    a.transport().close();
+    until(() -> back.hasEnded() && socketThreadsOf("a") == 0);
+  }
+
+  /** Its traffic counts as heavy or as light at random. */
+  private Node startRestless(String name, Security security) throws IOException {
+    var random = new SplittableRandom(name.hashCode());
+    var settings = nodes.settings("test", name, ANY_PORT);
+    return nodes.start(
+        new Transport(
+            settings, ANY_PORT, security, InetAddress::getAllByName, _ -> random.nextBoolean()));
+  }
+
+  private static long socketThreadsOf(String node) {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("troupe-sockets-" + node))
+        .count();
+  }
+
   @Test
   void resetsInMidFlightLoseNothingAndEndNothing() throws Exception {
     Node a = startUnreachable("a");

@@ -188,7 +188,8 @@ public final class AdmissionWindow {
 
   private void resizeWindows(long now) {
     window = Math.max(narrowest, window * changeTowards(aim(now)));
-    double spare = admittedRetries >= retryWindow || lastProbeTook > target
+    double spare =
+        admittedRetries >= retryWindow || lastProbeTook > target
             ? retryWindow * changeTowards(target)
             : retryWindow;
     double least = Math.max(1, asked / MOST_NEW_FOR_A_RETRY);

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's admission control. Its probe goes a request's way: through the workers' queues, through
- * one of the loops that write to clients, and on the live lane to another node and back. On saturated
- * cores any of these may be the longest.
+ * one of the loops that write to clients, and on the live lane to another node and back. On
+ * saturated cores any of these may be the longest.
  *
  * <p>It goes to the node that answered last, and then to others until one answers. So only this
  * node's own trouble, or that of all, holds it up.

@@ -39,6 +39,19 @@ class DoorTest {
     assertThat(refusedOf(2000)).isZero();
   }
 
+  /** L441. */
+  @Test
+  void itShutsWhileTheClientsLoopsAreBehindAndOpensIfTheyEndWithItsProbe() {
+    assertThat(refusedOf(500)).isZero();
+    Runnable onEnded = cluster.admitByTheWaitOf(0, _ -> {});
+
+    assertThat(refusedOf(1500)).isGreaterThan(500);
+
+    onEnded.run();
+    refusedOf(1000);
+    assertThat(refusedOf(1000)).isZero();
+  }
+
   /** Asks for so many milliseconds, and counts in units of a millisecond's requests. */
   private int refusedOf(int requests) {
     int refused = 0;
