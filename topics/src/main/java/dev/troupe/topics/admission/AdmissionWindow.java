@@ -12,7 +12,7 @@ import java.time.Duration;
  * So the limits that the user gives hold only for more than that. For usual traffic a probe is late
  * after half a second, and its target is an eighth of a second.
  *
- * <p>All is admitted until probes have been late for a quarter of a second, or for 8,192 requests.
+ * <p>All is admitted until probes have been late for a quarter of a second, or for 2,048 requests of a flood.
  * From then on it is <i>shedding</i>: a round admits only a <i>window</i> of requests, which widens
  * or narrows until a probe takes the target time. So no burst can pile up work, and the queues
  * never run dry. That ends after a second without a refusal.
@@ -36,7 +36,7 @@ public final class AdmissionWindow {
   private static final long LONGEST_STEP = Duration.ofMillis(5).toNanos();
 
   /** A flood is no hiccup, and would pile up seconds of work in that time. */
-  private static final long SHORTEST_STEP = HICCUP / 8192;
+  private static final long SHORTEST_STEP = HICCUP / 2048;
 
   /** In calm. A probe costs a packet each way. */
   private static final long BETWEEN_PROBES = Duration.ofMillis(20).toNanos();
@@ -86,6 +86,11 @@ public final class AdmissionWindow {
   private double calmRate;
 
   private long askedAt;
+  private long lull;
+
+  /** After a pause, its requests all come in the next round. */
+  private long lullBeforeRound;
+
   private long lateFor;
 
   private boolean isShedding;
@@ -119,7 +124,8 @@ public final class AdmissionWindow {
 
   /** Whether to take on one request. After this, see whether to {@link #beginProbe}. */
   public boolean admits(boolean isRetry, long now) {
-    long step = Math.clamp(now - askedAt, 0, LONGEST_STEP);
+    lull = Math.max(0, now - askedAt);
+    long step = Math.min(lull, LONGEST_STEP);
     askedAt = now;
     asked += isRetry ? 0 : 1;
     if (!isShedding(now)) {
@@ -149,11 +155,12 @@ public final class AdmissionWindow {
     }
     if (isShedding) {
       resizeWindows(now);
-    } else {
+    } else if (lastProbeTook <= late) {
       calmRate += (asked - calmRate * age) / Math.max(USUAL_OVER, age);
     }
     isProbeOut = true;
     probeBegan = now;
+    lullBeforeRound = lull;
     asked = 0;
     admittedRetries = 0;
     return true;
@@ -204,7 +211,7 @@ public final class AdmissionWindow {
   /** Also while it sheds, since a window that is not used widens without end. */
   private void lookForOverload(long now, long step) {
     boolean isLate = wasLastProbeLate || (isProbeOut && isLate(now - probeBegan, now));
-    lateFor = isLate ? lateFor + Math.max(SHORTEST_STEP, step) : 0;
+    lateFor = isLate ? lateFor + Math.max(isFlood(now) ? SHORTEST_STEP : 0, step) : 0;
     if (lateFor >= HICCUP) {
       double carriedInCalm = Math.max(narrowest, calmRate * aim(now));
       window = isShedding ? Math.min(window, carriedInCalm) : carriedInCalm;
@@ -216,7 +223,11 @@ public final class AdmissionWindow {
   }
 
   private boolean isLate(long wait, long now) {
-    return wait > (asked >= usual(now) + windowsInACrowd * narrowest ? late : ALWAYS_LATE);
+    return wait > (isFlood(now) ? late : ALWAYS_LATE);
+  }
+
+  private boolean isFlood(long now) {
+    return asked >= usual(now) + windowsInACrowd * narrowest;
   }
 
   private long aim(long now) {
@@ -225,6 +236,6 @@ public final class AdmissionWindow {
 
   /** Up to how many requests are usual for this round so far. */
   private double usual(long now) {
-    return USUAL_RISE * calmRate * (now - probeBegan);
+    return USUAL_RISE * calmRate * (lullBeforeRound + now - probeBegan);
   }
 }

@@ -46,6 +46,9 @@ public final class NodeAdmission implements AdmissionControl {
 
   private static final long BEFORE_ANOTHER_PING = Duration.ofMillis(10).toNanos();
 
+  /** Those loops write the refusals too, so no window could keep their wait at the target. */
+  private static final int LOOPS_MAY_WAIT_TIMES = 16;
+
   private record Stage(Executor loops, AtomicReference<@Nullable Runnable> waiting) {
     void pass(Runnable then) {
       waiting.set(then);
@@ -74,6 +77,9 @@ public final class NodeAdmission implements AdmissionControl {
 
   /** When this round's first ping left. Null unless a pong is awaited. */
   private @Nullable Long firstPingAt;
+
+  /** The part of this round's wait that does not count. */
+  private long forgiven;
 
   private long lastPingAt;
   private int pings;
@@ -166,18 +172,19 @@ public final class NodeAdmission implements AdmissionControl {
     if (left > 0) {
       engine.execute(WorkClass.LIVE, () -> takeTurns(left - 1));
     } else {
-      passLoops(stages.iterator());
+      passLoops(stages.iterator(), engine.nanoTime());
     }
   }
 
-  private void passLoops(Iterator<Stage> rest) {
+  private void passLoops(Iterator<Stage> rest, long since) {
     if (rest.hasNext()) {
-      rest.next().pass(() -> passLoops(rest));
+      rest.next().pass(() -> passLoops(rest, since));
       return;
     }
     lock.run(
         () -> {
           firstPingAt = engine.nanoTime();
+          forgiven = (firstPingAt - since) / LOOPS_MAY_WAIT_TIMES * (LOOPS_MAY_WAIT_TIMES - 1);
           ping(answeredLast != null ? answeredLast : nextPeer(), firstPingAt);
         });
   }
@@ -193,7 +200,7 @@ public final class NodeAdmission implements AdmissionControl {
   private void end(long now, long way) {
     round++;
     firstPingAt = null;
-    window.endProbe(now, way);
+    window.endProbe(now, way + forgiven);
   }
 
   private @Nullable Link nextPeer() {
