@@ -12,10 +12,10 @@ import java.time.Duration;
  * So the limits that the user gives hold only for more than that. For usual traffic a probe is late
  * after half a second, and its target is an eighth of a second.
  *
- * <p>All is admitted until probes have been late for a quarter of a second, or for 2,048 requests of a flood.
- * From then on it is <i>shedding</i>: a round admits only a <i>window</i> of requests, which widens
- * or narrows until a probe takes the target time. So no burst can pile up work, and the queues
- * never run dry. That ends after a second without a refusal.
+ * <p>All is admitted until probes have been late for a quarter of a second, or for 2,048 requests
+ * of a flood. From then on it is <i>shedding</i>: a round admits only a <i>window</i> of requests,
+ * which widens or narrows until a probe takes the target time. So no burst can pile up work, and
+ * the queues never run dry. That ends after a second without a refusal.
  *
  * <p>Retries have a window of their own, which always aims at the user's target. So they get what
  * new requests leave, and cause no further refusals, whose retries would prolong an overload.
