@@ -46,7 +46,9 @@ final class Posters {
   void run(RandomGenerator random, double from, double until) throws InterruptedException {
     Stage stage = crowd.stage();
     var surges = stage.workload().events(Event.Surge.class);
-    Arrivals arrivals = new Arrivals(random, share.postsPerSecond(), from, until, surges);
+    Arrivals arrivals =
+        new Arrivals(random, share.postsPerSecond(), from, until, surges)
+            .withRamp(-stage.workload().warmup(), stage.workload().ramp());
     Workload.Range length = stage.workload().payloadBytes();
     boolean dense = share.postsPerSecond() * TICK > 2;
     double sleptUntil = Double.NEGATIVE_INFINITY;

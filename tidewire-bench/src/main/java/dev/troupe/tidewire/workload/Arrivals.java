@@ -12,6 +12,8 @@ public final class Arrivals {
   private double time;
   private double currentRate;
   private double nextChange;
+  private double rampFrom = Double.NEGATIVE_INFINITY;
+  private double rampSeconds;
 
   /** {@code rate} arrivals a second, from {@code from} to {@code until}. */
   public Arrivals(
@@ -23,16 +25,27 @@ public final class Arrivals {
     enter(from);
   }
 
+  /** Lets the rate rise evenly from 0, for so many seconds from a time on. */
+  public Arrivals withRamp(double from, double seconds) {
+    rampFrom = from;
+    rampSeconds = seconds;
+    return this;
+  }
+
   /** The time of the next arrival, or infinity once there are no more. */
   public double next() {
     while (time < until) {
       double next = time + random.nextExponential() / currentRate;
-      if (next < nextChange) {
-        time = next;
+      if (next >= nextChange) {
+        // The process has no memory, so it may start afresh where the rate changes.
+        enter(nextChange);
+        continue;
+      }
+      time = next;
+      double elapsed = next - rampFrom;
+      if (elapsed >= rampSeconds || random.nextDouble() * rampSeconds < elapsed) {
         return next;
       }
-      // The process has no memory, so it may start afresh where the rate changes.
-      enter(nextChange);
     }
     return Double.POSITIVE_INFINITY;
   }

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
  * of its warm-up, so those of the warm-up are negative.
  *
  * @param maxPostsPerRoom infinite if there is no cap
+ * @param ramp the first seconds of the warm-up, in which the rate of posts rises evenly from 0
  */
 public record Workload(
     long seed,
@@ -35,6 +36,7 @@ public record Workload(
     OptionalInt coresPerNode,
     OptionalInt memoryMibPerNode,
     double warmup,
+    double ramp,
     double duration,
     List<Event> events) {
 

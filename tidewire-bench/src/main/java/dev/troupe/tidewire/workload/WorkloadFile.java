@@ -85,6 +85,8 @@ public final class WorkloadFile {
         warmup + duration <= Workload.MAX_SECONDS,
         "duration_s",
         "at most " + Workload.MAX_SECONDS + " with the warm-up");
+    double ramp = fields.number("ramp_s", 0);
+    fields.check(ramp <= warmup, "ramp_s", "at most warmup_s");
     Workload workload =
         new Workload(
             fields.anyLong("seed"),
@@ -109,6 +111,7 @@ public final class WorkloadFile {
             optional(fields, "cores_per_node", 1),
             optional(fields, "memory_mib_per_node", 256),
             warmup,
+            ramp,
             duration,
             new EventList(nodes, nodes * usersPerNode, duration)
                 .read(fields.has("events") ? fields.list("events") : List.of()));

@@ -124,6 +124,17 @@ class WorldTest {
         .containsExactly(1, 3, 6, 2, 0, 1);
   }
 
+  @Test
+  void aRampRisesEvenlyToTheFullRate() {
+    var arrivals = new Arrivals(new SplittableRandom(1), 80_000, 0, 6, List.of()).withRamp(0, 4);
+    int[] counts = new int[6];
+    DoubleStream.generate(arrivals::next)
+        .takeWhile(Double::isFinite)
+        .forEach(at -> counts[(int) at]++);
+    assertThat(IntStream.of(counts).map(count -> Math.round(count / 10_000f)))
+        .containsExactly(1, 3, 5, 7, 8, 8);
+  }
+
   private static double messages(World world, Popularity popularity) {
     return IntStream.range(0, world.roomsEver())
         .mapToDouble(room -> messages(world, popularity, room))
