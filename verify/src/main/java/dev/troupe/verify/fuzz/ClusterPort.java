@@ -117,7 +117,7 @@ final class ClusterPort implements Port {
     var seeds = new ArrayList<byte[]>();
     byte[] checked = messageFrame(node.remote.codec().encode(samples.builtIn().getLast()));
     byte[] text = messageFrame(node.remote.codec().encode("text"));
-    for (Object control : samples.of(remoteType("Control")).toList()) {
+    for (Object control : samples.of(remoteType("SessionControl")).toList()) {
       byte[] frame = withLength(node.remote.codec().encode(control), Integer.BYTES);
       seeds.add(
           Port.input(
@@ -126,7 +126,7 @@ final class ClusterPort implements Port {
     Stream.concat(
             samples.builtIn().stream(),
             Stream.of(
-                    remoteType("Birth"),
+                    remoteType("SpawnMessage"),
                     MembershipMessage.class,
                     StateMessage.class,
                     NamesMessage.class)
