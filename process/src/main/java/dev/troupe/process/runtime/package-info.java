@@ -1,5 +1,5 @@
 /**
- * The processes of one node. Other Troupe modules plug in through {@link dev.troupe.process.spi};
+ * The processes of one node. Other Troupe modules plug in through {@code dev.troupe.process.spi};
  * applications see only the interfaces above.
  *
  * <p>Invariant: a process's effects on others all precede the signals of its death. A death has two
