@@ -119,6 +119,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 
 **Checking**
 - [The field's words, and one of each thing](the-fields-words.md): old and new names of classes, merged copies, and timeouts that must fit.
+- [Modules and fixtures](modules-and-fixtures.md): Tidewire in three parts, `process.spi`, and the cycle that is left.
 - [Simulating the cluster](simulating-the-cluster.md): where to cut between real and simulated.
 - [A test cluster for users](a-test-cluster-for-users.md): a `Node` on the simulator, and the race that it found.
 - [Running the tests side by side](running-the-tests-side-by-side.md): one queue, spare time, and what pinning would have weakened.
