@@ -70,6 +70,13 @@ the first run. The tightest: a stream's 4.5 s of staleness and its tick leave 45
 All 138 patches apply and compile. One, `offers-pile-up`, applied but called a method with an older signature, and was mended; it was not run.
 Five were made again for the timeouts. The simulator catches four of them as before; the fifth needs real nodes, and was not run.
 
+## Review
+
+A separate model review found no bug. It compared the renamed records and enums with the classes that the library and the chat give
+to the codec for storage, and none is among them. The former `KeyHash` gives the one pinned value that was tried. It read the merged
+varints, throttles and `Turns`, and the moved timeouts' values. `TimingTest` asserts all that the deleted `TimeoutsTest` did. It ran no
+fault test aimed at these changes, and missed that `FuzzTest` still loaded a class by its former name, which the whole suite found.
+
 ## Old and new names
 
 | Package | |
