@@ -84,7 +84,8 @@ With three test JVMs on the same two cores, `CutOffNodeTest` failed once in its 
 
 In a fresh clone the demo started, the small steady workload passed, and so did both outside checkers in one short run with kills only.
 After the split, the release passed its checks of the archives, the repository and the chat. That of Spring Boot failed, since it had no
-network to fetch from. A link in the SPI's commit then stopped the release's Javadoc, which no test builds, and was mended.
+network to fetch from. A link in the SPI's commit then stopped the release's Javadoc, which no test builds. Once that was mended,
+the checks of the archives and the repository passed again; the other two were not repeated.
 
 ## Review
 
