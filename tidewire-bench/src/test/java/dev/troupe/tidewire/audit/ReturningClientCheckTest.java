@@ -49,7 +49,7 @@ class ReturningClientCheckTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void whatOnlyTheKilledNodeRecordedNeverReachedTheClient(boolean isReplayed) throws IOException {
-    Story story = Story.withDurablePosts(KILL);
+    Story story = new Story(KILL);
     story.deliver(story.post());
     Tally onTheKilledNode = story.client;
     Posted last = displace(story);
