@@ -4,14 +4,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
 /**
- * Decides when a stream flushes: as soon as asked, or on a beat of one millisecond.
+ * Decides when a stream flushes: as soon as asked, or on a beat of 1 to 10 ms.
  *
  * <p>A packet costs far more than a frame, so a busy stream is cheaper on the beat. But senders who
  * wait for each answer are merely slowed by it. The two cannot be told apart from outside, so a
  * busy stream tries the beat for a tick, and keeps it only if about as many bytes pass as before.
  */
 final class Pacer {
-  private static final long BEAT = Timing.MILLISECOND;
+  /** The beat grows by a millisecond for so many streams, which bounds a busy node's packets. */
+  private static final int STREAMS_A_MILLISECOND = 5;
+
+  private static final int LONGEST_BEAT_MILLIS = 10;
 
   /** With fewer flushes than this in a beat there is little to save. */
   private static final int BUSY_FLUSHES_PER_BEAT = 4;
@@ -37,6 +40,7 @@ final class Pacer {
   /** Stays set while on the beat, so that senders have no thread to wake. */
   private final AtomicBoolean stepComing = new AtomicBoolean();
 
+  private long beat = Timing.MILLISECOND;
   private boolean onBeat;
   private int beats;
   private long ticksInState;
@@ -73,7 +77,7 @@ final class Pacer {
     }
     if (onBeat) {
       // All streams share the beat, and with it one wake-up.
-      network.schedule(BEAT - Math.floorMod(network.nanoTime(), BEAT), step);
+      network.schedule(beat - Math.floorMod(network.nanoTime(), beat), step);
     } else {
       stepComing.set(false);
     }
@@ -83,8 +87,9 @@ final class Pacer {
   /** Takes the stream's total of flushes, and how many streams its node has. */
   void tick(long now, long flushes, int streams) {
     double rate = rateSinceTick(now);
+    beat = Math.clamp(streams / STREAMS_A_MILLISECOND, 1, LONGEST_BEAT_MILLIS) * Timing.MILLISECOND;
     int busyFrom = Math.clamp(BUSY_FLUSHES_OF_A_NODE / streams, 1, BUSY_FLUSHES_PER_BEAT);
-    boolean busy = (flushes - flushesAtTick) * BEAT > busyFrom * (now - tickedAt);
+    boolean busy = (flushes - flushesAtTick) * beat > busyFrom * (now - tickedAt);
     tickedAt = now;
     bytesAtTick = bytesPassed.getAsLong();
     flushesAtTick = flushes;
