@@ -21,10 +21,12 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads of records, and of a kind's names, which need no holder. A few run at a time. */
 public final class Reads {
@@ -45,7 +47,7 @@ public final class Reads {
   private final LogSeats seats;
   private final Questions questions;
 
-  /** Bounded by their patience. */
+  /** Bounded by their patience, and by one read of keys for each opening. */
   private final Deque<Read<?>> waiting = new ArrayDeque<>();
 
   private int running;
@@ -58,12 +60,19 @@ public final class Reads {
 
   /** It passes over records that are gone, and finds no block only if all are. */
   public void fetch(String name, Fetch fetch, CompletableFuture<Found> result) {
-    add(new Fetching(name, fetch, result));
+    var read = new Fetching(name, fetch, result);
+    // An opening that gave up in the queue would only come back to its end, and read all again.
+    if (!fetch.keysOnly()) {
+      read.startClock();
+    }
+    add(read);
   }
 
   /** Lists the names of a shard that have a chain. */
   public void list(int shard, Bytes prefix, CompletableFuture<List<Listed>> result) {
-    add(new Listing(shard, prefix, result));
+    var read = new Listing(shard, prefix, result);
+    read.startClock();
+    add(read);
   }
 
   private void add(Read<?> read) {
@@ -75,6 +84,7 @@ public final class Reads {
     while (running < AT_ONCE && waiting.poll() instanceof Read<?> read) {
       if (!read.result.isDone()) {
         running++;
+        read.startClock();
         host.execute(read::goOn);
       }
     }
@@ -82,10 +92,16 @@ public final class Reads {
 
   private abstract class Read<T> {
     private final CompletableFuture<T> result;
-    private final Host.Scheduled timeout;
+    private Host.@Nullable Scheduled timeout;
 
     Read(CompletableFuture<T> result) {
       this.result = result;
+    }
+
+    final void startClock() {
+      if (timeout != null) {
+        return;
+      }
       String why =
           "Too few of the log's seats have answered within " + LogTiming.READ.toSeconds() + " s";
       timeout =
@@ -115,7 +131,7 @@ public final class Reads {
     }
 
     private void end() {
-      timeout.cancel();
+      Objects.requireNonNull(timeout).cancel();
       running--;
       startMore();
     }
