@@ -3,6 +3,7 @@ package dev.troupe.state.repair;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
+import dev.troupe.state.crdt.CausalContext;
 import dev.troupe.state.message.Holding;
 import dev.troupe.state.message.StateMessage.Covered;
 import dev.troupe.state.message.StateMessage.Offers;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Offers all that this node holds to its homes, until they have it.
@@ -242,18 +244,29 @@ public final class HintedHandoff {
 
   private void forgetNext() {
     if (!forgetting && !traffic.isBusy()) {
-      stock.hashes.entrySet().stream()
-          .filter(held -> mayForget(held.getKey(), held.getValue()))
-          .findFirst()
-          .ifPresent(held -> forgetAfterReads(held.getKey(), held.getValue()));
+      Map<Integer, Long> handedOver = forgettable(stock.hashes);
+      if (!handedOver.isEmpty()) {
+        forgetAfterReads(handedOver);
+      }
     }
+  }
+
+  private Map<Integer, Long> forgettable(Map<Integer, Long> hashes) {
+    var some = new TreeMap<Integer, Long>();
+    hashes.forEach(
+        (shard, hash) -> {
+          if (mayForget(shard, hash)) {
+            some.put(shard, hash);
+          }
+        });
+    return some;
   }
 
   /**
    * Reads that were accepted while this node was a home must come first. Repair's jobs that are
    * accepted once it is one again must come later, so the forgetting itself goes in their line.
    */
-  private void forgetAfterReads(int shard, long hash) {
+  private void forgetAfterReads(Map<Integer, Long> hashes) {
     long view = peers.view().number();
     forgetting = true;
     queue
@@ -263,46 +276,68 @@ public final class HintedHandoff {
             _ -> view,
             _ -> {
               forgetting = false;
-              if (view == peers.view().number() && mayForget(shard, hash)) {
-                forget(shard, hash, view);
+              if (view == peers.view().number()) {
+                forget(forgettable(hashes), view);
               }
             },
             () -> forgetting = false);
   }
 
-  /** One job at a time, and each only if no fact has arrived since the last. */
-  private void forget(int shard, long hash, long view) {
+  private void forget(Map<Integer, Long> hashes, long view) {
     forgetting = true;
     queue
         .repair()
         .run(
             ROWS_FORGOTTEN_PER_JOB,
-            store -> {
-              if (store.causalContext(shard).hash() != hash) {
-                return new Remainder(store.causalContext(shard).hash(), false);
-              }
-              store.forget(shard, ROWS_FORGOTTEN_PER_JOB);
-              return new Remainder(store.causalContext(shard).hash(), true);
-            },
-            rest -> forgot(shard, rest, view),
+            store -> forgetSome(store, hashes),
+            rests -> forgot(rests, view),
             () -> forgetting = false);
   }
 
-  private record Remainder(long hash, boolean isCovered) {}
-
-  private void forgot(int shard, Remainder rest, long view) {
-    forgetting = false;
-    if (rest.hash == 0) {
-      stock.hashes.remove(shard);
-      owed.remove(shard);
-      covered.values().forEach(ofPeer -> ofPeer.remove(shard));
-    } else {
-      stock.hashes.put(shard, rest.hash);
-      if (rest.isCovered && view == peers.view().number()) {
-        forget(shard, rest.hash, view);
-        return;
+  /**
+   * One stall of a home leaves a few rows in each of its shards, so many share a sync. A shard is
+   * forgotten only if no fact has arrived since it had that hash.
+   */
+  private static List<Remainder> forgetSome(FactStore store, Map<Integer, Long> hashes) {
+    var rests = new ArrayList<Remainder>();
+    var unchanged = new ArrayList<Integer>();
+    long rows = 0;
+    for (var held : hashes.entrySet()) {
+      CausalContext causalContext = store.causalContext(held.getKey());
+      if (causalContext.hash() != held.getValue()) {
+        rests.add(new Remainder(held.getKey(), causalContext.hash(), false));
+      } else if (rows < ROWS_FORGOTTEN_PER_JOB) {
+        unchanged.add(held.getKey());
+        rows += causalContext.liveCount();
       }
     }
-    forgetNext();
+    store.forget(unchanged, ROWS_FORGOTTEN_PER_JOB);
+    unchanged.forEach(
+        shard -> rests.add(new Remainder(shard, store.causalContext(shard).hash(), true)));
+    return rests;
+  }
+
+  private record Remainder(int shard, long hash, boolean isCovered) {}
+
+  private void forgot(List<Remainder> rests, long view) {
+    forgetting = false;
+    var unfinished = new TreeMap<Integer, Long>();
+    for (Remainder rest : rests) {
+      if (rest.hash == 0) {
+        stock.hashes.remove(rest.shard);
+        owed.remove(rest.shard);
+        covered.values().forEach(ofPeer -> ofPeer.remove(rest.shard));
+      } else {
+        stock.hashes.put(rest.shard, rest.hash);
+        if (rest.isCovered && view == peers.view().number()) {
+          unfinished.put(rest.shard, rest.hash);
+        }
+      }
+    }
+    if (unfinished.isEmpty()) {
+      forgetNext();
+    } else {
+      forget(unfinished, view);
+    }
   }
 }

@@ -301,11 +301,11 @@ public final class FactStore {
   }
 
   /**
-   * Unlearns a shard's removals, its recent rows and up to {@code limit} settled ones, and commits.
-   * Unlike a removal this is no fact: what is left is as if the rest had never arrived.
+   * Unlearns each shard's removals, its recent rows and up to {@code limit} settled ones, and
+   * commits. Unlike a removal this is no fact: what is left is as if the rest had never arrived.
    */
-  public void forget(int shard, int limit) {
-    shards.forget(shard, limit);
+  public void forget(List<Integer> numbers, int limit) {
+    numbers.forEach(number -> shards.forget(number, limit));
     fences.noteIn(unchecked);
     batch.commit();
   }

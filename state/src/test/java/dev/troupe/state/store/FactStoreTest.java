@@ -178,11 +178,11 @@ class FactStoreTest {
     List<Delta> deltas = deltas(steps);
     FactStore home = storeOf(new MemoryStorage(), deltas);
     var storage = new MemoryStorage();
-    storeOf(storage, deltas).forget(SHARD, 5);
+    storeOf(storage, deltas).forget(List.of(SHARD), 5);
     var halfForgotten = open(storage);
 
     pull(home, halfForgotten);
-    halfForgotten.forget(SHARD, Integer.MAX_VALUE);
+    halfForgotten.forget(List.of(SHARD), Integer.MAX_VALUE);
 
     assertThat(rows(home)).containsExactlyInAnyOrderElementsOf(model(deltas));
     assertThat(storage.bytes()).isZero();
@@ -216,7 +216,7 @@ class FactStoreTest {
       store.settle();
       store.commit();
       if (random.nextInt(40) == 0) {
-        store.forget(shard, Integer.MAX_VALUE);
+        store.forget(List.of(shard), Integer.MAX_VALUE);
         facts.get(shard).clear();
       }
       if (random.nextInt(30) == 0) {

@@ -55,7 +55,7 @@ class OldStoreTest {
       int counter = random.nextInt(DOTS);
       int choice = random.nextInt(200);
       if (choice == 0) {
-        store.forget(shard, random.nextInt(20));
+        store.forget(List.of(shard), random.nextInt(20));
       } else if (choice < 70) {
         store.merge(new Delta(shard, List.of(), Dots.range(2, counter, counter + 3).encode()));
       } else {

@@ -1,0 +1,52 @@
+package dev.troupe.state.simulation;
+
+import static java.time.Duration.ZERO;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.state.simulation.TimedCluster.Costs;
+import org.junit.jupiter.api.Test;
+
+/** Five nodes with slow disks take writes to many shards, and now and then one of them stalls. */
+class StallingHomesTest {
+  private final Simulation simulation = new Simulation(1);
+  private final TimedCluster cluster = new TimedCluster(simulation, 512);
+  private int written;
+
+  /** S413. Each shard's hints took a sync of their own to forget, so the next stall came first. */
+  @Test
+  void theHintsOfOneStallHaveGoneBeforeTheNext() {
+    cluster.start(5);
+    simulation.machines().forEach(machine -> setSync(machine.name(), 40));
+
+    for (var machine : simulation.machines().subList(0, 2)) {
+      setSync(machine.name(), 1_000);
+      writeFor(1_500);
+      assertThat(shardsToHandOver()).isGreaterThan(50);
+      setSync(machine.name(), 40);
+
+      writeFor(4_000);
+
+      assertThat(shardsToHandOver()).isZero();
+    }
+  }
+
+  private void setSync(String machine, int millis) {
+    cluster.costs.put(machine, new Costs(ZERO, ofMillis(millis), ZERO));
+  }
+
+  private void writeFor(int millis) {
+    for (int passed = 0; passed < millis; passed += 2) {
+      var state = StateCluster.state(simulation.machine(written % 5).node());
+      state.set("key" + written++, Integer.class).add(1);
+      simulation.runFor(ofMillis(2));
+    }
+  }
+
+  private int shardsToHandOver() {
+    return simulation.nodes().stream()
+        .mapToInt(node -> StateCluster.state(node).metrics().shardsToHandOver())
+        .sum();
+  }
+}
