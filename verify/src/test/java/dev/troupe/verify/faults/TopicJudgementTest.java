@@ -92,6 +92,23 @@ class TopicJudgementTest {
     assertThat(verdict()).contains(haveMet ? "holds" : "not suspended within 5 s");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {44_000, 47_000})
+  void theLossOfTheBridgeIsAnotherCut(int suspendedAt) {
+    record(50_000, "faults", new Fact.Hindered("a", "b", true, 30_000_000, 30_000_000, 50_000_000));
+    record(50_000, "faults", new Fact.Hindered("c", "b", true, 41_000_000, 41_000_000, 50_000_000));
+    record(33_000, A, new Fact.Health(true, "c"));
+    record(33_000, B, new Fact.Told(1, "Suspended", "", 0));
+    record(38_000, A, new Fact.Health(true, "b,c"));
+    record(39_000, B, new Fact.Told(1, "Live", at(EPOCH, 1), 0));
+    publish(40_000, 2, 0);
+    hear(40_100, 2);
+    record(suspendedAt, B, new Fact.Told(1, "Suspended", "", 0));
+    record(51_000, B, new Fact.Told(1, "Live", at(EPOCH, 2), 0));
+
+    assertThat(verdict()).contains(suspendedAt < 46_000 ? "holds" : "not suspended within 5 s");
+  }
+
   @Test
   void aSuspensionSixSecondsIntoACutIsLate() {
     record(40_000, "faults", new Fact.Hindered("a", "b", true, 30_000_000, 30_000_000, 40_000_000));

@@ -10,8 +10,10 @@ import dev.troupe.verify.faults.history.Span;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -40,6 +42,7 @@ final class Circumstances {
   private final History history;
   private final long clockError;
   private final List<Cut> cuts;
+  private final Map<List<Life>, List<Span>> partings = new ConcurrentHashMap<>();
   private final Set<String> machines = new TreeSet<>();
 
   Circumstances(History history, long clockError) {
@@ -73,19 +76,50 @@ final class Circumstances {
 
   /** When a cut, in either direction, certainly kept two nodes apart. */
   Stream<Span> cutsBetween(Life one, Life other) {
-    return cuts.stream()
-        .filter(cut -> cut.separates(one.machine(), other.machine()))
-        .flatMap(cut -> beforeAnyDetour(one, other, cut.certain()));
+    return partings
+        .computeIfAbsent(List.of(one, other), _ -> findCutsBetween(one, other).toList())
+        .stream();
   }
 
-  /** A cut that a third node bridges counts until the two are seen to have met again. */
-  private Stream<Span> beforeAnyDetour(Life one, Life other, Span cut) {
-    if (history.nodes().stream()
-        .filter(life -> presence(life).meets(cut))
-        .map(Life::machine)
-        .allMatch(third -> isApart(third, one, cut) || isApart(third, other, cut))) {
-      return Stream.of(cut);
+  private Stream<Span> findCutsBetween(Life one, Life other) {
+    return cuts.stream()
+        .filter(cut -> cut.separates(one.machine(), other.machine()))
+        .map(Cut::certain)
+        .flatMap(cut -> Stream.concat(unbridged(one, other, cut), beforeAnyDetour(one, other, cut)))
+        .distinct();
+  }
+
+  /** The parts of a cut in which each third node was dead, paused, or cut off from either. */
+  private Stream<Span> unbridged(Life one, Life other, Span cut) {
+    return without(
+        cut,
+        history.nodes().stream()
+            .flatMap(
+                third ->
+                    without(
+                        new Span(third.began(), third.ended() + SignalCheck.LAST_BREATH),
+                        Stream.concat(third.stalls().stream(), cutsFrom(third, one, other)))));
+  }
+
+  private Stream<Span> cutsFrom(Life third, Life one, Life other) {
+    return cuts.stream()
+        .filter(
+            cut ->
+                cut.separates(third.machine(), one.machine())
+                    || cut.separates(third.machine(), other.machine()))
+        .map(Cut::certain);
+  }
+
+  private static Stream<Span> without(Span whole, Stream<Span> holes) {
+    List<Span> rest = List.of(whole);
+    for (Span hole : holes.toList()) {
+      rest = rest.stream().flatMap(span -> span.without(hole)).toList();
     }
+    return rest.stream();
+  }
+
+  /** Bridged or not, a cut counts until the two are seen to have met again. */
+  private Stream<Span> beforeAnyDetour(Life one, Life other, Span cut) {
     // A detour around an earlier cut may still be in use.
     var justBefore = new Span(cut.from() - 2 * SECOND, cut.from() - 1);
     if (cuts.stream()
@@ -112,11 +146,6 @@ final class Circumstances {
       }
     }
     return cut.to();
-  }
-
-  private boolean isApart(String machine, Life node, Span span) {
-    return cuts.stream()
-        .anyMatch(cut -> cut.separates(machine, node.machine()) && cut.certain().covers(span));
   }
 
   /** The machines that a message from this one may have reached in a span, even through others. */

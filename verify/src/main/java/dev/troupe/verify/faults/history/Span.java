@@ -1,5 +1,7 @@
 package dev.troupe.verify.faults.history;
 
+import java.util.stream.Stream;
+
 /** A stretch of a run. */
 public record Span(long from, long to) {
   /** Negative if it ends before it begins. */
@@ -25,6 +27,13 @@ public record Span(long from, long to) {
   /** How much they have in common. */
   public long overlap(Span other) {
     return Math.max(0, Math.min(to, other.to) - Math.max(from, other.from));
+  }
+
+  /** What lies before and after the other. */
+  public Stream<Span> without(Span other) {
+    return Stream.of(
+            new Span(from, Math.min(to, other.from)), new Span(Math.max(from, other.to), to))
+        .filter(rest -> rest.length() > 0);
   }
 
   @Override
