@@ -47,6 +47,7 @@ public final class Explanations {
   /** Whether a node had reason to report another as down. */
   public boolean explainsNodeDown(int observer, int subject, double time) {
     return disruptions.stream()
+        .filter(fault -> !slowsOnlyDisks(fault))
         .anyMatch(fault -> isFelt(fault, time) && fault.comesBetween(observer, subject));
   }
 
@@ -73,13 +74,13 @@ public final class Explanations {
     return switch (cause) {
       case MAILBOX_OVERFLOW -> explainsBacklog(seat, time);
       case PLANNED_CRASH -> isCrashing(time, seat);
-      case NO_CONNECTION, NAME_LOST, MOVED -> isDisrupted(entry, seat, time);
+      case NO_CONNECTION, NAME_LOST, MOVED -> isDisrupted(entry, seat, time, cause);
       case NONE, NO_PROCESS, TIMEOUT ->
           seat.slow()
               || isCrashing(time, seat)
               || isOverloaded(time)
-              || isDisrupted(entry, seat, time);
-      case NEW_EPOCH -> isDisrupted(entry, seat, time) && mayHaveLostState(seat, time);
+              || isDisrupted(entry, seat, time, cause);
+      case NEW_EPOCH -> isDisrupted(entry, seat, time, cause) && mayHaveLostState(seat, time);
       case EVICTED -> seat.slow() || isOverloaded(time) || mayHaveLostState(seat, time);
       // The user has left and joined again without this client hearing of it. JoinAudit checks
       // that.
@@ -211,6 +212,11 @@ public final class Explanations {
         || (fault instanceof Event.Degrade degrade && degrade.harmsLinks());
   }
 
+  /** That explains a request that is late or refused, but no signal. */
+  private static boolean slowsOnlyDisks(Fault fault) {
+    return fault instanceof Event.Degrade degrade && !degrade.harmsLinks();
+  }
+
   private boolean isCrashing(double time, Seat seat) {
     double rest = world.workload().restartLimit().within() + Impact.AFTERMATH;
     return crashes.stream()
@@ -218,13 +224,14 @@ public final class Explanations {
             crash -> time + skew >= crash.at() && (seat.slow() || time < crash.until() + rest));
   }
 
-  private boolean isDisrupted(InRoom entry, Seat seat, double time) {
+  private boolean isDisrupted(InRoom entry, Seat seat, double time, Cause cause) {
     boolean felt = false;
     boolean anyMayHaveMoved = false;
     Set<Integer> faulty = new HashSet<>();
     for (Fault fault : disruptions) {
       if (fault.at() <= time + skew) {
-        felt |= seat.slow() || isFelt(fault, time);
+        felt |=
+            (cause == Cause.NONE || !slowsOnlyDisks(fault)) && (seat.slow() || isFelt(fault, time));
         anyMayHaveMoved |= fault instanceof Event.Partition || addsNodes(fault);
         faulty.addAll(fault.nodes());
       }

@@ -62,6 +62,7 @@ class FaultCheckTest {
       strings = {
         "",
         "{'at_s': 10, 'kind': 'reset', 'nodes': [0]}",
+        "{'at_s': 10, 'kind': 'degrade', 'nodes': [0], 'sync_ms': 450, 'for_s': 9}",
         "{'at_s': 10, 'kind': 'pause', 'nodes': [0], 'for_s': 1.5}",
         "{'at_s': 10, 'kind': 'pause', 'nodes': [2], 'for_s': 9}",
         "{'at_s': 14, 'kind': 'pause', 'nodes': [0], 'for_s': 9}",
