@@ -138,6 +138,13 @@ class RestartInDoubtTest {
     assertThatThrownBy(() -> leaver.leave().get(30, TimeUnit.SECONDS))
         .hasMessageContainingAll("cannot vouch for its disk", "[" + earlier + "]");
     assertThat(isSure(flag)).isFalse();
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(ask(1, "status", Status.class).problems())
+                    .as("S414")
+                    .anyMatch(it -> it.contains(earlier) && it.contains("'down'")));
 
     assertThat(leaver.declareDown(earlier)).succeedsWithin(PATIENCE);
     await().atMost(PATIENCE).until(() -> isSure(flag));

@@ -223,6 +223,13 @@ public final class ClusterSurvey {
     if (shortOfSeats > 0) {
       problems.add(shortOfSeats + " shards are still gaining seats, and bear only one failure");
     }
+    int listed = membership.removed().size();
+    if (listed > 0 && listed < Group.HOMES && listed + disksInDoubt().size() >= Group.HOMES) {
+      problems.add(
+          ("Agreed reads are not byAllHomes, since %s cannot vouch for their disks while %s are"
+                  + " missing. Start those on their disks, or give them up with 'down'")
+              .formatted(disksInDoubt(), membership.removed()));
+    }
     return problems;
   }
 

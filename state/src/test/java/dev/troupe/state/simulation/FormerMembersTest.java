@@ -9,6 +9,7 @@ import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.View;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
@@ -134,6 +135,21 @@ class FormerMembersTest {
     simulation.runFor(ofSeconds(5));
 
     assertThat(read(reader).byAllHomes()).isTrue();
+  }
+
+  /** No node can tell this from the last story, had that ended in a crash of all. */
+  @Test
+  @KnownBug("S414")
+  void aCrashOfAllWithOneLostDiskLeavesAgreedReadsSure() {
+    start();
+    Machine lost = others().getFirst();
+    await(rooms(lost).add("hall"));
+    simulation.machines().forEach(Machine::crash);
+    lost.emptyDisk();
+    simulation.machines().forEach(Machine::start);
+    simulation.runFor(ofSeconds(60));
+
+    assertThat(read(lost)).isEqualTo(new Agreed<>(Set.of("hall"), true));
   }
 
   /** D5. The others have heard of each folder since its snapshot. */
