@@ -24,6 +24,9 @@ final class SimulatedTcp implements dev.troupe.cluster.stream.Network {
     long budget = 128L << 20;
     streamManager =
         new StreamManager(new StreamSettings("simulated", node.member(), budget, 4 * budget), this);
+    if (simulation.takesDetours) {
+      streamManager.takeDetours();
+    }
   }
 
   @Override

@@ -48,6 +48,7 @@ public final class Simulation {
   private @Nullable Scenario scenario;
   private @Nullable Throwable reported;
   private boolean stepsMayBlock;
+  boolean takesDetours;
 
   /** A cluster with no machines yet. */
   public Simulation(long seed) {
@@ -188,6 +189,11 @@ public final class Simulation {
   /** How often each case was {@linkplain #count counted}. */
   public Map<String, Long> counts() {
     return Collections.unmodifiableMap(counts);
+  }
+
+  /** The nodes that start from now on route around cut links, as real ones do. */
+  public void takeDetours() {
+    takesDetours = true;
   }
 
   /** Hands every line of the trace to {@code lines} from now on. */

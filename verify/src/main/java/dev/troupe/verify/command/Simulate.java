@@ -63,6 +63,13 @@ final class Simulate implements Callable<Integer> {
       description = "Begin no more seeds once so many have failed. Default: ${DEFAULT-VALUE}.")
   private int failures = 10;
 
+  // This runs the protocols over detours too. It is off because a cut that is routed around tests
+  // them less, and some scenarios demand signals for as long as a link is cut. Use it after a
+  // change
+  // to the streams (journal/sick-machines.md).
+  @Option(names = "--detours", description = "Let the nodes route around cut links.")
+  private boolean detours;
+
   // This shows how a seed came to its violation, and is off because it prints far too much for a
   // batch. Use it to replay one seed that has failed. There is no gain to measure
   // (journal/simulating-the-cluster.md).
@@ -101,6 +108,9 @@ final class Simulate implements Callable<Integer> {
 
   private Simulation runOne(String name, long seed, PrintWriter out) {
     var simulation = new Simulation(seed);
+    if (detours) {
+      simulation.takeDetours();
+    }
     if (trace) {
       simulation.traceTo(out::println);
     }
@@ -113,8 +123,8 @@ final class Simulate implements Callable<Integer> {
   }
 
   private String replay(String name, long seed) {
-    return "bin/verify sim --scenario %s --seed %d --nodes %d --seconds %d"
-        .formatted(name, seed, nodesFor(seed), seconds);
+    return "bin/verify sim --scenario %s --seed %d --nodes %d --seconds %d%s"
+        .formatted(name, seed, nodesFor(seed), seconds, detours ? " --detours" : "");
   }
 
   private void require(boolean condition, String otherwise) {

@@ -82,6 +82,13 @@ class SimulateTest {
   }
 
   @Test
+  void membershipNamesAndStateHoldOverDetours() {
+    Run run = run(new Simulate(), "--scenario stack --seed 1 --seeds 8 --detours");
+
+    assertThat(run.status).as(run.output).isZero();
+  }
+
+  @Test
   void aWriteAmongThreeLinkedNodesIsAcknowledged() {
     Run run = run(new Simulate(), "--scenario zones --seed 75000058 --nodes 3");
 
