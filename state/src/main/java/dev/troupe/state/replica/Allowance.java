@@ -10,7 +10,7 @@ import java.util.function.ToIntFunction;
  * Bounds the bytes that one turn of the store reads, since it holds all its results until it ends.
  * A job's weight counts rows, and nobody knows how large those are before they are read.
  *
- * <p>Small results are bounded by their number, and go on once the large ones have had their share.
+ * <p>Small results have a bound of their own, and go on once the large ones have had their share.
  * So a crowd that asks for one large value keeps nobody else from reading.
  */
 final class Allowance {
@@ -22,6 +22,7 @@ final class Allowance {
 
   private final Set<Object> tooLarge = new HashSet<>();
   private long largeBytes;
+  private long smallBytes;
 
   static boolean isLarge(int bytes) {
     return bytes > SMALL_BYTES;
@@ -31,6 +32,7 @@ final class Allowance {
   void renew() {
     tooLarge.clear();
     largeBytes = 0;
+    smallBytes = 0;
   }
 
   /**
@@ -39,7 +41,8 @@ final class Allowance {
    * @param question equal for reads that have the same result
    */
   <T> Optional<T> read(Object question, Supplier<T> read, ToIntFunction<T> size) {
-    if (largeBytes > READ_BYTES || (!tooLarge.isEmpty() && tooLarge.contains(question))) {
+    if (Math.max(largeBytes, smallBytes) > READ_BYTES
+        || (!tooLarge.isEmpty() && tooLarge.contains(question))) {
       return Optional.empty();
     }
     T result = read.get();
@@ -51,6 +54,8 @@ final class Allowance {
         tooLarge.add(question);
         return Optional.empty();
       }
+    } else {
+      smallBytes += bytes;
     }
     return Optional.of(result);
   }

@@ -73,10 +73,14 @@ public final class JobQueue {
     return true;
   }
 
-  /** Moves this line's share of a turn to {@code jobs}. */
+  /**
+   * Moves this line's share of a turn to {@code jobs}. The share grows with the line, or a slow
+   * sync would limit the jobs a second.
+   */
   void takeTurn(List<Job<?>> jobs) {
     int before = weight;
-    while (before - weight < turnWeight && !waiting.isEmpty()) {
+    int share = Math.clamp(weight / 2, turnWeight, StoreQueue.REPAIR_PER_TURN);
+    while (before - weight < share && !waiting.isEmpty()) {
       jobs.add(waiting.remove());
       weight -= jobs.getLast().weight;
     }

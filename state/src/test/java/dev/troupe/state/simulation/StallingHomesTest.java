@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.state.simulation.TimedCluster.Costs;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Five nodes with slow disks take writes to many shards, and now and then one of them stalls. */
@@ -30,6 +31,24 @@ class StallingHomesTest {
 
       assertThat(shardsToHandOver()).isZero();
     }
+  }
+
+  /** S430. It took only 2,048 rows a sync, and its readers waited behind the rest. */
+  @Test
+  void aHomeWithSlowSyncsKeepsUpWithABurst() {
+    cluster.start(5);
+    String slow = StateCluster.state(simulation.machine(0).node()).homes("set").getFirst();
+    var state = StateCluster.state(simulation.machine(slow).node());
+    setSync(slow, 450);
+
+    for (int first = 0; first < 40_000; first += 500) {
+      state.set("set", Integer.class).addAll(IntStream.range(first, first + 500).boxed().toList());
+      simulation.runFor(ofMillis(25));
+    }
+    var page = state.replica(slow).set("set", Integer.class).page(1);
+    simulation.runFor(ofMillis(3_000));
+
+    assertThat(page).isCompleted();
   }
 
   private void setSync(String machine, int millis) {
