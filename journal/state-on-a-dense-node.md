@@ -74,7 +74,7 @@ By reading, the door sheds in that time, so that new posts are still refused aft
 | forwarders; look-ups do not wait for repair | 15.9 | **4.2** | fails three rules |
 | all of it; look-ups do not wait for repair | 7.3 | **4.2** | fails only P4's 3 s |
 
-**So look-ups still wait for repair**, and the [patch](../experiments/heals/look-ups-during-repair.patch) that ends their stall is not in the product. It and the one below fit `1a2eac52`. The runs had no control, so they do not show that the stall saves those 3 s. The workload now takes 3.2 of 4 cores in calm, where it took 2.3.
+**So look-ups went on waiting for repair**, until that had a lane of its own. The patch below fits `1a2eac52`. The runs had no control, so they do not show that the stall saves those 3 s. The workload now takes 3.2 of 4 cores in calm, where it took 2.3.
 
 By reading and a small profile, each noted change made about eight agreed reads in a cut, which could not succeed, and after the heal those polled the homes that were being repaired. A user now makes none while its note lacks only a home that is away. That was not measured by itself.
 

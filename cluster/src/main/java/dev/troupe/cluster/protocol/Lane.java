@@ -6,6 +6,8 @@ public enum Lane {
   URGENT,
   /** What somebody is waiting for. */
   LIVE,
-  /** Repair and hand-over, which yield to the other lanes. */
-  BULK
+  /** Replay and hand-over, which yield to the lanes above. */
+  BULK,
+  /** The repair of shared state. It has a deadline, so it keeps pace with live traffic. */
+  REPAIR
 }

@@ -275,7 +275,7 @@ final class OpenStream implements Stream {
       if (outboxes[lane].acknowledge(status.received()[lane]) > 0) {
         answeredAt = heardAt;
         waiters[lane].releaseIfClear();
-        if (mayHaveBeenFull && outboxes[lane].canTake(progress[lane].window())) {
+        if (mayHaveBeenFull && outboxes[lane].canTake(window(lane))) {
           pacer.request();
         }
       }
@@ -329,11 +329,22 @@ final class OpenStream implements Stream {
 
   private boolean hasBytesToSend() {
     for (int lane = 0; lane < outboxes.length; lane++) {
-      if (outboxes[lane].canTake(progress[lane].window())) {
+      if (outboxes[lane].canTake(window(lane))) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * A peer that is behind serves the lanes in proportion to their windows. After a heal it is, and
+   * repair's own window would stay the smallest.
+   */
+  private long window(int lane) {
+    long own = progress[lane].window();
+    return lane == Lane.REPAIR.ordinal()
+        ? Math.max(own, progress[Lane.LIVE.ordinal()].window())
+        : own;
   }
 
   private void flush() {
@@ -348,7 +359,7 @@ final class OpenStream implements Stream {
     carrier.write(new StreamControl.Status(++stamp, peersStamp, received, newestLiveFrame));
     for (Lane lane : LANES) {
       outboxes[lane.ordinal()].take(
-          progress[lane.ordinal()].window(),
+          window(lane.ordinal()),
           (position, bytes, offset, length) ->
               carrier.writeSegment(lane, position, bytes, offset, length));
     }

@@ -60,7 +60,7 @@ final class Progress {
       positionAtPeriodStart = position;
       periodStart = now;
     }
-    // Each exchange of a repair waits behind the whole bulk backlog, which need only fill the
+    // Each exchange of a hand-over waits behind the whole bulk backlog, which need only fill the
     // window.
     mark = carriesSignals ? liveMark() : 2 * largestWindow;
     if (position != positionAtTick || outbox.backlog() == 0) {

@@ -281,9 +281,14 @@ public final class StreamManager implements Streams {
       // A new member is left to one end at first, which halves the handshakes of a large start.
       boolean leads = self().name().compareTo(member.name()) < 0;
       if (missing && (leads || now - each.since() >= Timing.REDIAL)) {
-        dialer.dial(member.address(), leads ? Timing.DIAL : followersPause(), now);
+        dialer.dial(member.address(), leads ? leadersPause() : followersPause(), now);
       }
     }
+  }
+
+  /** The wait for the next dial counts towards the 3 s in which replicas agree after a heal. */
+  private long leadersPause() {
+    return Math.clamp(kept.size() * Timing.DIAL_PER_MEMBER, Timing.REDIAL, Timing.DIAL);
   }
 
   /**

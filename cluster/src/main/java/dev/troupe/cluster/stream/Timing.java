@@ -34,6 +34,9 @@ public final class Timing {
   /** Between attempts to reach a node to which there is no stream to save. */
   public static final long DIAL = 500 * MILLISECOND;
 
+  /** A node with few members to reach dials each sooner, but not more than once in this time. */
+  static final long DIAL_PER_MEMBER = 15 * MILLISECOND;
+
   /**
    * A member that has had no stream for this long is sought through others. By then every signal of
    * the cut is due, and the direct links have had their turn after a heal or a restart.

@@ -79,7 +79,7 @@ final class WireFormat {
             new StreamControl.Status(
                 in.getLong(),
                 in.getLong(),
-                new long[] {in.getLong(), in.getLong(), in.getLong()},
+                new long[] {in.getLong(), in.getLong(), in.getLong(), in.getLong()},
                 in.getLong());
         case WARNING -> new StreamControl.Warning();
         case HELLO -> decodeHello(in);

@@ -98,7 +98,7 @@ class HostilePeerTest {
     var end = node.recorder.all().getFirst();
 
     world.run(2_800);
-    peer.say(WireFormat.encode(new StreamControl.Status(1, 1, new long[3], 0)));
+    peer.say(WireFormat.encode(new StreamControl.Status(1, 1, new long[4], 0)));
     world.run(2_000);
 
     assertThat(end.ending().cause()).isEqualTo(Cause.SILENT);
@@ -111,7 +111,7 @@ class HostilePeerTest {
     end.send(LIVE, 100);
 
     for (int echo = 1; echo <= 12; echo++) {
-      peer.say(WireFormat.encode(new StreamControl.Status(echo, echo, new long[3], 0)));
+      peer.say(WireFormat.encode(new StreamControl.Status(echo, echo, new long[4], 0)));
       world.run(260);
     }
 
@@ -123,7 +123,7 @@ class HostilePeerTest {
     var peer = new Peer().say(greeting(VERSION, VERSION));
 
     for (int stamp = 1; stamp <= 12; stamp++) {
-      peer.say(WireFormat.encode(new StreamControl.Status(stamp, 1, new long[3], 0)));
+      peer.say(WireFormat.encode(new StreamControl.Status(stamp, 1, new long[4], 0)));
       world.run(260);
     }
 
@@ -153,7 +153,7 @@ class HostilePeerTest {
     byte[] conversation =
         join(
             greeting(VERSION, VERSION),
-            WireFormat.encode(new StreamControl.Status(1, 1, new long[3], 0)),
+            WireFormat.encode(new StreamControl.Status(1, 1, new long[4], 0)),
             segment(0, frame),
             WireFormat.encode(new StreamControl.End("bye")));
 

@@ -84,7 +84,8 @@ class RandomFaultsTest {
       for (End end : openEnds(any())) {
         for (int count = random.nextInt(6); count > 0; count--) {
           int extra = random.nextInt(random.nextInt(30) == 0 ? 100_000 : 200);
-          end.send(Lane.values()[random.nextInt(3)], Recorder.HEADER_BYTES + extra);
+          end.send(
+              Lane.values()[random.nextInt(Lane.values().length)], Recorder.HEADER_BYTES + extra);
         }
       }
     }

@@ -2,6 +2,7 @@ package dev.troupe.cluster.stream;
 
 import static dev.troupe.cluster.protocol.Lane.BULK;
 import static dev.troupe.cluster.protocol.Lane.LIVE;
+import static dev.troupe.cluster.protocol.Lane.REPAIR;
 import static dev.troupe.cluster.protocol.Lane.URGENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -300,6 +301,21 @@ class StreamStoriesTest {
 
     assertThat(world.runUntil(() -> far.to(near).received(LIVE) == 1, 4)).isTrue();
     assertThat(far.to(near).received(BULK)).isZero();
+  }
+
+  @Test
+  void repairKeepsPaceWithLiveTrafficThatFillsTheLink() {
+    world.bytesPerSecond = 4_000_000;
+    for (int i = 0; i < 100; i++) {
+      near.to(far).send(LIVE, 100_000);
+      near.to(far).send(BULK, 10_000);
+    }
+    world.run(1_000);
+
+    near.to(far).send(REPAIR, 800_000);
+
+    assertThat(world.runUntil(() -> far.to(near).received(REPAIR) == 1, 900)).isTrue();
+    assertThat(far.to(near).received(LIVE)).isLessThan(100);
   }
 
   @Test

@@ -263,7 +263,7 @@ class TransportTest {
   private static boolean sendMixed(End end, SplittableRandom random, int frames)
       throws InterruptedException {
     for (int frame = 0; frame < frames; frame++) {
-      Lane lane = Lane.values()[random.nextInt(3)];
+      Lane lane = Lane.values()[random.nextInt(Lane.values().length)];
       int length = 9 + random.nextInt(random.nextInt(500) == 0 ? 200_000 : 300);
       if (!becomesClear(end, lane) || !end.send(lane, length)) {
         return false;

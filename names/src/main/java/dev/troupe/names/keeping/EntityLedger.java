@@ -31,11 +31,4 @@ public interface EntityLedger {
 
   /** The names that have a start. */
   CompletionStage<List<String>> list(int shard);
-
-  /**
-   * Whether the shared state beneath it is being repaired after a heal, which takes at most 3 s.
-   */
-  default boolean isRepairing() {
-    return false;
-  }
 }

@@ -57,20 +57,17 @@ public final class EntityLocator {
   /**
    * Makes the lines.
    *
-   * @param afterRepair runs a task once shared state is not being repaired
    * @param workers see {@link JobBacklog#recovery}
    */
-  public EntityLocator(EntityHost entityHost, Executor afterRepair, Executor workers) {
+  public EntityLocator(EntityHost entityHost, Executor workers) {
     this.entityHost = entityHost;
     rpc = entityHost.rpc;
     directory = entityHost.directory;
     hostSelector = entityHost.hostSelector;
     live = JobBacklog.live(rpc, LOOKUPS_AT_ONCE);
     sending = JobBacklog.live(rpc, LOOKUPS_AT_ONCE);
-    reaching =
-        JobBacklog.recovery(
-            rpc, LOOKUPS_AT_ONCE, task -> afterRepair.execute(() -> workers.execute(task)));
-    locating = JobBacklog.recovery(rpc, LOCATED_AT_ONCE, afterRepair);
+    reaching = JobBacklog.recovery(rpc, LOOKUPS_AT_ONCE, workers);
+    locating = JobBacklog.recovery(rpc, LOCATED_AT_ONCE, Runnable::run);
     commands = JobBacklog.live(rpc, COMMANDS_AT_ONCE);
     briefObstacles = new BlockedRetries(rpc, entityHost.holder, Duration.ofSeconds(1));
     longObstacles = new BlockedRetries(rpc, entityHost.holder, Duration.ofSeconds(5));

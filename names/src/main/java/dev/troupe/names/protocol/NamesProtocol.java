@@ -61,7 +61,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
     lapsed = new LapsedMembers(rpc, holder);
     registrar = new NameRegistrar(directory);
     entityHost = new EntityHost(rpc, holder, directory, ledger, workers);
-    locator = new EntityLocator(entityHost, task -> afterRepair(ledger, task), workers);
+    locator = new EntityLocator(entityHost, workers);
     failover = new Failover(entityHost, replica);
   }
 
@@ -119,15 +119,6 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
           cache.setUnstarted(from, name, isSo);
       case NamesQuestion.StillWanted _ ->
           throw new IllegalStateException("a conversation answers this");
-    }
-  }
-
-  /** Replicas must agree within 3 s of a heal. The crowd that returns then has no such deadline. */
-  private void afterRepair(EntityLedger ledger, Runnable task) {
-    if (ledger.isRepairing()) {
-      rpc.after(LockHolder.TICK, () -> afterRepair(ledger, task));
-    } else {
-      task.run();
     }
   }
 

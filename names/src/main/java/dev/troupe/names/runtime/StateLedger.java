@@ -98,11 +98,6 @@ public final class StateLedger implements EntityLedger {
     return set.page(PAGE).thenCompose(page -> readOn(set, page, new ArrayList<>()));
   }
 
-  @Override
-  public boolean isRepairing() {
-    return state.isRepairing();
-  }
-
   /**
    * The stamps that the homes have, if most give an answer that is {@code acceptable}. Beyond that
    * it waits only for those that are {@code needed}, until they answer or fail.

@@ -44,6 +44,11 @@ public final class AntiEntropyClient {
   private static final int SHARDS_PER_PULL = 32;
   static final int LEAST_WEIGHT_PER_PULL = 4096;
 
+  /**
+   * Of the pulls that readers wait for. After a heal each round is slow, so there should be few.
+   */
+  private static final int WEIGHT_UNDER_WAY = 6 * StoreQueue.REPAIR_PER_TURN;
+
   /** So often a node that always has more to offer is asked for its oldest, whatever else waits. */
   private static final Duration BETWEEN_FREE_TURNS = Duration.ofSeconds(4);
 
@@ -293,9 +298,8 @@ public final class AntiEntropyClient {
             .filter(holding -> source.pulling.containsKey(holding.shard()))
             .toList();
     source.storeFailures = queue.failures();
-    // Each round costs a sync, so the pulls that readers wait for fill a turn between them.
-    int share = source.isFilling ? 0 : StoreQueue.REPAIR_PER_TURN / active.size();
-    source.weight = Math.max(LEAST_WEIGHT_PER_PULL, share);
+    int share = source.isFilling ? 0 : WEIGHT_UNDER_WAY / active.size();
+    source.weight = Math.clamp(share, LEAST_WEIGHT_PER_PULL, StoreQueue.REPAIR_PER_TURN);
     // To the back, so that every node gets its turn.
     sources.remove(source.peer);
     sources.put(source.peer, source);

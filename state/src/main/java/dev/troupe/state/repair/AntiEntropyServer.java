@@ -78,14 +78,18 @@ public final class AntiEntropyServer {
 
   private static List<Supply> supply(FactStore store, List<Pull.Want> wants, int weight) {
     var supplies = new ArrayList<Supply>();
-    for (int i = 0, room = weight; i < wants.size() && !Supply.areFull(supplies, weight); i++) {
+    int taken = 0;
+    int bytes = 0;
+    for (int i = 0; i < wants.size() && !Supply.isFull(taken, bytes, weight); i++) {
+      int room = weight - taken;
       Pull.Want want = wants.get(i);
       Outline outline = Outline.decode(want.outline());
       supplies.add(
           want.digest().length() == 0
               ? store.supply(want.shard(), outline, room)
               : store.supply(want.shard(), outline, OutlineDigest.decode(want.digest()), room));
-      room -= supplies.getLast().facts().weight();
+      taken += supplies.getLast().facts().weight();
+      bytes += supplies.getLast().facts().bytes();
     }
     return List.copyOf(supplies);
   }

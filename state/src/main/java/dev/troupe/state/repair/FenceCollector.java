@@ -202,7 +202,7 @@ public final class FenceCollector {
   private void ask(Collection collection, List<Integer> shards) {
     collection.answers.clear();
     var question = new Survey(++survey, shards);
-    peers.membersInReach().forEach(member -> host.send(member.id(), Lane.BULK, question));
+    peers.membersInReach().forEach(member -> host.send(member.id(), Lane.REPAIR, question));
   }
 
   private void remove(Collection collection, int shard, Dots fences) {

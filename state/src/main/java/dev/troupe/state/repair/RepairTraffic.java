@@ -15,7 +15,7 @@ import dev.troupe.state.store.Supply;
 import java.time.Duration;
 import java.util.List;
 
-/** Sends repair's messages, behind live traffic, and counts their bytes. */
+/** Sends repair's messages on their own lane, and counts their bytes. */
 public final class RepairTraffic {
   private static final int HOLDING_BYTES = 16;
   private static final long BUSY_FOR = Duration.ofSeconds(2).toNanos();
@@ -42,7 +42,7 @@ public final class RepairTraffic {
   }
 
   void send(NodeId to, StateMessage message) {
-    if (host.send(to, Lane.BULK, message)) {
+    if (host.send(to, Lane.REPAIR, message)) {
       sentBytes = sentBytes + bytes(message);
     }
   }

@@ -54,8 +54,8 @@ public final class SurveyResponder {
             1 + survey.shards().size(),
             store -> seen(store, survey),
             shards -> {
-              shards.forEach(seen -> host.send(from, Lane.BULK, seen));
-              host.send(from, Lane.BULK, answer);
+              shards.forEach(seen -> host.send(from, Lane.REPAIR, seen));
+              host.send(from, Lane.REPAIR, answer);
             },
             () -> {});
   }

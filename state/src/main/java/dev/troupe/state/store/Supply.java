@@ -21,7 +21,7 @@ public record Supply(Delta facts, boolean complete, long hash, Bytes toOutline) 
   }
 
   /** Whether so many rows are enough for a {@linkplain Delta#weight weight}, or for a message. */
-  static boolean isFull(int rows, int bytes, int weight) {
+  public static boolean isFull(int rows, int bytes, int weight) {
     return Delta.weight(rows, bytes) >= weight || bytes >= MOST_BYTES;
   }
 

@@ -162,7 +162,7 @@ final class Tallies {
       }
     }
     var answer = new SharesClosed(List.copyOf(closed), List.copyOf(unknown));
-    host.schedule(BEFORE_ANSWERING, () -> host.send(home, Lane.BULK, answer));
+    host.schedule(BEFORE_ANSWERING, () -> host.send(home, Lane.REPAIR, answer));
   }
 
   private SharesClosed.Entry close(Share share, int observed) {
