@@ -37,15 +37,16 @@ class StallingHomesTest {
   @Test
   void aHomeWithSlowSyncsKeepsUpWithABurst() {
     cluster.start(5);
-    String slow = StateCluster.state(simulation.machine(0).node()).homes("set").getFirst();
-    var state = StateCluster.state(simulation.machine(slow).node());
-    setSync(slow, 450);
-
+    var homes = StateCluster.state(simulation.machine(0).node()).homes("set");
+    var state = StateCluster.state(simulation.machine(homes.getLast()).node());
+    setSync(homes.getFirst(), 450);
     for (int first = 0; first < 40_000; first += 500) {
-      state.set("set", Integer.class).addAll(IntStream.range(first, first + 500).boxed().toList());
-      simulation.runFor(ofMillis(25));
+      var elements = IntStream.range(first, first + 500).boxed().toList();
+      simulation.runUntil(
+          ofMillis(5_000), state.set("set", Integer.class).addAll(elements)::isDone);
     }
-    var page = state.replica(slow).set("set", Integer.class).page(1);
+
+    var page = state.replica(homes.getFirst()).set("set", Integer.class).page(1);
     simulation.runFor(ofMillis(3_000));
 
     assertThat(page).isCompleted();
