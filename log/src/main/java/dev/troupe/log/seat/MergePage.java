@@ -21,8 +21,8 @@ import java.util.function.Consumer;
  * @param through the last name that was looked at, or none if the shard has no more
  */
 record MergePage<T>(List<T> items, Optional<Bytes> through) {
-  private static final int MOST_ENTRIES = 1024;
-  private static final int MOST_BYTES = 512 << 10;
+  private static final int MOST_ENTRIES = 128;
+  private static final int MOST_BYTES = 64 << 10;
 
   /** What this disk has above a name. */
   static MergePage<EntryDigest> ofDigests(Entries entries, int shard, Bytes after) {

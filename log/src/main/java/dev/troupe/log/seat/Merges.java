@@ -43,7 +43,9 @@ public final class Merges {
   /** A node that has just been admitted may need so long to reach all that are running. */
   private static final Duration TO_REACH_THE_OTHERS = Duration.ofSeconds(10);
 
-  private static final int COPYING_AT_ONCE = 16;
+  /** Each page waits for a sync or two, so many small ones are under way. */
+  private static final int COPYING_AT_ONCE = 128;
+
   private static final long FIRST_PAUSE_MILLIS = 25;
   private static final long LONGEST_PAUSE_MILLIS = 800;
   private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.log.Saved;
+import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -74,6 +75,25 @@ class MovingOnSlowDisksTest {
     cluster.await(counter.sendTracked(3));
     simulation.runFor(ofSeconds(2));
     assertThat(handled).containsExactly(List.of(0, 1), List.of(1, 3));
+  }
+
+  /** S431. It merged only 16 shards at a time. */
+  @Test
+  void aNodeThatRestartsOnASlowDiskSoonVotesInAllItsShards() {
+    var simulation = new Simulation(1);
+    var cluster =
+        new SimulatedCluster(simulation, 512, ofMinutes(10), node -> declare(simulation, node));
+    simulation.start(cluster, 5);
+    cluster.awaitReady();
+    cluster.await(cluster.node(0).<Integer>kept("counter", "main").sendTracked(1));
+    simulation.runFor(ofSeconds(5));
+
+    cluster.machine(4).kill();
+    cluster.machine(4).slowDisk(ofMinutes(5));
+    cluster.machine(4).start();
+    simulation.runFor(ofSeconds(35));
+
+    assertThat(cluster.machine(4).node().part(LogService.class).whenReady()).isCompleted();
   }
 
   private SimulatedCluster start(long seed) {

@@ -64,9 +64,15 @@ public final class SimulatedCluster implements Scenario {
    */
   public SimulatedCluster(
       Simulation simulation, Duration repairAfter, Consumer<WholeNode> application) {
+    this(simulation, SHARDS, repairAfter, application);
+  }
+
+  /** The same with so many shards. */
+  public SimulatedCluster(
+      Simulation simulation, int shards, Duration repairAfter, Consumer<WholeNode> application) {
     this.simulation = simulation;
     this.application = application;
-    var setup = new MembershipScenario.Setup(SHARDS, repairAfter, Duration.ofMillis(1), true);
+    var setup = new MembershipScenario.Setup(shards, repairAfter, Duration.ofMillis(1), true);
     membership = new MembershipScenario(simulation, setup, new UpperLayers());
   }
 
