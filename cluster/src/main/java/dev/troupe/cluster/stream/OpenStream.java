@@ -272,7 +272,9 @@ final class OpenStream implements Stream {
     }
     for (int lane = 0; lane < outboxes.length; lane++) {
       boolean mayHaveBeenFull = outboxes[lane].backlog() >= Progress.SMALLEST_WINDOW_BYTES;
-      if (outboxes[lane].acknowledge(status.received()[lane]) > 0) {
+      long acknowledged = outboxes[lane].acknowledge(status.received()[lane]);
+      if (acknowledged > 0) {
+        progress[lane].onAcknowledged(acknowledged);
         answeredAt = heardAt;
         waiters[lane].releaseIfClear();
         if (mayHaveBeenFull && outboxes[lane].canTake(window(lane))) {

@@ -10,9 +10,15 @@ import java.util.ArrayDeque;
  * or the peer, what is under way drains in about that time, and a ping or an urgent frame written
  * behind it waits no longer. The rest of the backlog stays here, where they pass it. To a far peer
  * the period is three round trips, since a window that is acknowledged once a period never grows.
+ *
+ * <p>A peer may also become far. It acknowledges each half of the smallest window as that arrives, so
+ * a larger acknowledgement shows that the link has been idle, and twice as much may follow.
  */
 final class Progress {
   static final long SMALLEST_WINDOW_BYTES = 32 << 10;
+
+  /** Bulk bytes under way are ahead of the next live frame, so there are few of them. */
+  private static final long SMALL_WINDOW_BYTES = 128 << 10;
 
   private static final long PERIOD = 250 * Timing.MILLISECOND;
   private static final long LOWEST_MARK_BYTES = 1 << 20;
@@ -25,6 +31,7 @@ final class Progress {
   private final boolean carriesSignals;
   private final long largestWindow;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
+  private long leastWindow = SMALLEST_WINDOW_BYTES;
   private long periodStart;
   private long positionAtPeriodStart;
   private long bytesInLastPeriod;
@@ -35,15 +42,18 @@ final class Progress {
   Progress(Lane lane, StreamOutbox outbox, long now) {
     this.outbox = outbox;
     carriesSignals = lane == Lane.LIVE;
-    // Bulk bytes under way are ahead of the next live frame, so there are few of them.
-    largestWindow = lane == Lane.LIVE ? 2 << 20 : 128 << 10;
+    largestWindow = lane == Lane.LIVE ? 2 << 20 : SMALL_WINDOW_BYTES;
     periodStart = now;
     movedAt = now;
   }
 
   long window() {
     long recent = Math.max(bytesInLastPeriod, outbox.acknowledged() - positionAtPeriodStart);
-    return Math.clamp(recent, SMALLEST_WINDOW_BYTES, largestWindow);
+    return Math.clamp(recent, leastWindow, largestWindow);
+  }
+
+  void onAcknowledged(long bytes) {
+    leastWindow = Math.clamp(2 * bytes, SMALLEST_WINDOW_BYTES, SMALL_WINDOW_BYTES);
   }
 
   /** A backlog that drains well before {@link #isLate}, for senders to stay under. Any thread. */

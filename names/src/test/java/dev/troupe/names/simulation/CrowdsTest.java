@@ -51,7 +51,7 @@ class CrowdsTest implements Scenario {
   private static final int HOST = 3;
   private static final int NEXT_OWNER = 4;
   private static final int SHARDS = 64;
-  private static final int CROWD = 40_000;
+  private static final int CROWD = 80_000;
   private static final int LAMPS = 2000;
 
   private final Simulation simulation = new Simulation(1);

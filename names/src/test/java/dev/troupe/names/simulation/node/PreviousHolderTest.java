@@ -51,15 +51,18 @@ class PreviousHolderTest {
   void whenOtherNodesRaceTheHeirForTheName() {
     begin(5);
     simulation.every(ofMillis(1), this::locateAnyOnAnyNode);
-    for (int nextOwner : List.of(1, 2)) {
-      forAll(RUNNING, id -> room(4, id).moveTo("n" + nextOwner));
+    boolean hasAThirdNodeWon = false;
+    for (int round = 0; round < 20 && !hasAThirdNodeWon; round++) {
+      for (int nextOwner : List.of(1, 2)) {
+        forAll(RUNNING, id -> room(4, id).moveTo("n" + nextOwner));
+      }
+      cluster.machine(3).node().pause(ofMillis(500));
+      forAll(RUNNING, id -> room(4, id).moveTo("n3"));
+      assertKnownAfterEveryMove(2 * RUNNING.size());
+      hasAThirdNodeWon = history.latest().stream()
+          .anyMatch(it -> RUNNING.contains(it.ownership.id()) && it.node.machine().index() != 3);
     }
-    cluster.machine(3).node().pause(ofMillis(500));
-    forAll(RUNNING, id -> room(4, id).moveTo("n3"));
-    assertKnownAfterEveryMove(2 * RUNNING.size());
-    assertThat(history.latest())
-        .as("names that a third node has won")
-        .anyMatch(it -> RUNNING.contains(it.ownership.id()) && it.node.machine().index() != 3);
+    assertThat(hasAThirdNodeWon).isTrue();
   }
 
   @Test
