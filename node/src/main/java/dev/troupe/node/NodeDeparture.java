@@ -100,6 +100,9 @@ final class NodeDeparture implements Health.Rest {
         .thenComposeAsync(
             words -> {
               CompletableFuture<Void> drain = drain(reversible); // First, since the log may hang.
+              if (ailment == Ailment.LINK) {
+                names.hurryDrain();
+              }
               LOG.warn("This node has {}. It hands its work to the others, and rests", words);
               return drain;
             },

@@ -119,6 +119,11 @@ public final class EntityHost {
     rebalancer.drain(then);
   }
 
+  /** Until the drains are taken back, they do not wait for one move to begin the next. */
+  public void hurryDrain() {
+    rebalancer.hurryDrain();
+  }
+
   /** Takes back the drains, which must all have ended. It hosts again unless it is to leave. */
   public void callOffDrain() {
     drainsForTheView = true;

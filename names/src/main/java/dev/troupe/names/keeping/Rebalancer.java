@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class Rebalancer {
   private static final int MOVES_AT_ONCE = 256;
 
+  /** The same in a hurry, and how many may then be on their way. */
+  private static final int HURRIED_MOVES_AT_ONCE = 4096;
+
+  private static final int HURRIED_WINDOW = 32_768;
+
   /** So many processes of its share are on their way to a new node, from all others together. */
   private static final int ARRIVING_AT_ONCE = 128;
 
@@ -107,6 +112,7 @@ final class Rebalancer {
   private DrainWindow window = new DrainWindow(0, 0);
   private long restUntil;
   private boolean stepDue;
+  private boolean isHurried;
 
   Rebalancer(EntityHost entityHost) {
     this.entityHost = entityHost;
@@ -117,8 +123,13 @@ final class Rebalancer {
     planned.removeIf(move -> move.nextOwner() != null);
   }
 
+  void hurryDrain() {
+    isHurried = true;
+  }
+
   /** Those that are on their way still go. */
   void callOffDrain() {
+    isHurried = false;
     awaitingDrain.clear();
     planned.removeIf(move -> move.nextOwner() == null);
   }
@@ -263,9 +274,12 @@ final class Rebalancer {
   }
 
   private int mostAtOnce(Move move) {
-    return move.nextOwner() == null
-        ? Math.min(MOVES_AT_ONCE, window.size() - arriving)
-        : Math.max(1, ARRIVING_AT_ONCE / members.size());
+    if (move.nextOwner() != null) {
+      return Math.max(1, ARRIVING_AT_ONCE / members.size());
+    }
+    return isHurried
+        ? Math.min(HURRIED_MOVES_AT_ONCE, HURRIED_WINDOW - arriving)
+        : Math.min(MOVES_AT_ONCE, window.size() - arriving);
   }
 
   private void onLeft(Activation activation, NodeId nextOwner, Slot slot) {

@@ -306,6 +306,14 @@ public final class NamesService implements Names, Resources, AutoCloseable {
             protocol.entityHost.drain(problem -> afterWaitingSends(() -> end(request, problem))));
   }
 
+  /**
+   * Has the drain under way move all its processes together. That is for a bad link, over which a
+   * move takes seconds however few there are.
+   */
+  public void hurryDrain() {
+    client.post(() -> protocol.entityHost.hurryDrain());
+  }
+
   /** Whether processes of some kind can start nowhere while this node is drained. Any thread. */
   public boolean isOnlyHost() {
     return protocol.entityHost.isOnlyHost();
