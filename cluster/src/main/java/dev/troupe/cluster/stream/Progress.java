@@ -11,8 +11,8 @@ import java.util.ArrayDeque;
  * behind it waits no longer. The rest of the backlog stays here, where they pass it. To a far peer
  * the period is three round trips, since a window that is acknowledged once a period never grows.
  *
- * <p>A peer may also become far. It acknowledges each half of the smallest window as that arrives, so
- * a larger acknowledgement shows that the link has been idle, and twice as much may follow.
+ * <p>A peer may also become far. It acknowledges each half of the smallest window as that arrives,
+ * so a larger acknowledgement shows that the link has been idle, and twice as much may follow.
  */
 final class Progress {
   static final long SMALLEST_WINDOW_BYTES = 32 << 10;

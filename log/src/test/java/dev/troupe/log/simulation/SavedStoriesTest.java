@@ -349,7 +349,10 @@ class SavedStoriesTest {
   private void saveOnlyOnTheHomes(int asker, String id) {
     add(asker, id, 7);
     cluster.await(counter(asker, id).stop());
-    seats(id).subList(3, 5).forEach(spare -> assertThat(LogDisk.of(spare).entries()).allMatch(it -> it.head().isEmpty()));
+    seats(id)
+        .subList(3, 5)
+        .forEach(
+            spare -> assertThat(LogDisk.of(spare).entries()).allMatch(it -> it.head().isEmpty()));
   }
 
   /** The cluster can do without it, also when it restarts. */

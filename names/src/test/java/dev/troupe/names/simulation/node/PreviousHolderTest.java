@@ -59,8 +59,10 @@ class PreviousHolderTest {
       cluster.machine(3).node().pause(ofMillis(500));
       forAll(RUNNING, id -> room(4, id).moveTo("n3"));
       assertKnownAfterEveryMove(2 * RUNNING.size());
-      hasAThirdNodeWon = history.latest().stream()
-          .anyMatch(it -> RUNNING.contains(it.ownership.id()) && it.node.machine().index() != 3);
+      hasAThirdNodeWon =
+          history.latest().stream()
+              .anyMatch(
+                  it -> RUNNING.contains(it.ownership.id()) && it.node.machine().index() != 3);
     }
     assertThat(hasAThirdNodeWon).isTrue();
   }
