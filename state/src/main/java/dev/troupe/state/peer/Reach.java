@@ -14,6 +14,7 @@ public final class Reach {
   private final Host<?> host;
   private final Set<String> inReach = ConcurrentHashMap.newKeySet();
   private final Map<String, NodeId> lastSeen = new HashMap<>();
+  private final Set<String> returned = ConcurrentHashMap.newKeySet();
   private volatile long convergesAt;
   private volatile long convergesAtTheLatest;
 
@@ -30,11 +31,16 @@ public final class Reach {
    * caught up. A member that this node has never reached may have been beyond one.
    */
   public void onUp(NodeId peer, View view) {
+    boolean wasHealing = hasJustHealed();
     NodeId earlier = lastSeen.put(peer.name(), peer);
     if (earlier == null ? view.members().containsKey(peer.name()) : earlier.equals(peer)) {
       convergesAt = host.nanoTime() + StateTiming.CONVERGENCE.toNanos();
     }
     if (peer.equals(earlier)) {
+      if (!wasHealing) {
+        returned.clear();
+      }
+      returned.add(peer.name());
       convergesAtTheLatest = host.nanoTime() + StateTiming.SLOW_CONVERGENCE.toNanos();
     }
     inReach.add(peer.name());
@@ -60,6 +66,11 @@ public final class Reach {
   /** See {@link dev.troupe.state.State#isConverging}. */
   public boolean isConverging() {
     return hasJustHealed() || convergesAtTheLatest - host.nanoTime() > 0;
+  }
+
+  /** Whether that node was beyond the cut that has just healed. */
+  public boolean hasJustReturned(NodeId peer) {
+    return hasJustHealed() && returned.contains(peer.name());
   }
 
   /** Whether the time that P4 allows for converging is still running. */

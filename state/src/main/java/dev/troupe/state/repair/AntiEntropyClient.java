@@ -185,6 +185,7 @@ public final class AntiEntropyClient {
     if (!holdings.isEmpty() && peers.isInReach(from)) {
       Source source = sources.computeIfAbsent(from, _ -> new Source(from, nextFreeTurn()));
       holdings.forEach(holding -> source.wanted.put(holding.shard(), holding));
+      source.hasJustReturned = reach.hasJustReturned(from);
       if (reach.hasJustHealed()) {
         holdings.forEach(holding -> source.missedInCut.add(holding.shard()));
       }
@@ -202,6 +203,7 @@ public final class AntiEntropyClient {
   private void choosePulls() {
     isChoiceDue = false;
     List<Source> idle = idleSources();
+    idle.sort(Comparator.comparing(source -> !source.hasJustReturned));
     idle.forEach(this::takeFreeTurn);
     choose(idle, (peer, shard) -> isOfUse(peer, shard) && peers.isHome(peer.name(), shard));
     choose(idle, (peer, shard) -> isOfUse(peer, shard) && isSeat(peer, shard));
@@ -276,7 +278,7 @@ public final class AntiEntropyClient {
         if (source.pulling.size() < most
             && (mayFill || catchUp.isCaughtUp(holding.shard()))
             && eligible.test(source.peer, holding.shard())
-            && !isBeingPulled(holding)) {
+            && !isBeingPulled(holding, source)) {
           add(source, holding);
         }
       }
@@ -312,9 +314,10 @@ public final class AntiEntropyClient {
             () -> giveUp(source));
   }
 
-  private boolean isBeingPulled(Holding holding) {
+  /** The homes on this side of a cut always differ a little too, but lack the same facts. */
+  private boolean isBeingPulled(Holding holding, Source from) {
     for (Source other : active) {
-      if (other.holdsUp(holding)) {
+      if ((other.hasJustReturned || !from.hasJustReturned) && other.holdsUp(holding)) {
         return true;
       }
     }

@@ -37,6 +37,7 @@ final class Source {
 
   long pulls;
   boolean answered;
+  boolean hasJustReturned;
   int storeFailures;
 
   /** Whether the pull has a shard that has yet to catch up. */
