@@ -62,6 +62,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Four of five after a power cut](four-of-five-after-a-power-cut.md): the absent disk counts as lost, and a restart needs ballots.
 - [Pulling a recovery](pulling-a-recovery.md): one kind of line instead of six pacers, and a death noticed by its refused redial.
 - [Recovering names in bulk](recovering-names-in-bulk.md): lists for the heirs during the silence, look-ups that share their questions, and why no lease ends early.
+- [Repair beside a recovery](repair-beside-a-recovery.md): why replicas took over 3 s after a heal, and a lane whose window follows the live one.
 - [Shared state on a dense node](state-on-a-dense-node.md): feeds and presence by shard, recovery on every worker, and why the thread was not split.
 - [What a write costs](what-a-write-costs.md): hashed keys, one log and shared syncs, and the timeouts that made more work.
 - [Healing under load](healing-under-load.md): from 20 s to under 2, and why more threads would not have helped.
@@ -71,7 +72,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Waiting for slow replicas](waiting-for-slow-replicas.md): whom a remove and a `set` may do without.
 - [Naming stored types](naming-stored-types.md): a class may move, and its bytes stay.
 - [Deploying](deploying.md): the starter for Spring Boot, and a chart that scales down by itself.
-- [Sick machines](sick-machines.md): resting by a majority's leave, detours around a cut, and a target that is missed.
+- [Sick machines](sick-machines.md): resting by a majority's leave, detours around a cut, and leaving a bad link in a hurry.
 - [Traces and timers](traces-and-timers.md): a wrapper that exists only within a trace, and copying Kotlin's collections.
 - [Any message type](any-message-type.md): codecs as services, and Kotlin's classes as records.
 - [Upgrading a folder](upgrading-a-folder.md): convert a copy, guess nothing, and commit with the first view.

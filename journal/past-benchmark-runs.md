@@ -9,7 +9,7 @@ Troupe runs with supervision, names, TLS and durable state on, answers every pos
 
 ## Single runs shortly before `9cbbb447`
 
-`zone-loss` recovered in 15.6 s and failed its audit. `stadium` took 25.9 s and passed. At `9197ae43`, `partition` without `--durable` took 36 s and failed.
+`zone-loss` recovered in 15.6 s and failed its audit. `stadium` took 25.9 s and passed. At `9197ae43`, `partition` without `--durable` took 6.2 s from the heal, and failed. That was first given as 36 s, which is `recovery_s` and includes the 30 s of the cut.
 
 ## What the fixes cost
 These runs were on a 32-core EPYC virtual machine that ran nothing else. **All later sections are older** than the fixes of [the journal's bugs](../journal/bugs/README.md).

@@ -381,7 +381,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [W340](W340-half-a-surrogate-pair-becomes-a-question-mark.md). Half of a surrogate pair reaches clients as a question mark
 - [W350](W350-a-forwarder-of-an-early-user-hears-no-changes.md). The forwarder of a user from format 2 hears no changes
 - [S401](S401-an-unsynced-write-outlives-an-earlier-one.md). After a power cut, a seat's unsynced write can outlive an earlier one
-- [S413](S413-hints-never-end-under-load.md). Under steady load some node always has hints (*open*)
+- [S413](S413-hints-never-end-under-load.md). Under steady load some node always has hints
 - [S414](S414-lists-of-members-stay-incomplete.md). After a crash of all nodes and a lost disk, no list of members is complete until `down` (*open*)
 - [W351](W351-a-crowd-of-joins-collapses.md). A crowd of joins is slow, since each starts its user (*open*)
 - [W352](W352-a-user-could-clear-notes-that-it-needs.md). A user could clear notes that it still needs
@@ -414,6 +414,9 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [L440](L440-refusals-outlast-a-shortage.md). Posts are refused throughout a recovery, and for seconds after it
 
 **On thirty machines**
+- [S430](S430-a-slow-home-holds-up-sign-ins.md). A home with a slow disk holds up sign-ins for as long as it is slow
+- [S431](S431-a-slow-disk-keeps-a-node-from-becoming-ready.md). A node that restarts on a slow disk is not ready after a minute
+- [C430](C430-a-window-never-grows-to-a-peer-that-became-far.md). A stream to a peer that has become far ends as too slow
 - [N460](N460-a-zone-dies-during-a-repair.md). A zone that dies while a lost node is being replaced stops the cluster for good
 - [N461](N461-replacing-a-zone-stops-its-groups.md). A minute after a zone has died, its groups stop while their new seats catch up
 - [W462](W462-the-audit-counts-a-killed-nodes-last-moment-twice.md). On separate machines the audit counts a killed node's last moment twice

@@ -5,9 +5,14 @@
 **How it showed.** With seed 51206, a sixth node joined on 7 cores, and the cluster was not whole within 120 s. Each node had 28 to 147 `shards_to_hand_over` whenever it was asked. The one that the report names had none short of copies.
 In that run one replay also took over 5 s. Seed 51203 passed, but was first whole after 83 s, and after its storm in 111 s, though its nodes waited for cores in only 9% of their time. No answer was wrong.
 
-**Cause.** Not traced. By reading, a home that keeps a write waiting for 150 ms has a stand-in asked too, so a busy cluster keeps making hints, and the check needs all nodes to have none.
-`6de6b2c3` fails seed 51206 on the same cores in the same two ways, with five late subscribers, so this is not new. All these runs shared one disk with others.
+`6de6b2c3` failed seed 51206 in the same two ways, so this was not new.
 
-**Open.** The check was not changed.
+**Cause.** A home that is silent for 150 ms has stand-ins asked too, so one stall leaves a few hints in each of its 300 shards. Their homes had them within a second. But a node forgot one shard at a time, and each took two turns of the store and a sync of its own.
+At 40 ms a sync that is about eight shards a second, so the next stall came first.
 
-**Test.** None is marked, since it needs real nodes that are short of time.
+**Fix.** One job forgets all shards that have been handed over, up to 512 rows, with one sync. The check was not changed.
+
+**Test.** `StallingHomesTest#theHintsOfOneStallHaveGoneBeforeTheNext` had 266 shards left without the fix, and has none.
+On 8 cores, starved for 93% of the time, seed 51206 was then whole after 36, 62 and 3 s. It failed further on, by [S431](S431-a-slow-disk-keeps-a-node-from-becoming-ready.md).
+
+**What is left.** While some node stalls every second or two, as cold JVMs on starved cores do, some node has hints.

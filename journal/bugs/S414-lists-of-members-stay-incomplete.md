@@ -10,6 +10,18 @@ By reading, users' notes cannot go meanwhile either, so each user that changes a
 
 **Wrong guess.** That it took three lost disks, as in the first run.
 
-**Open.** The checker's rule was not changed.
+**Why it is open.** Take two histories, each of which ends in a crash of all, after which X comes back on an empty disk.
+1. Nothing else happens.
+2. Just before the crash, A, B and X acknowledge a write. A and B are rolled back in place to the moment before, and X's old disk still exists.
 
-**Test.** None is marked.
+Every running node has the same disk and gets the same messages in both. So a read that is `byAllHomes` in the first is so in the second, without a write that can still come back.
+`FormerMembersTest#andOneWhoseOtherStandInsWereBothRolledBackUnnoticed` and [D51](D51-a-refused-leave-does-not-say-what-it-waits-for.md)'s test forbid that. Only an operator knows that the disk is gone.
+
+| Option | Why not |
+| --- | --- |
+| Count the empty disk as one of the two that P4 allows to be lost, as `CatchUp` does after a power cut | It is within P4, and a few lines. But it gives that wrong answer, the horizon would then make the last copy stale, and two fault tests would have to go |
+| Keep each store's count of commits in memory that outlives the process, which proves that a folder was not rolled back | It helps when processes are killed, but not after a power cut |
+
+**Changed.** `status` now lists this as a problem, with the id to give up, where it had only a general warning. The checker's rule was not changed.
+
+**Test.** `FormerMembersTest#aCrashOfAllWithOneLostDiskLeavesAgreedReadsSure` is marked. `RestartInDoubtTest` checks the problem.

@@ -1,0 +1,14 @@
+# C430. A stream to a peer that has become far ends as too slow
+
+**Found by** `CrowdsTest` and `WaitingInLineTest`, when eight more bytes in each ping shifted their random draws. They had passed by luck.
+
+**How it showed.** One node's packets were delayed by up to 200 or 400 ms, on a link with room to spare. In one test its streams ended, as messages had waited 4 s, and subscribers were suspended. In the other it lost names.
+
+**Cause.** A lane's window is what was acknowledged in 250 ms, or in three of the quickest round trips ever seen. Once a near peer's round trip grows to 250 ms, the window stays at its least, 32 KB.
+
+**Fix.** A peer acknowledges every 16 KB as they arrive. So a larger acknowledgement shows that the link has been idle, and twice as much may follow, up to 128 KB.
+To use recent round trips instead was rejected: they include the lane's own queue, which would then grow to 1.5 s.
+
+**Test.** Those two. Their queues then ended too soon to test what they are for, so `CrowdsTest` has twice the crowd and `WaitingInLineTest` twice the delay, with the same assertions.
+
+**Cost.** TCP also releases much at once after a loss. So on a narrow link that loses packets, a ping can wait behind 128 KB of each full lane, which is a second at 1 Mbit/s. A separate model review pointed that out. It was not measured.
