@@ -1,5 +1,6 @@
 package dev.troupe.state.repair;
 
+import java.util.Comparator;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.message.Holding;
