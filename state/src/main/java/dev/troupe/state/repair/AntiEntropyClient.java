@@ -1,6 +1,5 @@
 package dev.troupe.state.repair;
 
-import java.util.Comparator;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.message.Holding;
@@ -17,6 +16,7 @@ import dev.troupe.state.store.Supply;
 import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
