@@ -23,7 +23,7 @@ It could open after a second, so that no stream would end. It waits for 8 s, sin
 `StallingServers` and `CommandsTest` set `detours=false`, so they test what they did. For twenty minutes a replaced node could not hand over, since it served the detours' channel twice; the whole suite caught that.
 
 ## Runs
-All on six nodes of **one core** each, whose calm seconds had a p99 of 2 to 70 ms. **The full size has not run, and neither has a control that does not rest.**
+All on six nodes of **one core** each, whose calm seconds had a p99 of 2 to 70 ms. No control that does not rest has run.
 
 One run of `workloads/small/sick-machine.json` passed its audit, with 690 posts missed and signalled, and 357 failed.
 
@@ -47,6 +47,26 @@ Two earlier runs had 5,000 users and 8,000 messages a second on each node, which
 
 - **With posts in memory, resting from a slow disk did more harm than the disk.** Deliveries were as in calm until 12,000 clients left within 5 s, which filled every core. With more cores or durable posts the balance may differ. A drain's 30 s were not tried (`Chat.TO_LEAVE_A_SICK_NODE`).
 - **A move needs several round trips over the very link that is bad.** The node could instead fall silent for 4 s, so that its entities would start elsewhere as after a death. That was not built: it would lose mailboxes and retained posts because of a judgment.
+
+## At full size
+Six nodes of five cores had the load of `workloads/sick-machine.json` and its first three faults, cut to 24, 30 and 30 s. Calm's p99 was about 5 ms. We read every second second. **The whole file, and so the cut between two, has not run at this size.**
+
+| p99 is back at calm's after, s | First run | With the changes below |
+| --- | --- | --- |
+| 450 ms a sync | 13 | 15 |
+| 30% loss | **never**: 1 to 3 s throughout | **16** |
+| 2 Mbit/s | 12 | **16**; a later second had 18 ms |
+| Audit | **failed**, by [S430](bugs/S430-a-slow-home-holds-up-sign-ins.md) | **failed**: 372 signals took over 5 s |
+
+- **At 30% loss a move takes about 5 s**, and the drain's window of 2,048 let 400 rooms a second go, of 20,000. A rest from a bad link now moves all together. They were gone 7 s after it began.
+  That suspended 142,000 subscriptions for some seconds, where the slow way suspended 11,000. In a run with only this fault, four nodes and 12,000 rooms each, nothing was missed and no post failed. No test of the suite covers it.
+- **At 2 Mbit/s the node is as good as dead.** Its streams end and its leases lapse before it rests, so its rooms begin new epochs.
+  The late signals are [O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md), by the one example and the log: a stream ended by the slowest rule, after 4.5 s, and the node then had 100,000 users to tell at once. The example came 5.9 s after the fault began.
+
+**The checks are strict again.** A slow disk explains no signal and no lost node in the benchmark's audit, and the second run had none. `bin/verify faults` counts a bridged cut again whenever each third node is dead, paused or cut off.
+It still cannot tell which of several bridges a detour took.
+
+**In the simulator**, `--detours` lets any scenario's nodes route around cuts. No scenario rests.
 
 ## Separate machines
 `benchmarks/machines/rehearse` ran the events of `thirty.json` and `full-scale.json` in 30 and 120 namespaces, forty times as fast and with a stand-in for each JVM. All were done within their second, and all files were gathered.

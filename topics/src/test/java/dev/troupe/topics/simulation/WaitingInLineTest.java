@@ -85,7 +85,7 @@ class WaitingInLineTest {
             .processes()
             .spawn(
                 (_, event) -> (event instanceof Event.Live ? live : suspended).incrementAndGet());
-    cluster.simulation().network().delay(cluster.machine(2), ofMillis(400));
+    cluster.simulation().network().delay(cluster.machine(2), ofMillis(200));
 
     for (int i = 0; i < topics; i++) {
       var topic = cluster.topic(2, TopicName.room("room " + i));
