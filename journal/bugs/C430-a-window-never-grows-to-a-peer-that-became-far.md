@@ -9,6 +9,7 @@
 **Fix.** A peer acknowledges every 16 KB as they arrive. So a larger acknowledgement shows that the link has been idle, and twice as much may follow, up to 128 KB.
 To use recent round trips instead was rejected: they include the lane's own queue, which would then grow to 1.5 s.
 
-**Test.** Those two. Their queues then ended too soon to test what they are for, so `CrowdsTest` has twice the crowd and `WaitingInLineTest` twice the delay, with the same assertions.
+**Test.** Those two. Their queues then ended too soon to test what they are for, so `CrowdsTest` has twice the crowd and `WaitingInLineTest` three times the topics, with the same assertions.
+A longer delay was tried first, and showed what is left: a burst that 128 KB a round trip cannot carry in 4 s still ends the stream. So it did with 30,000 topics at 400 ms, and one case failed with 50,000 at 280 ms.
 
 **Cost.** TCP also releases much at once after a loss. So on a narrow link that loses packets, a ping can wait behind 128 KB of each full lane, which is a second at 1 Mbit/s. A separate model review pointed that out. It was not measured.

@@ -21,7 +21,7 @@ class WaitingInLineTest {
 
   @Test
   void aTopicWhoseLookUpStandsInLineIsNotCalledOutOfReach() {
-    assertThat(suspensionsOf(30_000)).isZero();
+    assertThat(suspensionsOf(90_000)).isZero();
   }
 
   /** The control: the same network, and no line. */
@@ -35,7 +35,7 @@ class WaitingInLineTest {
     cluster.machine(0).kill();
     cluster.simulation().runFor(ofSeconds(5));
 
-    assertThat(suspensionsOf(30_000)).isZero();
+    assertThat(suspensionsOf(90_000)).isZero();
   }
 
   @Test
@@ -53,20 +53,20 @@ class WaitingInLineTest {
     cluster.simulation().network().cut(sides);
     cluster.simulation().runFor(ofSeconds(5));
 
-    assertThat(suspensionsOf(30_000)).isPositive();
+    assertThat(suspensionsOf(90_000)).isPositive();
   }
 
   @Test
   void thoseInLineAreToldWithinFiveSecondsOfACut() {
     var suspended = new AtomicInteger();
     var live = new AtomicInteger();
-    subscribeTo(30_000, live, suspended);
+    subscribeTo(90_000, live, suspended);
     cluster.simulation().runFor(ofSeconds(5));
-    assertThat(live).hasValueLessThan(30_000);
+    assertThat(live).hasValueLessThan(90_000);
 
     cluster.simulation().network().isolate(cluster.machine(2));
 
-    cluster.simulation().runUntil(ofSeconds(5), () -> suspended.get() == 30_000);
+    cluster.simulation().runUntil(ofSeconds(5), () -> suspended.get() == 90_000);
   }
 
   private int suspensionsOf(int topics) {
