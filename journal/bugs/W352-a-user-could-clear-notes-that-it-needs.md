@@ -6,4 +6,4 @@
 
 **Fix.** `onIdle` looks for itself whether the user is settled and has rested.
 
-**Test.** None.
+**Test.** `NotesTest#notesAndTheirReminderOutlastAnIdleCallToAUserThatIsNotSettled` calls `onIdle` itself. No test stages the move.

@@ -86,9 +86,8 @@ export interface Events<Data = Json> {
   gap: {room: string; reason: string; lost: boolean};
   /** Every room is out of reach until its next `live`. Nothing is lost so far. */
   interrupted: {reason: string};
-  left: {room: string};
-  /** The user left and joined again while this client was behind. Nothing is lost. */
-  rejoined: {room: string};
+  /** With `rejoined`, the user has joined again since, at that position, and the room comes back. */
+  left: {room: string; rejoined?: string};
   presence: {user: string; sessions: number};
   /** Unless it is `forbidden`, the client asks again by itself. */
   watch_refused: {user: string; reason: string};

@@ -23,22 +23,34 @@ record JoinAudit(long skew, KnownPosts posts, Explanations explanations, Finding
     long heardOfRoom = LONG_AGO;
     // The client has been told of each leave before this time, by a notice or by a gap.
     long toldUpTo = LONG_AGO;
+    // The same without a leave that the client only inferred from a sign-in, and then read up to.
+    long noticedUpTo = LONG_AGO;
     Cause before = Cause.LEFT;
-    for (Stretch stretch : timeline) {
+    for (int i = 0; i < timeline.size(); i++) {
+      Stretch stretch = timeline.get(i);
+      noticedUpTo = stretch.isLive() ? toldUpTo : noticedUpTo;
       signedIn = stretch.began() == Cause.SIGNING_IN ? stretch.from() : signedIn;
       heardOfRoom = before == Cause.LEFT ? stretch.from() : heardOfRoom;
       checkPosts(stretch, membership, Math.max(signedIn, toldUpTo), heardOfRoom);
       before = stretch.ended();
       boolean isMovedOn = before == Cause.INVALID_POSITION || before == Cause.REJOINED;
       if (before == Cause.LEFT || isMovedOn) {
-        long left = membership.nextLeave(toldUpTo).orElse(NEVER);
+        long left = membership.nextLeave(noticedUpTo).orElse(NEVER);
         long rejoined = membership.nextJoin(left).orElse(NEVER);
         if (isMovedOn && rejoined > stretch.to() + skew) {
           findings.violation("A position was denied to a user who had not joined again", stretch);
         }
         toldUpTo = left <= stretch.to() + skew ? rejoined : toldUpTo;
+        boolean goesOn = i + 1 < timeline.size() && continuesAnOmittedRoom(stretch, timeline.get(i + 1));
+        noticedUpTo = goesOn ? noticedUpTo : toldUpTo;
       }
     }
+  }
+
+  private static boolean continuesAnOmittedRoom(Stretch omitted, Stretch next) {
+    return omitted.ended() == Cause.LEFT && !omitted.isLive()
+        && next.epoch() == omitted.epoch()
+        && next.after() == omitted.last();
   }
 
   /** The client must know of every leave that was acknowledged before {@code informed}. */

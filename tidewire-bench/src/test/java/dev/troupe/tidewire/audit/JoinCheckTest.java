@@ -118,6 +118,25 @@ class JoinCheckTest {
   }
 
   @Test
+  void alsoIfASignInHasOmittedTheRoomButOnlyOnce() throws IOException {
+    keepPosts();
+    var kept = story.head;
+    Posted owed = story.post();
+    story.change(false, Answer.ACCEPTED);
+    story.reconnect();
+    story.client.signedIn(new int[0]);
+    story.post();
+    story.at(12);
+    story.change(true, Answer.ACCEPTED);
+    story.client.joined(0, kept);
+    story.deliver(owed);
+    story.client.gap(0, story.head, Cause.REJOINED);
+    moveOn(Cause.REJOINED);
+
+    assertThat(complaints()).singleElement().asString().contains("not joined again (1 ");
+  }
+
+  @Test
   void andOfNoGap() throws IOException {
     keepPosts();
     leaveAndJoinAgain();

@@ -19,8 +19,9 @@ final class Outbound {
               typed("signed_in").put("user", self).put("node", node).putTexts("rooms", rooms);
           case Notice.Interrupted(var reason) -> typed("interrupted").put("reason", word(reason));
           case Notice.Left(var room) -> typed("left").put("room", room);
+          // A client that does not know 'rejoined' sees what it would have seen while connected.
           case Notice.Rejoined(var room, var position) ->
-              typed("rejoined").put("room", room).put("position", position.toString());
+              typed("left").put("room", room).put("rejoined", position.toString());
           case Notice.Online(var user, int sessions) ->
               typed("presence").put("user", user).put("sessions", sessions);
           case Notice.WatchRefused(var user, var why) ->

@@ -4,6 +4,7 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.Write;
@@ -41,6 +42,20 @@ class MemberListsTest {
     var chat = new Chat(node, RestartLimit.DEFAULT);
 
     assertThat(membersOf(chat, "hall")).containsExactlyInAnyOrderElementsOf(users);
+  }
+
+  @Test
+  @KnownBug("W351")
+  void aCrowdJoinsWithoutAStartForEachUser() {
+    var chat = new Chat(node, RestartLimit.DEFAULT);
+
+    long started =
+        IntStream.range(0, 20)
+            .mapToObj(it -> new Person(chat, "user " + it, "hall").user())
+            .filter(user -> chat.user(user).whereIs().join().isPresent())
+            .count();
+
+    assertThat(started).isLessThan(2);
   }
 
   @Test

@@ -60,7 +60,6 @@ const notices = {
     cluster.showPost(post.room);
   },
   gap: ({room, lost, reason}) => enter(room).suspend("This room was out of reach.", lost && reason),
-  rejoined: ({room}) => enter(room).note("You left this room, and joined it again."),
   interrupted: () => signOut("Your user’s process was out of reach."),
   reconnecting() {
     signOut("Your connection was lost.");
