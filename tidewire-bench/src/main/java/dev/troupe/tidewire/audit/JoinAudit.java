@@ -41,14 +41,16 @@ record JoinAudit(long skew, KnownPosts posts, Explanations explanations, Finding
           findings.violation("A position was denied to a user who had not joined again", stretch);
         }
         toldUpTo = left <= stretch.to() + skew ? rejoined : toldUpTo;
-        boolean goesOn = i + 1 < timeline.size() && continuesAnOmittedRoom(stretch, timeline.get(i + 1));
+        boolean goesOn =
+            i + 1 < timeline.size() && continuesAnOmittedRoom(stretch, timeline.get(i + 1));
         noticedUpTo = goesOn ? noticedUpTo : toldUpTo;
       }
     }
   }
 
   private static boolean continuesAnOmittedRoom(Stretch omitted, Stretch next) {
-    return omitted.ended() == Cause.LEFT && !omitted.isLive()
+    return omitted.ended() == Cause.LEFT
+        && !omitted.isLive()
         && next.epoch() == omitted.epoch()
         && next.after() == omitted.last();
   }

@@ -39,7 +39,10 @@ record ServerMessage(JsonNode json) {
       case "accepted" -> new Notice.Accepted(id(), numbered(), flag("repeat"));
       case "signed_in" -> new Notice.SignedIn(texts("rooms"));
       case "interrupted" -> new Notice.Interrupted(reason());
-      case "left" -> json.has("rejoined") ? new Notice.Rejoined(text("room"), Position.parse(text("rejoined"))) : new Notice.Left(text("room"));
+      case "left" ->
+          json.has("rejoined")
+              ? new Notice.Rejoined(text("room"), Position.parse(text("rejoined")))
+              : new Notice.Left(text("room"));
       case "presence" -> new Notice.Online(text("user"), number("sessions"));
       case "watch_refused" -> new Notice.WatchRefused(text("user"));
       case "done" -> new Notice.Done(id());
