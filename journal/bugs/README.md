@@ -390,6 +390,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [W261](W261-mistakes-are-ignored-or-misnamed.md). The server API and the JavaScript client ignore or misname some mistakes
 - [W400](W400-a-direct-write-leaves-a-list-wrong.md). A direct write to a user's rooms can leave a complete list wrong
 - [W411](W411-a-post-follows-the-clients-own-leave.md). A post comes after the client's own leave was done
+- [S490](S490-an-excerpt-counts-an-element-twice.md). An excerpt counts an element twice
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`

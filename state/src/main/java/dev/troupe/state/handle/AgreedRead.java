@@ -174,8 +174,10 @@ final class AgreedRead<V> {
             .distinct()
             .limit(MOST_ENTITIES + 1)
             .toList();
+    boolean lacksRows =
+        scan.countsAfter() > 0 && !slice.count().equals(PlaceCount.of(slice.rows(), scan.scope()));
     return new Reading<>(
-        toValue.apply(slice), slice.count(), slice.lacksRows(), Dots.of(slice.rows()), entities);
+        toValue.apply(slice), slice.count(), lacksRows, Dots.of(slice.rows()), entities);
   }
 
   private void onAnswer(

@@ -78,7 +78,8 @@ final class SetHandle<E> extends ElementsHandle<E> implements SharedSet<E> {
   }
 
   private Excerpt<E> excerptOf(Slice slice, int limit) {
-    List<E> first = value(location.checked(slice.rows())).stream().limit(limit).toList();
+    List<E> first =
+        location.checked(slice.rows()).stream().map(this::element).distinct().limit(limit).toList();
     return new Excerpt<>(first, slice.count().places());
   }
 

@@ -167,15 +167,16 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
       Purpose asked = scan.countsAfter > 0 && lacking <= 0 ? Purpose.COUNT : purpose;
       limit = lacking > 0 ? Math.min(limit, lacking) : limit;
       var query = new Query(0, scan.key, scan.scope, from, limit, asked, probe, expected);
-      source.fetch(query, answer -> fetched(from, answer));
+      source.fetch(query, this::fetched);
     }
 
-    private void fetched(Bytes from, QueryAnswer answer) {
+    private void fetched(QueryAnswer answer) {
       Slice slice = answer.slice();
-      rows.addAll(slice.rows());
-      if (scan.countsAfter > 0) {
-        count = count.plus(slice.count()).plus(PlaceCount.of(slice.rows(), from));
+      if (scan.countsAfter > 0 && !slice.rows().isEmpty()) {
+        slice = slice.counted(scan.scope);
       }
+      rows.addAll(slice.rows());
+      count = count.plus(slice.count());
       intents = answer.withIntents(intents);
       bytes += Row.bytes(slice.rows());
       boolean hasRoom = rows.size() < scan.limit && bytes < scan.maxBytes;

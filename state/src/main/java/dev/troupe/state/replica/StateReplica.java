@@ -189,7 +189,9 @@ public final class StateReplica {
     return new QueryAnswer(
         query.id(),
         isRead ? QueryAnswer.Standing.CAUGHT_UP : QueryAnswer.Standing.PARTIAL,
-        query.purpose() == Query.Purpose.COUNT ? slice.counted(query.from()) : slice,
+        query.purpose() == Query.Purpose.COUNT
+            ? slice.counted(query.scope()).withRows(List.of())
+            : slice,
         intents.get(),
         select(query.probe(), causalContext::removedAmong),
         select(query.expected(), causalContext::unseenAmong));

@@ -1,6 +1,7 @@
 package dev.troupe.state.store;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.crdt.Places;
 import dev.troupe.state.crdt.Row;
 import java.util.List;
 
@@ -25,14 +26,14 @@ public record Slice(List<Row> rows, Bytes next, String otherType, PlaceCount cou
     this(rows, next, otherType, PlaceCount.NONE);
   }
 
-  /** The same stretch, which begins at {@code from}, with a count in place of its rows. */
-  public Slice counted(Bytes from) {
-    return new Slice(List.of(), next, otherType, PlaceCount.of(rows, from));
-  }
-
-  /** Whether some of its rows were only counted. */
-  public boolean lacksRows() {
-    return count.places() > 0 && count.places() > PlaceCount.of(rows, Bytes.EMPTY).places();
+  /**
+   * The same with its count. It goes on after its last row's child of the scope, so that no child
+   * is counted twice.
+   */
+  public Slice counted(Bytes scope) {
+    Bytes after =
+        hasMore() ? Places.after(Places.childToward(rows.getLast().place(), scope.length())) : next;
+    return new Slice(rows, after, otherType, PlaceCount.of(rows, scope));
   }
 
   /** Whether there are rows after these. */

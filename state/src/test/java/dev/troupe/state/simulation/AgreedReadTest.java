@@ -116,6 +116,29 @@ class AgreedReadTest {
     assertThat(story.await(set.excerpt(9_000))).isEqualTo(new SharedSet.Excerpt<>(all, all.size()));
   }
 
+  /** S490. A repeated add moves the earlier row to a place of its own, until it removes that. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 100})
+  void anElementThatIsBeingAddedAgainCountsOnce(int limit) {
+    var story = new Story(1, 5);
+    List<String> all = List.of("a", "b", "c", "d");
+    SharedSet<String> set = setOn(story, story.others(KEY).getFirst());
+    story.await(set.addAll(all));
+
+    var reads = new ArrayList<CompletableFuture<SharedSet.Excerpt<String>>>();
+    for (int step = 0; step < 200; step++) {
+      if (step % 10 == 0) {
+        var _ = setOn(story, story.homes(KEY).get(step % 3)).addAll(all);
+      }
+      reads.add(set.excerpt(limit));
+      reads.add(set.agreedExcerpt(limit).thenApply(Agreed::value));
+      story.pass(1);
+    }
+
+    assertThat(reads.stream().map(story::await))
+        .containsOnly(new SharedSet.Excerpt<>(all.stream().limit(limit).toList(), all.size()));
+  }
+
   @Test
   void homesThatCountAsManyButOtherElementsDoNotAgree() {
     var story = new Story(1, 7);

@@ -155,7 +155,7 @@ class JoinCheckTest {
   }
 
   private void keepPosts() {
-    story = Story.withDurablePosts(CUT);
+    story = Story.withDurablePostsAndMembershipChurn(CUT);
     story.deliver(story.post());
     story.at(11);
   }

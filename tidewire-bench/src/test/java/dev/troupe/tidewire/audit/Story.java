@@ -103,6 +103,10 @@ final class Story {
   }
 
   static Story withDurablePosts(String events) {
+    return new Story(events, 1, false, 0, true);
+  }
+
+  static Story withDurablePostsAndMembershipChurn(String events) {
     return new Story(events, 1, false, 1, true);
   }
 
