@@ -46,8 +46,6 @@ public final class LogStore {
   /** A key takes up to 64 bytes, and twice the least number may be kept: an eighth of the heap. */
   private static final int HEAP_BYTES_FOR_EACH_KEY = 1024;
 
-  final SpareIndexes spareIndexes = new SpareIndexes();
-
   private final Clock clock;
   private final long leastKeys;
   private final long budget;

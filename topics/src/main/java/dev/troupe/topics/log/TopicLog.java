@@ -98,7 +98,7 @@ public final class TopicLog {
     floor = head - rows.size();
     lostUpTo = header.lostUpTo();
     uncopied = head;
-    reindex(all.size());
+    index = all.isEmpty() ? EMPTY : new OffsetIndex(keyFloor + 1, all.size());
     for (HeaderRow row : all.subList(0, all.size() - rows.size())) {
       index.add(LogStore.NOWHERE, row.length(), row.key(), row.expiresAt());
     }
@@ -132,7 +132,7 @@ public final class TopicLog {
       forgetKeys(now);
       int needed = (int) (head - keyFloor);
       boolean fits = needed >= index.capacity() / 2 && needed < index.capacity() * 4L / 5;
-      reindex(fits ? index.capacity() : Math.min(MOST_MESSAGES, needed * 7 / 5 + 2));
+      reindex(fits ? index.capacity() : Math.min(MOST_MESSAGES, needed * 3 / 2 + 2));
     }
     retainedBytes += LogStore.sizeOf(length);
     // A light topic stays light whatever has gone, so it spares the cache miss of looking.
@@ -357,11 +357,8 @@ public final class TopicLog {
     if (capacity == 0) {
       index = EMPTY;
     } else {
-      index = capacity == old.capacity() ? old : store.spareIndexes.take(capacity);
+      index = capacity == old.capacity() ? old : new OffsetIndex(keyFloor + 1, capacity);
       index.refill(old, keyFloor + 1);
-    }
-    if (index != old && old != EMPTY) {
-      store.spareIndexes.giveBack(old);
     }
   }
 }

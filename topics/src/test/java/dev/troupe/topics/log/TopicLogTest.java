@@ -67,24 +67,6 @@ class TopicLogTest {
     assertThat(store.allocatedBytes()).isLessThanOrEqualTo(BUDGET);
   }
 
-  @Test
-  void topicsThatInheritEachOthersIndexesHaveOnlyTheirOwnMessagesAndKeys() {
-    List<String> first = append(log, 300, 10);
-    var other = new TopicLog(store, at(1_000), 42);
-    var second = new ArrayList<String>();
-
-    for (int count = 1; count <= 300; count++) {
-      second.addAll(append(other, 1, 10));
-
-      assertThat(readAfter(other, at(1_000))).isEqualTo(second);
-      assertThat(other.find(key(1), now)).isNull();
-      assertThat(other.find(key(count + 1), now)).isNull();
-      assertThat(other.find(key(1_001), now)).isEqualTo(at(1_001));
-    }
-    assertThat(readAfter(log, START)).isEqualTo(first);
-    assertThat(log.find(key(1), now)).isEqualTo(at(1));
-  }
-
   /** T210. */
   @Test
   void aKeyOutlastsItsEvictedMessageForFifteenSecondsAlsoAcrossAMove() {
