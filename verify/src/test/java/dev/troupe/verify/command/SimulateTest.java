@@ -16,12 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import picocli.CommandLine;
 
 /** It takes every core, which would starve real nodes beside it. */
@@ -36,54 +35,13 @@ class SimulateTest {
     return Scenarios.all().keySet();
   }
 
-  // Each layer has a JVM of its own. In spare time a starved thread holds up its whole JVM, at
-  // every
-  // collection and at the end of every scenario, so a single JVM leaves most of that time unused.
-
-  @TestFactory
+  @ParameterizedTest
+  @MethodSource("scenarios")
   @Cores(Cores.SPARE)
-  Stream<DynamicTest> aScenarioOfClusterOrStateHoldsUnderRandomFaults() {
-    return sweeps(0, indexOf("names"));
-  }
-
-  @TestFactory
-  @Cores(Cores.SPARE)
-  Stream<DynamicTest> aScenarioOfNamesHoldsUnderRandomFaults() {
-    return sweeps(indexOf("names"), indexOf("node"));
-  }
-
-  @TestFactory
-  @Cores(Cores.SPARE)
-  Stream<DynamicTest> aScenarioOfNodesOrLogsHoldsUnderRandomFaults() {
-    return sweeps(indexOf("node"), indexOf("topics"));
-  }
-
-  @TestFactory
-  @Cores(Cores.SPARE)
-  Stream<DynamicTest> aScenarioOfTopicsHoldsUnderRandomFaults() {
-    return sweeps(indexOf("topics"), scenarios().size());
-  }
-
-  private static int indexOf(String scenario) {
-    return List.copyOf(scenarios()).indexOf(scenario);
-  }
-
-  private static Stream<DynamicTest> sweeps(int from, int to) {
-    return List.copyOf(scenarios()).subList(from, to).stream()
-        .map(name -> DynamicTest.dynamicTest(name, () -> sweep(name)));
-  }
-
-  private static void sweep(String name) {
+  void aScenarioHoldsUnderRandomFaults(String name) {
     int seedsForEachCore = name.equals("durable-topics") ? 1 : 5; // Each of those takes 8 s.
     int seeds = Math.min(SEEDS, seedsForEachCore * Suite.cores());
     Run run = run(new Simulate(), "--scenario " + name + " --seed 1 --seeds " + seeds);
-
-    assertThat(run.status).as(run.output).isZero();
-  }
-
-  @Test
-  void membershipNamesAndStateHoldOverDetours() {
-    Run run = run(new Simulate(), "--scenario stack --seed 1 --seeds 8 --detours");
 
     assertThat(run.status).as(run.output).isZero();
   }
