@@ -22,7 +22,7 @@ Each is one run on 32 cores. Times are from the heal. The report's `recovery_s` 
 With the other three changes, the first round brought 2.75 of the 3.0 MB and ended within a second. They were not measured apart. The redial saves 0.15 s on average, by arithmetic.
 The last two runs were on a starved host, where calm's writes took three to four times as long. So their times until all are live say nothing about the change.
 
-With `--durable` a turn of the store took 0.4 to 0.6 s there, at under a third of a core. One round brought nothing, because a home on the same side had taken its 128 shards. So pulls from the far side now come first, and wait for none from the near side.
+With `--durable` a turn of the store took 0.4 to 0.6 s there, at under a third of a core. One round brought nothing, because a home on the same side had taken its 128 shards. So pulls from the far side now come first, and wait for none from the near side. What that gains was not measured.
 
 | Not built | Why not |
 | --- | --- |

@@ -49,7 +49,7 @@ Two earlier runs had 5,000 users and 8,000 messages a second on each node, which
 - **A move needs several round trips over the very link that is bad.** The node could instead fall silent for 4 s, so that its entities would start elsewhere as after a death. That was not built: it would lose mailboxes and retained posts because of a judgment.
 
 ## At full size
-Six nodes of five cores had the load of `workloads/sick-machine.json` and its first three faults, cut to 24, 30 and 30 s. Calm's p99 was about 5 ms. We read every second second. **The whole file, and so the cut between two, has not run at this size.**
+Six nodes of five cores had the load of `workloads/sick-machine.json` and its first three faults, cut to 24, 30 and 30 s. Calm's p99 was about 5 ms. We read every other second, so each time may be 1 s too long. **The whole file, and so the cut between two, has not run at this size.**
 
 | p99 is back at calm's after, s | First run | With the changes below |
 | --- | --- | --- |

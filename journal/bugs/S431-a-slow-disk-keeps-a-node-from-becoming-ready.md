@@ -9,3 +9,4 @@
 **Fix.** 128 merge at a time, with pages an eighth as large. So as many bytes are under way as before.
 
 **Test.** `MovingOnSlowDisksTest#aNodeThatRestartsOnASlowDiskSoonVotesInAllItsShards` failed without the fix.
+That seed of `bin/verify faults` then passed on 8 cores, in one run. Only four faults began in it, since the cold cluster took 36 and 45 s to become whole.
