@@ -39,3 +39,8 @@ The patches are in [experiments](../experiments/crowd-of-joins).
 With durable posts, a client that was behind when its user left and came back got every post up to the leave, and then a `gap` that said `lost`. It now gets `rejoined`.
 `left` would have needed no new type, but the client would have dropped its position in a room of which it is a member, and the audit would have lost the thread of its posts.
 The notice is sent only if a stored leave shows that the client has read up to it. Otherwise, as after a removal by others, the gap stays. The audit of durable runs excused that gap, and now allows none. A `rejoined` needs a leave and a join, and covers no post.
+
+## Review
+
+A separate model review read the tokens, the filter of unknown names, the subscriptions that pass changes, the excerpts, the later join and the changed tests, and found nothing. It missed [S490](bugs/S490-an-excerpt-counts-an-element-twice.md).
+60 fresh seeds each of `notes`, `saved`, `tokens`, `entity-writes`, `state` and `reminders` passed. It did not read the changes after `61af09a16`.

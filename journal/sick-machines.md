@@ -64,9 +64,10 @@ Six nodes of five cores had the load of `workloads/sick-machine.json` and its fi
   The late signals are [O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md), by the one example and the log: a stream ended by the slowest rule, after 4.5 s, and the node then had 100,000 users to tell at once. The example came 5.9 s after the fault began.
 
 **The checks are strict again.** A slow disk explains no signal and no lost node in the benchmark's audit, and the second run had none. `bin/verify faults` counts a bridged cut again whenever each third node is dead, paused or cut off.
-It still cannot tell which of several bridges a detour took.
+One run with two bridged cuts passed that check, but lost no bridge. It still cannot tell which of several bridges a detour took.
 
-**In the simulator**, `--detours` lets any scenario's nodes route around cuts. No scenario rests.
+**In the simulator**, `--detours` lets any scenario's nodes route around cuts. 40 fresh seeds each of `stack`, `entity-writes`, `saved` and `topics` passed so. No scenario rests.
+**Of `node`, 4 of 40 failed**, from seed 431000. We looked only at 431011: a monitor across a cut did not fire, just after a node had started that could bridge that cut. Its check does not know detours, so that is probably no bug. The other three were not traced.
 
 ## Separate machines
 `benchmarks/machines/rehearse` ran the events of `thirty.json` and `full-scale.json` in 30 and 120 namespaces, forty times as fast and with a stand-in for each JVM. All were done within their second, and all files were gathered.
