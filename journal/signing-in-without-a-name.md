@@ -65,7 +65,7 @@ The fetches that are left are for positions in an epoch that has ended, which on
 
 **A change** took 9.2 ms of CPU in the whole cluster before, and 11 ms with forwarders, counting all that three idle nodes of one core do beside 120 changes a second. The rise is the list's write, and the start and stop with their rows in the ledger.
 A note that all homes agree with is now withdrawn with the next save, which spares one save in three. That was not measured by itself.
-To keep users out of the ledger would spare two writes, but nobody would then finish a noted change after its node's death.
+To keep users out of the ledger would spare two writes, but nobody would then finish a noted change after its node's death. [A reminder does now](cheaper-joins-and-sign-ins.md).
 
 ## What failed
 

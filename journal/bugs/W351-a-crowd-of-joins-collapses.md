@@ -9,4 +9,6 @@
 **Fix**, of the collapse. A node has at most 128 changes for each core with their users, and refuses one as `overloaded` that has waited 1.5 s for its turn. Announcements share four messages a second.
 Then no post failed, and the bystanders' worst second fell from 10.5 to 1.3 s (2.0 before forwarders). **But the joins still took 20.6 s.** With 256 a core, 65 posts failed and a third of the joins did not get in.
 
-**Test.** `ChangeQueueTest`. The speed has none but the workloads.
+**Still open.** Users now stay out of the ledger, and a token takes one round trip, but a large crowd joins half as fast as before: [the attempts and their figures](../cheaper-joins-and-sign-ins.md).
+
+**Test.** `ChangeQueueTest` and `NotesStoriesTest`. `MemberListsTest#aCrowdJoinsWithoutAStartForEachUser` counts the starts, and is expected to fail.
