@@ -37,3 +37,7 @@ With `--durable` a turn of the store took 0.4 to 0.6 s there, at under a third o
 The target of 4 s is missed. On a quiet host the larger side is back after 2.5 s. The smaller has lost the majority of five names in seven, and takes about 6 s at 3.7 of 4 cores.
 Its first 5 s are 18 core-seconds with no hot spot: the collector 2.0, relays 1.6, processes 1.3, the scheduler 1.3, the compiler 1.05, the store 0.85, names' locks 0.8 and the chat 0.8.
 Workers get only 1.7 cores of the four. Of calm's 3.2 cores, 0.5 are the sockets, 0.55 waking and parking the protocols' threads, 0.55 shared state and 0.4 the logs.
+
+## Review
+A separate model review read these changes and found no bug; it ran nothing against them. The changed tests are as strict, and both audits are stricter.
+One doubt was not tried: TCP releases a whole window at once after a loss, so a slow and lossy link may pass for an idle one, and have its windows doubled.

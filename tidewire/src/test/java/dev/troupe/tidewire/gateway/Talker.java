@@ -50,7 +50,11 @@ final class Talker implements WebSocket.Listener, AutoCloseable {
     Talker talker = connect(uri).offer(tokens.sign(user, TOKEN_LIFE));
     talker.first("signed_in");
     for (String room : rooms) {
-      assertThat(type(talker.ask("join", room))).isEqualTo("done");
+      String answer = type(talker.ask("join", room));
+      for (int retry = 0; retry < 3 && answer.equals("unconfirmed"); retry++) {
+        answer = type(talker.ask("join", room)); // As a client must. Cold nodes can be that slow.
+      }
+      assertThat(answer).isEqualTo("done");
     }
     return talker;
   }
