@@ -102,6 +102,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [What topics cost](what-topics-cost.md): where the heap went, and where CPU still misses its target.
 - [Delivery in one pass](delivery-in-one-pass.md): a relay stands in for forwarders, and one task gives many readers their turns.
 - [A post's way in](a-posts-way-in.md): from `say` to the log and back, and the compiler's flags and priority.
+- [Young pauses, and three tails](young-pauses-and-tails.md): a ramp for the search for capacity, spare indexes, and what did not help durable posts or the default rate.
 - [Accidents on a post's way](accidents-on-a-posts-way.md): what small changes won back, and the plan for the rest.
 - [Topics at full size](topics-at-full-size.md): what the first large runs showed, and why recovery was slower than before.
 - [What a fault costs a topic's readers](topics-after-a-fault.md): a new epoch without a fetch, classes of work, and a busy room that never caught up.
