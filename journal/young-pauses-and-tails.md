@@ -62,3 +62,8 @@ Looking a room up as soon as a node subscribes would move the cold cost out of t
 ## The heap
 
 Nothing was built. By [the table of owners](delivery-in-one-pass.md#the-heap), the small cuts that remain come to about 70 B of the 360 that are needed.
+
+## Two reviews
+
+A separate model review read the sockets that change threads under heavy traffic, the larger mark of a fast lane, N460, N461, W462, D463 and the longer beat. It found no wrong answer and no weaker test.
+By arithmetic only, the longer beat also lowers the bar for a busy stream so far that chance reaches it at the default rate. A remote post would then wait up to 10 ms among 30 nodes, and 20 among 120.
