@@ -80,6 +80,9 @@ public final class RemindersScenario implements Scenario {
   /** The entities are being started for their diaries. */
   private boolean isOver;
 
+  /** Their plans were still on the way when the seats had no reminder left. */
+  private final Set<Integer> setSinceOver = new HashSet<>();
+
   /** For one simulation. */
   public RemindersScenario(Simulation simulation) {
     this.simulation = simulation;
@@ -125,6 +128,9 @@ public final class RemindersScenario implements Scenario {
           diary.remind(
               self, "" + number, Duration.ofMillis(delay), new Ring(number, nowMillis() + delay));
           save(diary.get().opening(number));
+          if (isOver) {
+            setSinceOver.add(number);
+          }
         }
         case Cancel _ ->
             diary.get().open().stream()
@@ -139,7 +145,10 @@ public final class RemindersScenario implements Scenario {
           simulation.guard(
               () -> {
                 check(diary.get().open().contains(ring.number()), "%s has come again", ring);
-                check(!isOver, "%s was forgotten by its seats", ring);
+                check(
+                    !isOver || setSinceOver.contains(ring.number()),
+                    "%s was forgotten by its seats",
+                    ring);
                 check(nowMillis() >= ring.dueMillis(), "%s has come early", ring);
               });
           save(diary.get().closing(ring.number()));
