@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.State;
 import dev.troupe.state.simulation.TimedCluster.Costs;
 import java.time.Duration;
@@ -43,6 +44,31 @@ class LateRepairTest {
     simulation.runFor(ofSeconds(3));
 
     assertThat(slow.isRepairing()).isFalse();
+  }
+
+  /** A simulated step takes no time, so a thread that is held up stands in for a lack of CPU. */
+  @Test
+  @KnownBug("O4")
+  void soHasOneWhoseThreadGetsACoreOnlyTwiceASecond() {
+    assertThat(rowsAfterThreeSeconds(ofMillis(500))).isEqualTo(ELEMENTS);
+  }
+
+  @Test
+  void control_itsThreadWaitsOnlyBriefly() {
+    assertThat(rowsAfterThreeSeconds(ofMillis(10))).isEqualTo(ELEMENTS);
+  }
+
+  private long rowsAfterThreeSeconds(Duration wait) {
+    State starved = healWithASlowHome(ofMillis(1));
+    Machine home = simulation.machine(starved.homes("set").getFirst());
+    for (long at = 0; at < 3_000; at += wait.toMillis() + 1) {
+      simulation.after(ofMillis(at), () -> home.node().holdUp("state", wait));
+    }
+    simulation.runFor(ofSeconds(3));
+    // The metric lags, so it is read once nothing more can come.
+    simulation.network().isolate(home);
+    simulation.runFor(ofSeconds(2));
+    return starved.metrics().rows();
   }
 
   private State healWithASlowHome(Duration sync) {

@@ -4,10 +4,12 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Pid;
 import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
+import dev.troupe.topics.Update;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,18 @@ class WaitingInLineTest {
   @Test
   void aTopicWhoseLookUpStandsInLineIsNotCalledOutOfReach() {
     assertThat(suspensionsOf(90_000)).isZero();
+  }
+
+  /** The chat subscribes through forwarders. */
+  @Test
+  @KnownBug("L3")
+  void norIsItForAForwarder() {
+    assertThat(suspensionsOfFeeds(90_000)).isZero();
+  }
+
+  @Test
+  void control_aForwarderWithNoLine() {
+    assertThat(suspensionsOfFeeds(100)).isZero();
   }
 
   /** The control: the same network, and no line. */
@@ -74,6 +88,26 @@ class WaitingInLineTest {
     var suspended = new AtomicInteger();
     subscribeTo(topics, live, suspended);
     cluster.simulation().runUntil(ofSeconds(60), () -> live.get() == topics || suspended.get() > 0);
+
+    return suspended.get();
+  }
+
+  private int suspensionsOfFeeds(int topics) {
+    var heads = new AtomicInteger();
+    var suspended = new AtomicInteger();
+    var node = cluster.machine(2).node();
+    Pid<Update<Post>> forwarder =
+        TopicsNode.of(node)
+            .processes()
+            .spawn((_, it) -> (it instanceof Event.Suspended ? suspended : heads).addAndGet(1));
+    cluster.simulation().network().delay(cluster.machine(2), ofMillis(200));
+    for (int i = 0; i < topics; i++) {
+      var topic = cluster.topic(2, TopicName.room("room " + i));
+      node.execute(() -> WorkClass.RECOVERY.run(() -> topic.feed(forwarder, it -> it)));
+    }
+    cluster
+        .simulation()
+        .runUntil(ofSeconds(60), () -> heads.get() >= topics || suspended.get() > 0);
 
     return suspended.get();
   }
