@@ -65,3 +65,19 @@ cases of `BenchTest`.
 `LocalClusterTest` once got an answer from a node that it had paused, on two shared cores. `Jvm.pause` returned as soon as `kill` had. But the kernel
 hands SIGSTOP to one thread, and the others run on until that one gets a core. It now waits until a thread has stopped. That cause is inferred:
 14 runs of the old code beside three busy loops did not show the failure again.
+
+## At 3,450 cases
+
+Runs of `.ci/run` in a fresh clone on 32 cores had taken 748, 715 and 740 s, against the aim of 720. These were tried.
+
+| Attempt | Result |
+| --- | --- |
+| Huge pages for the simulator's JVM; also the parallel collector with a large young generation | 64 seeds of `zones` took 351 and 330 core-seconds, against 327 |
+| A profile of all scenarios | It is flat. The compiler has 28% of a short sweep, and no method over 4% |
+| Testing each module as soon as it is built, since the build's chain of modules uses three cores for 80 s | Kept. The tests in real time held 331 core-minutes, 24 more than before, and ended after 644 s. But the build took 174 s at its low priority, and the simulator's seeds began only then and ended at 770 s |
+| Those seeds in four JVMs, in the belief that one starved thread held up the rest | Taken back. The machine was 97% busy, the tests in real time held 365 core-minutes, and the run took 812 s. Two tests in real time failed. Other work ran beside it for four minutes, so this is no clean figure |
+
+So the suite is now bound by CPU and not by its order. To gain more, it would have to run fewer seeds or start fewer cold JVMs.
+
+`TopicsScenarioTest` once failed at idle priority under a load of 235. Its scenario calls `offer` outside any process, which sleeps in real time, and the
+simulator takes a sleeper that is not woken for 15 s for a blocked step. That was left as it is.
