@@ -64,6 +64,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Recovering names in bulk](recovering-names-in-bulk.md): lists for the heirs during the silence, look-ups that share their questions, and why no lease ends early.
 - [Repair beside a recovery](repair-beside-a-recovery.md): why replicas took over 3 s after a heal, and a lane whose window follows the live one.
 - [Shared state on a dense node](state-on-a-dense-node.md): feeds and presence by shard, recovery on every worker, and why the thread was not split.
+- [What is left of a node for its recovery](what-is-left-for-a-recovery.md): the calm load takes two thirds, and five trials in the scheduler and the chat.
 - [What a write costs](what-a-write-costs.md): hashed keys, one log and shared syncs, and the timeouts that made more work.
 - [Healing under load](healing-under-load.md): from 20 s to under 2, and why more threads would not have helped.
 - [Answering after lost disks](answering-after-lost-disks.md): three invariants in place of a patch for each seed.

@@ -95,3 +95,5 @@ A peer that first answers under overload has that queue taken for its distance, 
 
 **A separate model review** read the trickle rule, the retries' window, T210, W280, L210 and L212, and found no wrong answer. 100 fresh seeds of the scenario `topics`, from 620000, passed. `DoorTest` now asks 50 times as often, which went with the trickle rule.
 A retry that has waited as it was told has the same narrow window as one that has not; that was not measured.
+
+**A separate model review** read the rule for usual traffic, the probe through the clients' loops, the sockets that change threads and the change to the benchmark's posters, and found no bug. One new test lost its check that `retryAfter` returns to its least, because refused retries raise it again, on purpose. Four runs of four real nodes with a death passed their audits with the new rule. None moved enough bytes for sockets to change threads.

@@ -2,7 +2,8 @@
 
 **Found by** the search for bugs at `fd9fed19`, under the benchmark's load.
 
-**Not fixed**, but for the false signal to plain subscribers.
+**Not fixed** for a lost zone on nodes of 3 cores. `zone-loss` [took 12.9 to 14.5 s](../what-is-left-for-a-recovery.md) after the door had been mended ([L440](L440-refusals-outlast-a-shortage.md)), and passed one run of three. The other two, on a starved host, failed on 10 refused posts and on 14 gaps, all in the last seconds of the recovery. Nothing was lost.
+The slowness shows only in real time and at full size. The false signal to plain subscribers is fixed.
 
 **How it showed.** At full size `zone-loss` recovered in 20.6 and 25.2 s, and `two-deaths` and `partition` sometimes took over 10 s, so their audits failed. Clients that were signing in were also told `NO_CONNECTION` of healthy rooms, 1,400 and 8,500 times.
 
@@ -22,7 +23,7 @@ Only less work for each client shortens the recovery. By reading the relay's par
 
 **Cost.** A plain subscriber may hear nothing for as long as its look-up stands in line. A relay takes 8 more bytes. A client may still be told that a healthy room is out of reach; nothing is lost, and `live` follows by itself.
 
-**At full size.** At `b6d330cc`, `zone-loss` failed both runs, with recoveries of 18.6 and 19.8 s. `partition` failed one of three, in which rooms were live 11.9 s after the heal; the others took 9.8 and 9.9 s.
+**Earlier runs at full size.** At `b6d330cc`, `zone-loss` failed both runs, with recoveries of 18.6 and 19.8 s. `partition` failed one of three, in which rooms were live 11.9 s after the heal; the others took 9.8 and 9.9 s.
 `two-deaths` recovered in 8.9, 9.7 and 10.2 s. Nothing was lost. Two findings are new, and have neither a cause nor a test: in `zone-loss` 11 and 22 lists of members lacked someone (the examples came 15 s after the deaths),
 and the first run of `two-deaths` failed on one `INVALID_POSITION` that nothing explains.
 See [the runs](../past-benchmark-runs.md).
