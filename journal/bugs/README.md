@@ -262,6 +262,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [T251](T251-a-move-drops-the-receipt-of-a-retry.md). A move drops the receipt of a retry
 - [T41](T41-a-live-reader-is-told-late.md). A live reader lacks a message for up to 12 s before it is told, and then with a wrong reason
 - [T210](T210-an-eviction-forgets-a-key.md). An eviction forgets a key within seconds, so a retry is published twice
+- [T450](T450-the-scenario-of-topics-waits-for-a-refused-leave.md). The scenario of topics waits for a leave that was refused
 
 **The node and its operation**
 - [D1](D1-a-stranger-fills-the-heap-through-the-admin-port.md). One connection without a token fills a node's heap through the admin port

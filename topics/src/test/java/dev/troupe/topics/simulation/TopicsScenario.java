@@ -220,7 +220,7 @@ public final class TopicsScenario implements Scenario {
     boolean leaves = !healed && simulation.random().nextInt(3) == 0;
     if (leaves && !isPlanned()) {
       cluster.nodes.drain(drained);
-    } else if (leaves && simulation.machines().size() > Group.HOMES) {
+    } else if (leaves && canBeSpared(drained)) {
       var left = drained.part(Membership.class).leave();
       simulation.then(left, _ -> simulation.after(Duration.ZERO, drained.machine()::retire));
       return;
@@ -229,6 +229,12 @@ public final class TopicsScenario implements Scenario {
       drained.machine().kill();
       drained.machine().start();
     }
+  }
+
+  /** A machine that has only just started is no member yet, and a leave would be refused. */
+  private boolean canBeSpared(SimulatedNode node) {
+    return simulation.machines().size() > Group.HOMES
+        && node.view().orElseThrow().members().size() > Group.HOMES;
   }
 
   private void move(SimulatedNode from) {
