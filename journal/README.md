@@ -130,6 +130,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [What the redesigns cost the main job](what-the-redesigns-cost.md): each suspect alone, and what was undone.
 - [Checking durable posts](checking-durable-posts.md): every run, and whether the changed tests are as strict.
 - [Checking forwarders, rests and detours](checking-forwarders-and-detours.md): every run, the upgrades, and whether the changed tests are as strict.
+- [The last check](the-last-check.md): every run, what failed, and what was left out.
 - [Checking the promises from outside](checking-from-outside.md): a judge that must be sure, and what it found.
 - [Checking the fixes from outside](checking-the-fixes-from-outside.md): every run, and what still fails on saturated cores.
 - [Trying to break the system](trying-to-break-the-system.md): what model reviews found, also in the fixes.

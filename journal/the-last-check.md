@@ -1,86 +1,69 @@
-# The last check
+# The last check from outside
 
-[A fourth bug hunt](the-fourth-bug-hunt.md) has since followed, with more fixes and runs.
+Since `9cbbb447`, admission, the transport, repair, hints, fencing tokens, the ledger, peeks and the repair of groups have changed. A separate model review, which had written none of that, checked [the promises](../docs/promises.md) again.
+**It is incomplete, and not every run passed.** No run here lost an acknowledged write or an accepted post. The machine was shared, and most runs were short of cores.
 
-A third bug hunt took the core, the chat and the operator's tools at `823ce348`, by [the same rules](trying-to-break-the-system.md). Meanwhile [the last group's leads](trying-to-break-it-again.md#leads-that-nobody-has-followed) were followed.
-A separate model review then attacked each fix on real nodes, except that T37 and W35 were only read, D41 changed only the guide, and R17 came too late. Each bug has [a page](bugs/README.md).
+## Finds
 
-| Who | Finds | The worst |
-| --- | --- | --- |
-| The core | N56, T38 | Two overlapping drains lost the log of an idle topic (T38) |
-| The chat | W36, W37, W38, D46 | A list that said it was complete lacked members for good (W37) |
-| The operator's tools | D43, D44, D45 | `status` was well while a home lagged, so the guide's way of replacing folders lost acknowledged writes (D44) |
-| Five model reviews of the fixes | W39, W41, and a cost of N52's fix | The fix of W33 let a few users take all of a node's sockets (W39) |
-| The benchmark | L14 | A workload that passed at `fd9fed19` fails |
-| CI | R17 | A sender stayed held back although its receivers were stuck |
-| The simulator | N57 | A call that a leaving holder turned away can wait for over 15 s |
+| Find | State |
+| --- | --- |
+| [S490](bugs/S490-an-excerpt-counts-an-element-twice.md): a list's `total` was too high | Mended. 506 later lists were right |
+| A new notice, `rejoined`, left an unsignalled hole for clients that ignore unknown types | Mended: it is now a field of `left`. Such a `left` may tell of an old leave, which the chat's original judge forbids |
+| [D491](bugs/D491-a-third-home-stays-behind.md): a third home stays behind | Open, untraced, and without a marked test |
+| `membership`, seed 63000291: the cluster waits for an operator | Not traced. Four of five voters had been replaced within 3 s, which is beyond the promise, so probably the scenario is wrong |
+| `reminders`, seed 62000046: "forgotten by its seats" | The scenario was wrong: that reminder was set after the seats were seen empty, and came 12 ms late. Only such ones are now exempt. A second model review checked that |
 
-**Every bug hunt has found new bugs, this one too.** So expect more.
+## Real nodes
 
-## The reviews' runs of the checkers
-No rule was excused. Other work ran on the machine's other cores. The reviews' own checkers are left out; what they found is in the table above.
+Each run began with five nodes. The outside checkers are not in this repository. The chat's has three judges: the *original*, an earlier [*copy*](checking-forwarders-and-detours.md#the-runs), and a *new* one, described below.
 
-| Commit | Check | Seeds | Verdict |
+| Check | Commit | Seed | Cores | Verdict |
+| --- | --- | --- | --- | --- |
+| The library's checker, original | `58e884d6` | 61102 | 8 | Passed: 7 faults, 1,046,241 cases |
+| | `3c65ac10` | 63109 | 3 | **Failed** P2 twice, for a link made 8 s into a cut of one pair. By reading, that is a detour, which the copy allows. The copy was not run on it |
+| | `3c65ac10` | 63107 | 4 | Stopped before its verdict |
+| The same with the new judge, and sockets forced to change threads every 67 ms | `3c65ac10` | 63108, 63118 | 4, 6 | Both passed: 14 faults, 884,864 cases |
+| The chat's checker | `58e884d6` | 61106 | 3 | **Failed** `members` 11 times: S490. The original also failed `order` 44 times, where the new judge saw `rejoined` |
+| | `3c65ac10` | 63110 | 3 | **Failed** by the original and the copy: `left` 13 times and `after-left` 4, for the `left` of an old leave. Passed by the new judge: 159,571 deliveries |
+| | `3c65ac10` | 63114 | 3 | **Failed** in the same way, 11 times and once, before the new judge knew that field. Then passed: 78,239 deliveries |
+| Saves, reminders, durable topics and export | `58e884d6` | 61104 | 3 | Passed, once a crash of its judge was mended: cuts, a pause, a full disk, a drain and a kill |
+| | `3c65ac10` | 63111 | 3 | Passed: four lost disks, a kill of all, a long pause and a cut |
+| `bin/verify faults --nodes 5` | `3c65ac10` | 63101, 63102, 63103 | 8 | All passed, starved for 82%, 87% and 61% of the time |
+| | `3c65ac10` | 63104, 63105 | 4 | **Both failed** *Progress*: not whole within 120 s of the start, so no fault began. Starved for 95% and 97%. Untraced; probably what is left of [S413](bugs/S413-hints-never-end-under-load.md) |
+| `--mild --only TWO_DISKS`, as a control | `3c65ac10` | 2 | 4 | Passed |
+
+**Reminders and export** got an application and a judge of their own, under the library checker's faults. Each save names its parent, so the judge can rebuild every entity's line of descent. Handlers and exporters throw, entities move and stop, and some are never used again.
+In the two runs 6,617 reminders fired, none early and none after its handler's save, and none was missing. The latest took 0.96 s in calm and 39 s near faults. All 17,719 messages were exported, in order. The judge noticed all 13 lies that it was told.
+
+## Old folders, on `3c65ac10`
+
+| Written by | Verdict |
+| --- | --- |
+| Formats 2, 3, 4, 5 and 6, on three nodes each | None of 26 answers changed |
+| `9cbbb447`'s chat, killed amid changes | Passed: 3,218 posts and 2,506 memberships |
+| `6de6b2c3`'s chat | **Not checked.** The old build did not start in one try, and the second was stopped |
+
+## The simulator
+
+| Commit | Runs | Failed | By scenario |
 | --- | --- | --- | --- |
-| `823ce348` | The outside checker, light | 10101 | **Failed** NAM-9: N56, since fixed |
-| | The same: default; with only planned events; light on seven nodes; light and planned | 10103; 10102; 10105; 10107 | Passed |
-| | A copy for three to five nodes | 10104, 10106 | Passed |
-| | The chat's checker | 10203 | **Failed** `sign-in`, at 10.6 s with three nodes killed, and `close` |
-| | A copy with more kinds of client and fault | 10204, 10207, 10209, 10210 | Passed |
-| | | 10206 | **Failed** `close` |
-| `59dfd86d` | The outside checker, light and planned | 8508, which had shown N53 at the default load | Passed |
-| `41c8df57` | The chat's checker | 12401 | Passed |
-| `6437f4a6` | | 12402 | **Failed** `close` |
+| `58e884d6`, from seeds 61000000 and 62000000 | 3,660 | 1 | `tokens` 1,300, `logs` 660, `records` 460, `notes` 230, `saved` and `reminders` 130, `durable-topics` 80, and 20 to 60 of each other |
+| `3c65ac10`, from 63000000 and 64000000 | 14,424 | 2 | `tokens` 4,300, `records` 2,200, `membership` 2,000, `streams` 1,600, `notes` and `processes` 600, `saved` and `reminders` 500, `restore` 400, `blank-seeds` 300, `durable-topics` and `names` 200, and 31 to 100 of each other but `logs` |
 
-Each failure of `close` was a 1013 for a sign-in during a fault, which [the protocol](../docs/protocol.md) allows and that rule does not know.
+The aim was 20,000 on the last commit, with 10,000 of the log's. Those got 4,000: a sweep of 6,000 `logs` was stopped before it printed a result.
 
-## After the last fix
-After `94b311c9` the main code changed only by the few lines of [R17](bugs/R17-a-sender-stays-held-back-for-stuck-receivers.md), which CI found later. A separate model review ran these checks on the code of that commit, with no rule excused or changed. None showed lost data or a wrong answer.
+## Planted bugs
 
-| Check | Seeds | Cores busy | Verdict |
-| --- | --- | --- | --- |
-| The outside checker, default | 11101 | 45% | **Failed**: a leave was refused, since two emptied disks had not been given up with `down` and the leaver had started on a snapshot. That is the cost of [L11](bugs/L11-a-drain-ends-the-doubt-about-a-disk.md); the checker never runs `down` |
-| The same, with only planned events | 11102 | 52% | Passed |
-| At the light load; also with only planned events | 11103; 11104 | 45%; 41% | Passed |
-| The chat's checker | 11201, 11203 | 32%, 24% | Passed |
-| | 11202 | 29% | **Failed** `close`, by 56 of the 1013s described above |
-| `bin/verify faults --nodes 5`; with `--mild` | 11105, 11106; 11107 | 74% to 83% | Passed |
-| The same with `--basic`, on six cores | 11108 | 87% | **Failed** before any fault, and again when it was traced: some node always had shards to hand over, as slow homes kept getting stand-ins ([O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md)). At half the load it passed. `8194a745` failed in the same way in one run of three |
+- **In the simulator,** 119 of 120 were caught at `58e884d6`. At `3c65ac10`, 110 of the 111 that were run.
+- **`log-smaller-group-counted` is no longer caught,** in 1,000 seeds on either commit, or in 1,000 with five nodes. So `bin/plant` fails. `RosterTest` now demands that quorum for every size of a group, but was not run against the patch.
+- **On real nodes** only 8 of 44 were run, on 3 cores. Ten of the others have no check in the simulator. Caught: `bystander-waits-for-last-words`, `offers-pile-up`, `dies-with-its-peer`, `forgotten-watches` and `lingering-presence`.
+- **Missed there:** `unbounded-mailbox`, twice, and `losses-count-in-full`, whose verdicts were "not tested" on nodes starved for 80% to 96% of the time; and `answers-before-catching-up`.
+- In that last run nothing was saved or posted for 26 s after two nodes lost their disks. The control above did not show that, and it was not traced.
 
-**The simulator** made 16,510 runs on that code, with seeds from 91000000: 780 in each of 17 scenarios, and 650 in the other five. That is short of the 20,000 that were planned. Three failed, all with the late call of [N57](bugs/N57-a-call-that-was-turned-away-fails-late.md); two of them were traced.
-Two more random seeds had failed among the fixes. `resources` 56037, on five nodes, misses the check of progress, as it does with the names of `823ce348`. In `node` 8382234048, on nine, a process reaches its stop timeout with a message unhandled, which the promise allows and the check does not excuse. The second is now [N58](bugs/N58-senders-are-let-in-just-before-the-stop-timeout.md), and fixed.
-In the first the scenario was wrong. The cluster waited 21 s for its operator and 20 s more for a removal, so it was calm only 45 s after the healing. It then took a name to ask the ledger about it, and the scenario's resource
-needed that name for a random time of up to 20 s, past the 60 s at which the check called it unused. Now a resource that is made in the first 50 s is needed no longer than 59 s. The rule and its deadline are unchanged.
+## The judges
 
-The [workloads](past-benchmark-runs.md#all-the-fixes-together) have their own table.
+- **The library's copy** was laxer than the manual: a full or new disk started its clock for a detour, though neither ends a stream. The new judge counts only a node's absence. The copy noticed lies to 100 of 102 rules. For two rules of P4 it noticed none, or none could be told.
+- **The chat's copy** let a rest excuse closes for ever, and let several nodes rest. The new judge allows one node, and 30 s after the last fault. It judges a `left` with `rejoined` by the posts that it skips, and not by the age of the leave. **That is looser, and has had no review.**
+- All three judges of the chat missed the lie "a stranger's post is accepted". Record 63110 had no place for nine other lies, or for one about `rejoined`. On record 61106 the new judge noticed 42 of 46, and also missed a repeat after `left`, a silent room and a high total. No miss was traced.
 
-## The planted bugs
-All 86 of `bin/plant` were run at `41c8df57`, before the last fixes. The simulator caught each of its 68. On real nodes, 41 of 43 were caught by the verdict that their patch names.
-The other two runs failed `Progress` before any fault, as the cluster never became whole on six busy cores. `agreed-without-stand-ins` was then caught on eight cores, at `94b311c9`.
-`writes-wait-for-the-heal` was not run again, so its own verdict has not caught it. It asks for a fourth copy of each write, which probably leaves something to hand over at all times.
-
-## A fault test that was wrong
-`RaceDrillTest` failed once in a full run of CI, with "two holders". The second had no token, had never acted, and was on the paused node. Its racer reads the clock after `register` has returned, so a pause in between gives a time after the name was lost.
-The resume's time was not logged, so that order is inferred. The drill now leaves out just that case: asked before the pause, timed after it, never acted, no token, and ended by `NAME_LOST`. A separate model review judged it as strict, since a stale holder that acts is still caught.
-
-## A test that failed on shared cores
-`BusyNodeTest` failed once, when a call took over its second, in a run of CI whose cores were shared with the simulator. It was not changed. As a control it ran alone on eight idle cores, and passed five runs of five. It has [failed on shared cores before](busy-handlers.md).
-
-## All changed tests, read again
-A separate model review read all 192 tests, checks and planted bugs that had been changed up to `823ce348`. No assertion was dropped, and no test was deleted without a successor. Sixteen files were weaker and three doubtful, and the journal had not plainly said so of these:
-- `late-add` had got 60 seeds, and `hasty-move` planted a second bug. Both are as before again, as is `topic-frame-begins-epoch`, and all three are caught.
-- `offers-pile-up` also turns off the pacing of N4's fix, which probably hides the first half of that patch.
-- `bin/verify faults` now counts 1.4 cores for a node, since its load is heavier. So on some machines it halves a load that it ran whole before. `--mild`, which CI uses, is unchanged.
-- That check takes a slow disk for a fault near by, for the whole cluster. Only the faults that were added with slow disks are affected.
-- `SlowReplaysTest#norAQuickReader` allows 3 s where it had 2, as its link's random delays alone can take over 2 s ([T23](bugs/T23-stuck-readers-slow-the-replays-of-others.md)). It also counts the pages, and a second story allows 200 ms on a link without delays.
-
-Model reviews read the tests that were changed after that, and judged each as strict.
-
-## Leads that nobody has followed
-- Just after a restart of all nodes, in a cut of two from three, `stop()` failed on the larger side for about a quarter of the ids, and said so. That was so before N56's fix too. It has since been traced, and needs no restart: a stop must be on most of its three homes, and 3 ids in 10 have two of those beyond such a cut ([a limit](../docs/names.md#limits)).
-- One run of `partition` gave a client that was signing in a `NEW_EPOCH` that the audit could not explain. It fits a true gap in a recovery that was 0.2 s too slow for the audit; see [the runs](past-benchmark-runs.md).
-- With no fault, on cores over 90% busy, two runs had 15 and 16 writes refused. There was no control.
-- Two leads about `status` were followed later, and both were true. It counted too few shards as lagging ([D48](bugs/D48-status-misses-a-backlog-in-many-shards.md), fixed). And it warns that writes may be lost if all pulse files are unreadable after a crash, [as it must](bugs/D47-an-unreadable-pulse-passes-for-the-first-lineage.md).
-- By reading: a subscription that races the release of an unused topic may get a needless `Gap` ([T39](bugs/T39-a-subscription-races-the-release-of-an-unused-topic.md), since fixed); a user with 1,000 long room names may be closed as `too_slow` at its sign-in; a join may end a crashed user's rest early.
-  The chat's two have since been followed. A client with 1,000 of the longest names, which reads nothing for 2 s, is not closed, also if each room has a gap (`LongNamesTest`).
-  A join can end a rest only if the user is given up between the two questions of `Chat.keepUser`, since the first fails during a rest. That was only read, and left: it costs one more round of restarts.
+The changes named at the top were also read, as they first landed. That found only `rejoined`, and missed a data race in `AgreedRead` that [thirty machines](thirty-machines.md) showed. Overload, F1 to F3, restores and security had no run of their own here.

@@ -17,7 +17,7 @@ The chat subscribes through forwarders, which gain only from [quicker look-ups](
 
 Only less work for each client shortens the recovery. By reading the relay's part of it, one thing was found that was thrown away: a search's result while another attempt was open ([O5](O5-a-relay-chases-a-topic-that-keeps-moving.md)). Its share was not measured, and is probably small.
 
-**Test.** `WaitingInLineTest` in `topics` makes 30,000 subscriptions over a slow network. None is suspended, with no fault or after a death; both tests were expected to fail until their fixes. They are suspended if only their own node misses a member. The slow recovery has no test but the workloads.
+**Test.** `WaitingInLineTest` in `topics` makes 30,000 subscriptions over a slow network. None is suspended, with no fault or after a death; both tests were expected to fail until their fixes. They are suspended if only their own node misses a member. `#norIsItForAForwarder` is marked, and shows the false signal that is left. The slow recovery has no test but the workloads.
 
 **What failed on the way.** A forwarder's readers may still be live from an earlier forwarder, and must be told when they fall behind. To spare only the others needs a new kind of update. Moving late look-ups to the line of live work would put the whole crowd there.
 

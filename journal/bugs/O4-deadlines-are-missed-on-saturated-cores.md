@@ -30,3 +30,5 @@
 `#soDoesOneThatADrainSendsThere` took up to 17 s, and now 3.0 s at most in 300 seeds. O5 has a test of its own. The other rows have none, and have shown only on real nodes with saturated cores.
 
 **Cost.** One more look-up for each process of a share, and up to twice the reads of a slow ledger. If a few replicas wrongly remember a process and others have just gone silent, its start can wait 2.5 s.
+
+`LateRepairTest#soHasOneWhoseThreadGetsACoreOnlyTwiceASecond` is marked. It shows only the late convergence: a home whose thread is held up has 16,384 of 40,000 rows after 3 s.

@@ -392,6 +392,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [W400](W400-a-direct-write-leaves-a-list-wrong.md). A direct write to a user's rooms can leave a complete list wrong
 - [W411](W411-a-post-follows-the-clients-own-leave.md). A post comes after the client's own leave was done
 - [S490](S490-an-excerpt-counts-an-element-twice.md). An excerpt counts an element twice
+- [D491](D491-a-third-home-stays-behind.md). In a cluster of three, a log's third home stays behind (*open*)
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`
