@@ -212,7 +212,12 @@ final class AgreedRead<V> {
         isAskingHolders = true;
         var entities = new TreeSet<Long>();
         answers.values().forEach(answer -> answer.ifPresent(it -> entities.addAll(it.entities)));
-        return () -> canvass(roll, shown, entities);
+        boolean hasAllFences =
+            entities.size() <= MOST_ENTITIES
+                && answers.values().stream()
+                    .flatMap(Optional::stream)
+                    .noneMatch(Reading::lacksRows);
+        return () -> canvass(roll, shown, entities, hasAllFences);
       }
     }
     boolean lacksHolders = hints != null && !hints.isEnough;
@@ -227,11 +232,8 @@ final class AgreedRead<V> {
     return () -> result.complete(new Agreed<>(agreed.value(), false));
   }
 
-  private void canvass(Roll roll, Dots shown, Set<Long> entities) {
+  private void canvass(Roll roll, Dots shown, Set<Long> entities, boolean hasAllFences) {
     boolean waitsForSlow = reach.isConverging();
-    boolean hasAllFences =
-        entities.size() <= MOST_ENTITIES
-            && answers.values().stream().flatMap(Optional::stream).noneMatch(Reading::lacksRows);
     CompletableFuture<QueryAnswer> all = gateway.canvass(scan, roll, waitsForSlow, shown);
     for (long entity : hasAllFences ? entities : Set.<Long>of()) {
       Scan fences = Scan.all(Fence.keyFor(entity, scan.key()), Bytes.EMPTY);
