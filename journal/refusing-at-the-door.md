@@ -76,10 +76,61 @@ The quickest probe of every second of the recovery took under 1 ms, the median 1
 | Narrow from what was used, and not from the window | No difference in that model |
 | **Up to twice the rate of the last calm is usual: late after 500 ms, with a target of 125 ms** | In the model it refuses no new request behind a noisy wait of 40 ms. With a target of 250 ms it refused 3%, since its own queue made probes late |
 
-A quick probe now widens the window whether it was used or not. Retries get a 32nd of it, and only refused new requests raise `retry_after_ms`.
+A quick probe now widens the window whether it was used or not. The calm rate is learned only from quick probes: at first it learned a surge in two slow seconds, and then took it for usual.
 The benchmark's posts that wait for a session no longer ask the door, since no real client's could. They had doubled the rate that it saw after a death.
 
-## What is left
+With the first form of this rule, `zone-loss` passed its audit (13.6 s, 25 failed posts). `dense-death` had 11,143 failed posts instead of 71,539, but took 17.3 s on a noisy host and failed. Its probes waited under 6 ms for the workers and up to 395 ms for the network's loop.
+It passed once (9.9 s, 7 failed) after attaches and fetches had left that loop, with trial changes to the scheduler too.
+
+**Wrong guess: retries should not raise `retry_after_ms`.** After a surge it then fell to 20 ms, and a node refused 1.4 million retries a second. They also filled the queue up to the 125 ms, so new posts had a p99 of 500 to 660 ms.
+So all refusals raise it again, and retries have a window that always aims at 15 ms: at least a quarter of the new requests, and at most a 32nd of their window.
+
+**Not chosen: [the long target whenever all new requests fit](../experiments/admission-targets).** A cold node sheds with a tenth of its cores idle, and this should use them. But it broke two limits of `AdmissionWindowTest` (86 and 53 ms for 30). It never ran on real nodes. An ahead-of-time cache was not tried.
+
+## Through sockets
+
+Since frames are gathered, the gateway's loops do most writes, and the probe did not see their queue. Two nodes of one core were offered 90,000 messages a second each for 10 s, one run each.
+
+| the probe | carried | p99 of accepted posts, from the surge's fifth second |
+| --- | --- | --- |
+| passes the loops by (this run had also learned the surge as calm) | 67,000 | 900 to 1,600 ms |
+| waits for a loop | 51,000 | 390 to 530 ms |
+
+The loops also write the refusals, so the window sat at its narrowest. We count a sixteenth of that wait, which was run only in the table below.
+
+## Large posts
+
+`large-posts` refused with 1.5 of 4 cores idle ([L441](bugs/L441-large-posts-collapse.md)). The network's one loop was 94% busy, two thirds of it in ciphers, copies and system calls. But the larger cause was that a lane counted as congested at 4 MiB, which is 20 to 30 ms of such traffic. Any pause made topics stop their frames, and readers then fetched pages instead.
+
+| two nodes of 4 cores at 600,000, one run each | posts set back | at the end of the run |
+| --- | --- | --- |
+| before, with the earlier door | 875,000 | still refusing |
+| sockets on threads of their own above 128 MiB/s | 939,000 | still refusing |
+| a lane holds 125 ms of its traffic, up to 16 MiB | 340,000 | carries all; at most 775,000 deliveries a second while it caught up in the warm-up |
+| **both** | 249,000 | carries all; at most 869,000 |
+
+Sockets move only under heavy traffic, so that a calm node hands no packet to another thread. The higher mark lets one flooding sender put 16 MiB ahead of the others on a fast link. That cost was not measured.
+
+## The targets
+
+**One run each, and not three.** Three clusters ran side by side on a host that was short of cores, with counters added. `steady` had a p99 of 15 ms there at 1.2 million, so its capacity was somewhat lower. The door's target was 10 ms where that is said; **the product has 15**.
+
+| target | result | |
+| --- | --- | --- |
+| 3.6 million offered for 60 s: audit, 90% carried, p99 of 100 ms, calm after 2 s | With 10 ms: passed; 1.18 million; 79 ms; 1 s. With 15 ms, surges of 10 and 12 s had 135 and 108 ms | Met with 10 ms. The p99 is **not shown** with 15 |
+| Clients ignore `retry_after_ms`: 70% carried | Audit passed; 709,000, or 59% of 1.2 million. The clients share the nodes' cores, and fell 15 s behind | **Missed** |
+| Through sockets, 90,000 offered: p99 of 1 s, calm after 2 s | With 10 ms: audit passed; 56,000; 3.3 s; 5 s. From 19 s into the surge, the seconds that we printed had 360 to 770 ms | **Missed.** The door closes late |
+| A cold start at 1.2 million is within capacity after 10 s | No post failed, and none was refused after 10 s, but the p99 was 15 ms. With 10 ms it refused for 17 s | Refusals met; p99 **missed** |
+| `shapes/surge` | Passed | Met |
+| `shapes/faults-in-a-surge`, on 8 cores | Passed | Met |
+| `shapes/every-fault-in-a-surge` | Our time limit ended it before its audit | Not shown |
+| `bot-feed` | The same | Not shown |
+| `large-posts`, three nodes | 400,000: p99 of 8.0 ms, but 26 posts failed in the cold start, and so did the audit. 600,000: still refusing after 23 s, on 3.6 cores | **Missed** |
+| `no-locality` at 1 million | Not run | |
+
+We kept 15 ms for the cold start's sake. A target that tightens as an overload lasts might meet both.
+
+## What was left of the first door
 
 - Through sockets one run in three had a p99 of 3.3 s. The door does not see what waits in the clients' sockets or on the gateway's loops. It was not traced.
   In a later run the p99 rose to 1.4 s before the door closed, and was 270 to 550 ms from ten seconds into the surge.

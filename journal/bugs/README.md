@@ -413,6 +413,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [L211](L211-the-door-refuses-bystanders-in-a-recovery.md). The door refuses bystanders during a recovery
 - [L212](L212-the-benchmarks-clients-forget-rooms-that-they-left.md). The benchmark's clients forget where they left a room, and so may get posts again
 - [L440](L440-refusals-outlast-a-shortage.md). Posts are refused throughout a recovery, and for seconds after it
+- [L441](L441-large-posts-collapse.md). Large posts collapse while cores are idle
 
 **On thirty machines**
 - [S430](S430-a-slow-home-holds-up-sign-ins.md). A home with a slow disk holds up sign-ins for as long as it is slow

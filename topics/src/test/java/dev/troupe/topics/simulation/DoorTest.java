@@ -39,7 +39,6 @@ class DoorTest {
     assertThat(refusedOf(2000)).isZero();
   }
 
-  /** L441. */
   @Test
   void itShutsWhileTheClientsLoopsAreBehindAndOpensIfTheyEndWithItsProbe() {
     assertThat(refusedOf(500)).isZero();
