@@ -222,7 +222,8 @@ final class ClusterPort implements Port {
   }
 
   private static byte[] status() {
-    return record(1, ByteBuffer.allocate(6 * Long.BYTES).putLong(1).putLong(1).array());
+    int numbers = 3 + Lane.values().length;
+    return record(1, ByteBuffer.allocate(numbers * Long.BYTES).putLong(1).putLong(1).array());
   }
 
   private static byte[] record(int type, byte[] body) {
