@@ -66,3 +66,5 @@ We chose the bold row. A smaller window of look-ups gained nothing, and on a slo
 
 A separate model review read these changes and found no bug. The changed tests are as strict: `CrowdsTest` counts each name of a list as one summons.
 `names`, `keeping` and `resources` each passed 120 fresh seeds, from 7350000. It tried nothing on real nodes.
+
+**A separate model review** read N412's fix and its changed test, turning live at the feed's head, and attaches and fetches on the workers. It found no wrong answer, and the test as strict on its deadline. It tried nothing against them, and did not read the later changes to presence and the scheduler.
