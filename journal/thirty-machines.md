@@ -65,3 +65,22 @@ A p99 of 25 ms is out of reach in any case: each node pauses about 100 ms for a 
 At `0d5451cd`, on other machines, calm took 4.8 cores and had a p50 of 300 ms. **At second 20, before any fault, the p50 rose to 4 s, and the cluster never recovered.** Commits passed their 5 s, so rooms were given up and opened again without end, while posters retried.
 Both faults then met a cluster that was already overloaded. The first repair had not ended when the zone died.
 The audit counts 72 million failed posts, 10.9 million missed deliveries, 312,380 lost, 69,527 late signals, 106 gaps and 8 repeats. The benchmark lost some clients' positions too, so 16 million deliveries are unaudited. **None of those was traced**, and the ledgers were not kept. Nor is it known whether the code or the machines made the difference from the run before.
+
+At the collapse each machine still had over one idle core, and syncs and round trips were as before, so we suspect one of a node's single threads. That run had no profile. The longer beat and D463 are among the changes between the two builds.
+`AgreedRead` also threw a `ConcurrentModificationException` 25 times.
+
+## `full-scale.json` with durable posts ran, but was not audited
+
+It ran to its end at `0d5451cd` on 120 machines of 4 cores. **A limit of 70 s in our own script ended the gathering of the ledgers, and they went with the machines.** So missed deliveries and the promises' deadlines are not known. These figures are from each node's own records.
+
+| | |
+| --- | --- |
+| Calm round trip, p50; p99 | 132; 594 ms. No bare echo was run |
+| Packets that a node sends a second | 8,550. An earlier release without durable posts sent 8,300 |
+| Cores of the JVM; of the machine | 1.9; 3.2. That release's JVM took 0.9 |
+| Posts that clients saw skipped; repeated; reordered; corrupted | 0; 0; 0; 0 |
+| Gaps for a position that was not allowed; other gaps | 0; 0 |
+| A client's rooms that were live at the end; that were not | 36,923,445; 0 |
+
+The audit would have failed: streams went on ending until the run was over, over a minute after the heal, mostly those of one node that lacked cores. The count of packets may only be what the tunnels can carry.
+All runs together took 387 core-hours, about 80 of them on a cluster that was left idle.
