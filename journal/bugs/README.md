@@ -394,6 +394,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [S490](S490-an-excerpt-counts-an-element-twice.md). An excerpt counts an element twice
 - [D491](D491-a-third-home-stays-behind.md). In a cluster of three, a log's third home stays behind (*open*)
 - [S500](S500-an-agreed-read-races-with-an-answer.md). An agreed read races with a late answer
+- [R501](R501-an-offer-outlasts-its-patience.md). On busy cores an offer outlasts its patience
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`

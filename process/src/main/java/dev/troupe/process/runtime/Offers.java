@@ -20,6 +20,7 @@ final class Offers {
     M message = Observed.outgoing(engine.observer(), content);
     Turn turn = Turn.ofCaller();
     int bytes = turn.weigh(message);
+    long began = engine.clock.now();
     // Polling needs no list of waiters in each mailbox, and works across nodes as well.
     for (long waited = 0, pause = FIRST_RETRY_NANOS; ; waited += pause, pause *= 2) {
       // It never waits in the outbox, where it would take up room that its receiver gives away.
@@ -33,7 +34,8 @@ final class Offers {
       }
       long limit =
           Math.max(Clock.nanos(patience), unresolved < RESOLUTION_NANOS ? RESOLUTION_NANOS : 0);
-      if (waited >= limit) {
+      // On busy cores each pause lasts longer than was asked for.
+      if (Math.max(waited, engine.clock.now() - began) >= limit) {
         return false;
       }
       pause = Math.min(Math.min(pause, LONGEST_RETRY_NANOS), limit - waited);
