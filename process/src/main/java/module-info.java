@@ -15,6 +15,7 @@ module dev.troupe.process {
       dev.troupe.topics,
       dev.troupe.state;
   exports dev.troupe.process.message to
+      dev.troupe.log,
       dev.troupe.topics,
       dev.troupe.cluster,
       dev.troupe.state,

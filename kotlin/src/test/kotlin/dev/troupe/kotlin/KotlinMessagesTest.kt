@@ -88,6 +88,24 @@ data class Bag(val items: ArrayList<String>)
 
 class Ordinary(val text: String)
 
+@JvmInline value class Cents(val value: Long)
+
+data class Total(val sum: Cents) {
+  constructor(each: Cents, count: Int) : this(Cents(each.value * count))
+}
+
+data class Code(val text: String) {
+  private constructor(prefix: String, number: Int) : this("$prefix/$number")
+
+  companion object {
+    fun of(prefix: String, number: Int) = Code(prefix, number)
+  }
+}
+
+@TypeName("test.Fee") data class OldFee(val name: String)
+
+@TypeName("test.Fee") data class Fee(val name: String, val sum: Cents = Cents(7))
+
 class KotlinMessagesTest {
   private val codec = Codec().register(Note::class.java, Signed::class.java, Options::class.java, Wide::class.java)
   private val older = Codec().register(OldOptions::class.java, Narrow::class.java)
@@ -171,5 +189,15 @@ class KotlinMessagesTest {
     refusalOf("a" to setOf("b", null)).hasMessageContaining("with a null in it")
     refusalOf("a" to listOf(StringBuilder(), "b")).hasMessageStartingWith("Pair.second[0] is a java.lang.StringBuilder")
     refusalOf(listOf("a", "b")).hasMessageEndingWith("use List.copyOf")
+  }
+
+  /** C720. */
+  @Test
+  fun aSecondConstructorIsNotTakenForThatWithDefaultArguments() {
+    codec.register(Total::class.java, Code::class.java, Fee::class.java)
+    for (message in listOf(Total(Cents(500)), Code.of("INV", 7))) {
+      assertThat(codec.decode(codec.encode(message), Any::class.java)).isEqualTo(message)
+    }
+    assertThat(codec.decode(older.register(OldFee::class.java).encode(OldFee("a")), Any::class.java)).isEqualTo(Fee("a"))
   }
 }

@@ -1,5 +1,6 @@
 package dev.troupe.protobuf;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Empty;
@@ -16,8 +17,12 @@ public final class ProtobufCodec<T extends Message> implements MessageCodec<T> {
   private static final int OBJECT_BYTES = 40;
   private static final int SLOT_BYTES = 8;
 
+  /** Folders of format 7 and before hold messages as deep as their writer's stack allowed. */
+  private static final int DEEPEST_READ = 10_000;
+
   private final Class<T> type;
   private final Message prototype;
+  private final Schema schema;
 
   /** For the service loader, which then asks it {@link #forClass}. */
   @SuppressWarnings("unchecked")
@@ -28,6 +33,11 @@ public final class ProtobufCodec<T extends Message> implements MessageCodec<T> {
   private ProtobufCodec(Class<T> type, Message prototype) {
     this.type = type;
     this.prototype = prototype;
+    try {
+      schema = new Schema(prototype);
+    } catch (ReflectiveOperationException failure) {
+      throw new IllegalArgumentException("its extensions cannot be loaded: " + failure, failure);
+    }
   }
 
   @Override
@@ -52,6 +62,7 @@ public final class ProtobufCodec<T extends Message> implements MessageCodec<T> {
 
   @Override
   public Bytes encode(T value) throws IOException {
+    schema.check(value);
     byte[] bytes = serialize(value);
     return Bytes.copyOf(NotANumbers.mayBeIn(bytes) ? serialize(NotANumbers.unified(value)) : bytes);
   }
@@ -66,7 +77,11 @@ public final class ProtobufCodec<T extends Message> implements MessageCodec<T> {
 
   @Override
   public T decode(Bytes bytes) throws IOException {
-    return type.cast(prototype.getParserForType().parsePartialFrom(bytes.toArray()));
+    CodedInputStream in = CodedInputStream.newInstance(bytes.toArray());
+    in.setRecursionLimit(DEEPEST_READ);
+    Message message = prototype.getParserForType().parsePartialFrom(in, schema.extensions);
+    in.checkLastTagWas(0);
+    return type.cast(message);
   }
 
   @Override

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DescriptorProtos.FeatureSet;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Empty;
 import com.google.protobuf.FloatValue;
+import com.google.protobuf.JavaFeaturesProto;
+import com.google.protobuf.JavaFeaturesProto.JavaFeatures;
 import com.google.protobuf.ListValue;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.Struct;
@@ -16,6 +19,7 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.log.Saved;
 import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Behavior;
+import dev.troupe.process.Bytes;
 import dev.troupe.process.Context;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.Pid;
@@ -171,5 +175,37 @@ class ProtobufTest {
       struct.putFields(key, Value.newBuilder().setStringValue(key).build());
     }
     return struct.build();
+  }
+
+  /** C721. */
+  @Test
+  void aDocumentOfAHundredLevelsIsReadAndADeeperOneIsRefused() {
+    assertThat(codec.decode(codec.encode(nested(100)), Struct.class)).isEqualTo(nested(100));
+    assertThatThrownBy(() -> codec.encode(nested(101))).hasMessageContaining("300 messages deep");
+  }
+
+  @Test
+  void aDeeperOneThatIsStoredAlreadyIsRead() throws Exception {
+    Bytes stored = Bytes.copyOf(nested(150).toByteArray());
+
+    assertThat(new ProtobufCodec<>().forClass(Struct.class).decode(stored)).isEqualTo(nested(150));
+  }
+
+  /** C724. */
+  @Test
+  void anExtensionThatNoReaderCouldFindIsRefused() {
+    var java = JavaFeatures.newBuilder().setLargeEnum(true).build();
+    var features = FeatureSet.newBuilder().setExtension(JavaFeaturesProto.java_, java).build();
+
+    assertThatThrownBy(() -> codec.register(FeatureSet.class).encode(features))
+        .hasMessageContaining("the extension pb.java");
+  }
+
+  private static Struct nested(int levels) {
+    return levels == 1
+        ? struct("leaf")
+        : Struct.newBuilder()
+            .putFields("in", Value.newBuilder().setStructValue(nested(levels - 1)).build())
+            .build();
   }
 }

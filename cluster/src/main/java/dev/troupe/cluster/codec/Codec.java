@@ -83,6 +83,27 @@ public final class Codec {
   }
 
   /**
+   * The bytes of a value that is to be stored, once they have been seen to give that value again.
+   *
+   * @throws InvalidMessageException naming the field that cannot be encoded or read back
+   */
+  public Bytes encodeStored(Object value) {
+    Output out = new Output();
+    encodeStored(value, out);
+    return Bytes.copyOf(out.array(), 0, out.size());
+  }
+
+  /** Appends the bytes of a value that is {@linkplain #encodeStored(Object) to be stored}. */
+  public void encodeStored(Object value, Output out) {
+    int start = out.size();
+    out.mayReadOtherwise = false;
+    encode(value, out);
+    if (out.mayReadOtherwise) {
+      ReadBack.check(value, () -> decode(out.array(), start, out.size() - start, Object.class));
+    }
+  }
+
+  /**
    * The bytes of a value without the fields that hold their default. That is for keys, which a new
    * field must not change. A field that was left out reads as the default of whatever type it has
    * by then, so if that may change, keep {@link #omittedFrom} beside the bytes.
@@ -128,7 +149,10 @@ public final class Codec {
 
   /** Like {@link #decode(byte[], Class)}, for a part of an array. */
   public <T> T decode(byte[] bytes, int offset, int length, Class<T> type) {
-    Input in = new Input().wrap(bytes, offset, length);
+    return decodeAll(new Input().wrap(bytes, offset, length), type);
+  }
+
+  private <T> T decodeAll(Input in, Class<T> type) {
     T value = decode(in, type);
     if (in.remaining() > 0) {
       throw new DecodeException(in.remaining() + " bytes follow the value");
@@ -140,7 +164,7 @@ public final class Codec {
   public <T> T decode(Input in, Class<T> type) {
     @Nullable Object value = ValueReaders.read(in, Expected.ANYTHING, this, 0);
     if (!type.isInstance(value)) {
-      throw Expected.mismatch(type, value);
+      throw new DecodeException(Expected.mismatch(type, value));
     }
     return type.cast(Objects.requireNonNull(value));
   }
@@ -175,8 +199,10 @@ public final class Codec {
    * a collection lacks the element. {@link #withUnknownPartsOf} keeps it.
    */
   public <T> T decodeStored(byte[] bytes, Class<T> type) {
+    Input in = new Input().wrap(bytes, 0, bytes.length);
+    in.isStored = true;
     try {
-      return decode(bytes, type);
+      return decodeAll(in, type);
     } catch (DecodeException unreadable) {
       ValueTree visible = unknownParts.visible(ValueTree.parse(bytes));
       if (visible == null) {

@@ -2,8 +2,15 @@ package dev.troupe.cluster.codec;
 
 import dev.troupe.process.message.Component;
 import dev.troupe.process.message.Shape;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -34,7 +41,7 @@ record Construction(MethodHandle handle, int masks) {
       withMasks.addAll(Collections.nCopies(masks, int.class));
       for (Constructor<?> each : type.getDeclaredConstructors()) {
         // A @JvmRecord is stored as any record is, with its zeros left out.
-        if (!type.isRecord() && takesMarkerAfter(withMasks, each)) {
+        if (!type.isRecord() && takesMarkerAfter(withMasks, each) && callsPrimary(each, fields)) {
           return new Construction(
               MethodHandles.insertArguments(handleOf(each), withMasks.size(), new Object[1]),
               masks);
@@ -55,6 +62,33 @@ record Construction(MethodHandle handle, int masks) {
     return all.size() == first.size() + 1
         && all.subList(0, first.size()).equals(first)
         && all.getLast().getName().equals(MARKER);
+  }
+
+  /**
+   * Kotlin also gives the marker to the accessor of a private constructor, so one that takes the
+   * fields and an {@code int} looks like that with default arguments. Only their code differs.
+   */
+  private static boolean callsPrimary(Constructor<?> marked, List<Class<?>> fields) {
+    Class<?> type = marked.getDeclaringClass();
+    String name = type.getName().replace('.', '/');
+    MethodType own = MethodType.methodType(void.class, marked.getParameterTypes());
+    MethodType primary = MethodType.methodType(void.class, fields);
+    List<String> primaries =
+        List.of(
+            primary.descriptorString(),
+            primary.appendParameterTypes(own.lastParameterType()).descriptorString());
+    try (InputStream file = type.getResourceAsStream("/" + name + ".class")) {
+      return ClassFile.of().parse(file.readAllBytes()).methods().stream()
+          .filter(method -> method.methodName().equalsString(ConstantDescs.INIT_NAME))
+          .filter(method -> method.methodType().equalsString(own.descriptorString()))
+          .flatMap(method -> method.code().orElseThrow().elementStream())
+          .filter(InvokeInstruction.class::isInstance)
+          .reduce((_, last) -> last)
+          .filter(last -> primaries.contains(((InvokeInstruction) last).type().stringValue()))
+          .isPresent();
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
   }
 
   private static MethodHandle handleOf(Constructor<?> constructor) throws IllegalAccessException {

@@ -26,6 +26,7 @@ final class Containers {
     int inside = ValueWriters.deeper(depth);
     out.writeByte(ValueKind.OPTIONAL).writeVarint(optional.isPresent() ? 1 : 0);
     if (optional.isPresent()) {
+      out.mayReadOtherwise = true;
       ValueWriters.write(out, optional.get(), codec, inside);
     }
   }
@@ -34,6 +35,7 @@ final class Containers {
     List<?> list = (List<?>) value;
     int inside = ValueWriters.deeper(depth);
     out.writeByte(ValueKind.LIST).writeVarint(list.size());
+    out.mayReadOtherwise |= !list.isEmpty();
     int index = 0;
     for (Object element : list) {
       try {
@@ -135,6 +137,7 @@ final class Containers {
   /** Writes the items, then puts their bytes in order, since their own order differs by JVM. */
   private static <T> void writeSorted(Output out, Collection<T> items, Consumer<T> write) {
     int count = items.size();
+    out.mayReadOtherwise |= count > 0;
     int base = out.writeVarint(count).size();
     int[] ends = new int[count + 1];
     int written = 0;

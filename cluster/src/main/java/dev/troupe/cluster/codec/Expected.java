@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The declared type of a field or element. Checking it while decoding keeps an {@code Integer} out
  * of a {@code List<String>}, where it would fail later and far from its cause.
+ *
+ * @param field the name of the field in whose type this is, for errors
  */
-record Expected(Class<?> type, List<Expected> arguments) {
-  static final Expected ANYTHING = new Expected(Object.class, List.of());
+record Expected(Class<?> type, List<Expected> arguments, String field) {
+  static final Expected ANYTHING = new Expected(Object.class, List.of(), "the value");
 
   /** A box has the default of its primitive, so that a field may change from one to the other. */
   private static final Map<Class<?>, Object> EMPTY =
@@ -38,19 +40,20 @@ record Expected(Class<?> type, List<Expected> arguments) {
           Map.entry(Set.class, Set.of()),
           Map.entry(Map.class, Map.of()));
 
-  static Expected of(Type type) {
+  static Expected of(Type type, String field) {
     return switch (type) {
-      case Class<?> plain -> new Expected(plain, List.of());
+      case Class<?> plain -> new Expected(plain, List.of(), field);
       case ParameterizedType generic ->
           new Expected(
               (Class<?>) generic.getRawType(),
-              Arrays.stream(generic.getActualTypeArguments()).map(Expected::of).toList());
-      case WildcardType wildcard -> of(wildcard.getUpperBounds()[0]);
+              Arrays.stream(generic.getActualTypeArguments()).map(each -> of(each, field)).toList(),
+              field);
+      case WildcardType wildcard -> of(wildcard.getUpperBounds()[0], field);
       // A bound may mention its own variable, so its arguments are left alone.
       case TypeVariable<?> variable ->
           variable.getBounds()[0] instanceof ParameterizedType bound
-              ? of(bound.getRawType())
-              : of(variable.getBounds()[0]);
+              ? of(bound.getRawType(), field)
+              : of(variable.getBounds()[0], field);
       default -> ANYTHING;
     };
   }
@@ -79,10 +82,9 @@ record Expected(Class<?> type, List<Expected> arguments) {
     };
   }
 
-  static DecodeException mismatch(Class<?> type, @Nullable Object found) {
-    return new DecodeException(
-        "Expected a %s but found %s"
-            .formatted(type.getName(), found == null ? "null" : "a " + found.getClass().getName()));
+  static String mismatch(Class<?> type, @Nullable Object found) {
+    return "Expected a %s but found %s"
+        .formatted(type.getName(), found == null ? "null" : "a " + found.getClass().getName());
   }
 
   /** A whole number in the box that is expected, if it fits. */
@@ -103,9 +105,9 @@ record Expected(Class<?> type, List<Expected> arguments) {
     return index < arguments.size() ? arguments.get(index) : ANYTHING;
   }
 
-  @Nullable Object check(@Nullable Object value) {
-    if (value != null && !type.isInstance(value)) {
-      throw mismatch(type, value);
+  Object check(Object value) {
+    if (!type.isInstance(value)) {
+      throw new DecodeException(mismatch(type, value) + " in " + field);
     }
     return value;
   }

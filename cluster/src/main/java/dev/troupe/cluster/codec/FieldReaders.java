@@ -60,11 +60,12 @@ final class FieldReaders {
 
   static MethodHandle of(Shape.Composite owner, Component component) {
     Class<?> type = component.type();
+    String fullName = owner.type().getSimpleName() + "." + component.name();
     Field field =
         new Field(
             ValueKind.tag(component.name()),
-            owner.type().getSimpleName() + "." + component.name(),
-            Expected.of(component.genericType()),
+            fullName,
+            Expected.of(component.genericType(), fullName),
             Expected.absent(type),
             Expected.kindOfDefault(type));
     Class<?> read = type.isPrimitive() ? type : Object.class;

@@ -12,6 +12,9 @@ public final class Input {
   /** While set, reading stops at a record whose code might take long. */
   boolean onlyPlain;
 
+  /** While set, {@link SpecialCollections} are read too. */
+  boolean isStored;
+
   private byte[] bytes = NOTHING;
   private int position;
   private int end;

@@ -24,6 +24,7 @@ final class RecordFormat extends NamedFormat {
   static final DecodeException NOT_PLAIN = new DecodeException("A record has code of its own");
 
   private final boolean plain;
+  private final boolean mayReadOtherwise;
   private final MethodHandle writeFields;
   private final MethodHandle readFields;
   private final Map<Integer, Component> components = new HashMap<>();
@@ -38,6 +39,8 @@ final class RecordFormat extends NamedFormat {
     }
     byTag.forEach(component -> components.put(tag(component), component));
     plain = type.isRecord() && RecordCode.of(type).isPlain() && initialize(type);
+    mayReadOtherwise =
+        !plain || !RecordCode.of(type).keepsArguments() || type.getTypeParameters().length > 0;
     writeFields = writer(byTag, !type.isRecord());
     readFields = reader(shape, byTag, construction);
   }
@@ -45,6 +48,7 @@ final class RecordFormat extends NamedFormat {
   @Override
   public void write(Output out, Object value, Codec codec, int depth) {
     codec.registry.checkAdmitted(this);
+    out.mayReadOtherwise |= mayReadOtherwise;
     out.writeByte(ValueKind.RECORD).writeInt(id);
     try {
       writeFields.invokeExact(out, value, codec, ValueWriters.deeper(depth));

@@ -9,7 +9,10 @@ final class ValueReaders {
 
   /** Reads a value of the expected type, or null. */
   static @Nullable Object read(Input in, Expected expected, Codec codec, int depth) {
-    return expected.check(read(in.readByte(), in, expected, codec, depth));
+    Object value = read(in.readByte(), in, expected, codec, depth);
+    return value == null || expected.type().isInstance(value)
+        ? value
+        : expected.check(in.isStored ? SpecialCollections.as(expected.type(), value) : value);
   }
 
   /** Reads what follows a kind. Only the elements are checked against {@code expected}. */

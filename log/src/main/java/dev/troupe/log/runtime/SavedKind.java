@@ -8,7 +8,9 @@ import dev.troupe.log.wire.Reminder;
 import dev.troupe.names.resource.Ownership;
 import dev.troupe.names.resource.Resource;
 import dev.troupe.process.Bytes;
+import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.message.Messages;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +43,8 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
     this.holdsNotes = holdsNotes;
     this.codec = codec.register(type);
     this.type = type;
-    this.initial = type.cast(Objects.requireNonNull(initial, "initial"));
-    var _ = codec.encode(initial);
+    this.initial = immutable(Objects.requireNonNull(initial, "initial"));
+    var _ = encode(this.initial);
   }
 
   @Override
@@ -78,8 +80,24 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
     }
   }
 
+  /** What is kept in place of a state. Like a message, it is shared and so must never change. */
+  S immutable(S state) {
+    S frozen = type.cast(Messages.frozen(Objects.requireNonNull(state, "state")));
+    Messages.weigh(frozen);
+    return frozen;
+  }
+
   Bytes encode(S state) {
-    return Bytes.copyOf(codec.encode(type.cast(Objects.requireNonNull(state, "state"))));
+    return codec.encodeStored(state);
+  }
+
+  /** Whether this version writes a state that it has read with the same bytes. */
+  boolean isOwn(S state, Bytes stored) {
+    try {
+      return Bytes.copyOf(codec.encode(state)).equals(stored);
+    } catch (InvalidMessageException _) {
+      return false;
+    }
   }
 
   /** {@code written}, with all that only another version knows of {@code stored}. */
@@ -124,7 +142,7 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
   }
 
   Bytes encodeReminder(Object message) {
-    return Bytes.copyOf(codec.encode(Objects.requireNonNull(message, "message")));
+    return codec.encodeStored(Objects.requireNonNull(message, "message"));
   }
 
   /** Null if this version cannot read it. */

@@ -64,7 +64,7 @@ final class SavedRun<S> extends Pause implements Saved<S> {
     this.log = log;
     Bytes stored = log.load();
     S state = kind.decode(log.id(), stored);
-    boolean isOwn = stored.length() == 0 || kind.encode(state).equals(stored);
+    boolean isOwn = stored.length() == 0 || kind.isOwn(state, stored);
     value = new Value<>(state, isOwn ? null : stored);
     if (!log.reminders().isEmpty()) {
       reminders = new Reminders(kind, log, this::batch);
@@ -82,14 +82,16 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   }
 
   @Override
-  public CompletableFuture<S> save(S next) {
+  public CompletableFuture<S> save(S state) {
+    S next = kind.immutable(state);
     Bytes own = kind.encode(next);
     Bytes whole = value.foreign() instanceof Bytes old ? kind.carryOver(id(), old, own) : own;
     return stage(new Value<>(next, whole.equals(own) ? null : whole), whole);
   }
 
   @Override
-  public CompletableFuture<S> overwrite(S next) {
+  public CompletableFuture<S> overwrite(S state) {
+    S next = kind.immutable(state);
     return stage(new Value<>(next, null), kind.encode(next));
   }
 

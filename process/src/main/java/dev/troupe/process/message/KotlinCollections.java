@@ -95,14 +95,8 @@ final class KotlinCollections {
   private static @Nullable Object @Nullable [] partsOf(Object value, Shape shape) {
     if (shape instanceof Shape.Composite(_, List<Component> components)) {
       @Nullable Object[] fields = new Object[components.size()];
-      try {
-        for (int i = 0; i < fields.length; i++) {
-          fields[i] = components.get(i).getter().invoke(value);
-        }
-      } catch (RuntimeException | Error unchecked) {
-        throw unchecked;
-      } catch (Throwable impossible) {
-        throw new AssertionError(impossible);
+      for (int i = 0; i < fields.length; i++) {
+        fields[i] = components.get(i).of(value);
       }
       return fields;
     }

@@ -37,9 +37,10 @@ import java.util.regex.Pattern;
  * @param isPlain whether that holds, its {@code hashCode} is generated too, and its constructor and
  *     accessors can neither block nor take long: they have no loop, and call only a few methods of
  *     the JDK with which arguments are commonly checked
+ * @param keepsArguments whether its constructor does nothing but store them
  */
-public record RecordCode(boolean hasGeneratedEquals, boolean isPlain) {
-  private static final RecordCode UNKNOWN = new RecordCode(false, false);
+public record RecordCode(boolean hasGeneratedEquals, boolean isPlain, boolean keepsArguments) {
+  private static final RecordCode UNKNOWN = new RecordCode(false, false, false);
 
   /** Owner, name and descriptor. None of these calls back into the application. */
   private static final Pattern BRIEF_CALL =
@@ -58,7 +59,7 @@ public record RecordCode(boolean hasGeneratedEquals, boolean isPlain) {
         @Override
         protected RecordCode computeValue(Class<?> type) {
           // Its methods are written out, and do what the compiler's would. Each ticket has one.
-          return type == NodeId.class ? new RecordCode(true, true) : inspect(type);
+          return type == NodeId.class ? new RecordCode(true, true, true) : inspect(type);
         }
       };
 
@@ -89,7 +90,10 @@ public record RecordCode(boolean hasGeneratedEquals, boolean isPlain) {
             && Arrays.stream(parts)
                 .allMatch(
                     part -> hasOnly(RecordCode::isBrief, methods, part.getName(), part.getType()));
-    return new RecordCode(equals, plain);
+    return new RecordCode(
+        equals,
+        plain,
+        hasOnly(RecordCode::onlyStores, methods, ConstantDescs.INIT_NAME, void.class, types));
   }
 
   /** Whether the method with this signature consists of allowed instructions. */
@@ -121,6 +125,14 @@ public record RecordCode(boolean hasGeneratedEquals, boolean isPlain) {
               .descriptorString()
               .equals("Ljava/lang/runtime/ObjectMethods;");
       default -> false;
+    };
+  }
+
+  private static boolean onlyStores(Instruction instruction) {
+    return switch (instruction) {
+      case LoadInstruction _, ReturnInstruction _ -> true;
+      case InvokeInstruction call -> call.owner().asInternalName().equals("java/lang/Record");
+      default -> instruction.opcode() == Opcode.PUTFIELD;
     };
   }
 

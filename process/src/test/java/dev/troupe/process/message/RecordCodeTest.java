@@ -64,12 +64,12 @@ class RecordCodeTest {
 
   @Test
   void aRecordIsPlainIfNothingThatDecodingCallsCanTakeLong() {
-    assertThat(RecordCode.of(Plain.class)).isEqualTo(new RecordCode(true, true));
-    assertThat(RecordCode.of(Checked.class)).isEqualTo(new RecordCode(true, true));
-    assertThat(RecordCode.of(Looping.class)).isEqualTo(new RecordCode(true, false));
-    assertThat(RecordCode.of(Calling.class)).isEqualTo(new RecordCode(true, false));
-    assertThat(RecordCode.of(Shown.class)).isEqualTo(new RecordCode(true, false));
-    assertThat(RecordCode.of(Compared.class)).isEqualTo(new RecordCode(false, false));
+    assertThat(RecordCode.of(Plain.class)).isEqualTo(new RecordCode(true, true, true));
+    assertThat(RecordCode.of(Checked.class)).isEqualTo(new RecordCode(true, true, false));
+    assertThat(RecordCode.of(Looping.class)).isEqualTo(new RecordCode(true, false, false));
+    assertThat(RecordCode.of(Calling.class)).isEqualTo(new RecordCode(true, false, false));
+    assertThat(RecordCode.of(Shown.class)).isEqualTo(new RecordCode(true, false, true));
+    assertThat(RecordCode.of(Compared.class)).isEqualTo(new RecordCode(false, false, true));
   }
 
   @Test

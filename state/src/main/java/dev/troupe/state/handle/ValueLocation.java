@@ -176,7 +176,7 @@ record ValueLocation(
   }
 
   Bytes encode(Object value) {
-    return Bytes.copyOf(codec.encode(value));
+    return codec.encodeStored(value);
   }
 
   /** Adds a row at each of some locations, which are this one or its children. */

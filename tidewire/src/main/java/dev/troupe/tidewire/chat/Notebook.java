@@ -113,7 +113,8 @@ final class Notebook {
       var _ = saved.remindEvery(self, RESUME, BETWEEN_REMINDERS, new Resume());
     }
     self.onComplete(
-        saved.save(new Notes(edits.byRoom())), _ -> edits.whenSaved().forEach(Runnable::run));
+        saved.save(new Notes(Map.copyOf(edits.byRoom()))),
+        _ -> edits.whenSaved().forEach(Runnable::run));
     current = saved.get().byRoom();
   }
 

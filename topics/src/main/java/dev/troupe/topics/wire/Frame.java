@@ -51,7 +51,8 @@ public final class Frame {
   /**
    * Checks and encodes a message.
    *
-   * @param isKept false if it is no longer used once this thread makes its next frame
+   * @param isKept whether a log stores it. If not, it is of no use once this thread makes its next
+   *     frame
    * @throws InvalidMessageException if it is mutable, cannot be encoded, or is too large
    */
   public Frame(@Nullable Key key, Object message, Codec codec, boolean isKept) {
@@ -65,6 +66,8 @@ public final class Frame {
     messageStart = out.size();
     if (message instanceof Verbatim verbatim) {
       out.write(verbatim.encoded());
+    } else if (isKept) {
+      codec.encodeStored(this.message, out);
     } else {
       codec.encode(this.message, out);
     }
