@@ -1,5 +1,7 @@
 # Four of five after a power cut
 
+This decision lost data, and was [taken back](no-quorum-shrinks-by-itself.md).
+
 **Problem.** A restart of the cluster needed every voter, and a shard whose homes had all restarted needed every seat. So one machine that did not survive a power cut kept the other four unready until an operator gave it up.
 
 **Decision.** The absent node counts as one of the two disks that may be lost. Whatever was agreed or acknowledged is on three of five disks, so one is left beside the absent one and an old one.

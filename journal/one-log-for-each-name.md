@@ -44,6 +44,8 @@ Rows give merging in pages for almost no code. Protocol and store meet only at `
 
 ## Four of five after a power cut
 
+This rule was [taken back](no-quorum-shrinks-by-itself.md).
+
 With all seats restarted none votes, and rule 4 waits for all five. A commit was on three disks, so four will do if at most one of them is old.
 
 The first thought was to allow that whenever four have answered. The model refutes it (`excused-without-power-cut`): two nodes come back with empty disks while the third home is merely paused, and an acknowledged commit is gone although only two disks were lost.

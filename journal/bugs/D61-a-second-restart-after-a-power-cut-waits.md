@@ -8,6 +8,6 @@
 
 **Fix.** One of them may have been admitted later.
 
-**Test.** `PowerCutTest#soTheyDoIfOneRestartsAgainBeforeItHasCaughtUp`.
+**Later.** If two restarted again, shards still waited. The rule has [gone](D600-four-of-five-go-on-without-the-only-copy.md): four wait for the fifth or for `down`, and after `down` any number may restart.
 
-**Limit.** If two restart again in those seconds, shards wait for the fifth or for `down`, as they did before the rule.
+**Test.** `PowerCutTest#soTheyDoIfTwoRestartAgainBeforeTheyHaveCaughtUp`.

@@ -13,7 +13,7 @@ The manual gives the rules. These are the thresholds and rare cases behind them,
 | Some links are cut | A node counts as silent only if the leader hears nothing of it, not even through others. A leader that cannot hear most members removes nobody |
 | `node.leave()` | Once the leader has agreed, it drains and its seats move; then it is removed. Refused, with nothing done, if it cannot vouch for its disk while others are away or listed, which the refusal names, or if fewer than 3 nodes in reach would stay; if one of those is then declared down, it stays until another joins. It fails if the node is removed meanwhile and cannot hand over; keep its data folder then |
 | A second node has the same name | It is turned away while the first answers, and logs why. If the first falls silent for 5 s it takes over, and that counts as the loss of a disk. As soon as the first reaches a member again it hands over and stops |
-| Most voters stop, or all nodes do | The cluster goes on by itself once **every voter, and most members**, are running again. Four of five voters do after 10 s |
+| Most voters stop, or all nodes do | The cluster goes on by itself once **every voter, and most members**, are running again |
 
 ## Restarts and replacements
 
@@ -36,10 +36,7 @@ run `bin/troupe confirm` with the names that the log gives.
 
 ## After a power cut
 
-If all nodes have stopped, four of five voters go on by themselves after waiting 10 s for the fifth. So do four of a group's five seats, if the same restart has admitted them.
-The absent node counts as one of the two disks that may be lost, so one of the four may have an old or empty disk, but not two. Three voters, or a group of three, wait for all.
-
-The absent node may join at any time. If it does not, it is removed as usual. It then stays listed, since the other four have crashed, until you give it up with `bin/troupe down`.
+If all nodes have stopped, the cluster waits for every voter, and each shard for every seat. Only `bin/troupe down` excuses one, which then counts as one of the two disks that may be lost.
 
 ## Removed nodes
 
@@ -73,11 +70,11 @@ If all homes of a shard have old, empty or damaged stores at once, the shard ans
 
 A node that is not admitted, or has no leader, logs every 10 s what it is waiting for. These waits never end by themselves:
 
-- most voters have stopped or restarted, and two of five, or one of three, will not come back;
+- most voters have stopped or restarted, and one will not come back;
 - a voter with a failing disk still has its vote, and most voters have restarted, or two of five (one of three) have come back without their own disks: mend that disk, or stop its node and treat it as missing;
 - a shard's group has lost its majority, or all three of its homes, for good;
 - most voters, or most seats of a group, were replaced without evidence;
-- all of a shard's homes have restarted, and one of its seats is lost before they have compared their copies, other than in a power cut.
+- all of a shard's homes have restarted, and one of its seats is lost before they have compared their copies.
 
 Meanwhile no node is given a share, and the other groups of that shard's homes stop moving too, so a further loss may not be repaired.
 Either start nodes under the missing names, with empty disks if need be, and `confirm` them if they ask for it; or call `node.declareDown(name)` for each,

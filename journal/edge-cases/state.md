@@ -86,7 +86,7 @@ During an upgrade two versions of your application use the same registers. Say t
 | A side is cut off until its nodes are removed or replaced | Three or more go on taking writes. After the heal they hand them over, and only then exit. The unconfirmed writes of one or two are set aside |
 | A process dies | Its presence entries go |
 | Its node is out of reach | They are hidden within 5 s, come back if the node does, and are cleared if it restarts or is removed |
-| A node restarts, with any disk | It answers no read, and is not ready, until it has merged with the others in reach. If all three homes of a key restart, it needs the key's whole group, or four of five after a power cut. While one that it needs is away it is ready, but answers no read of that key. `status` and the log say whom it waits for |
+| A node restarts, with any disk | It answers no read, and is not ready, until it has merged with the others in reach. If all three homes of a key restart, it needs the key's whole group. While one that it needs is away it is ready, but answers no read of that key. `status` and the log say whom it waits for |
 | A disk is full or failing, or hangs for 20 s | That node acknowledges and answers nothing, and tries again every 2 s. Its processes go on, and use the other nodes. New writes still get three copies, but older ones have two, and its shards' seats do not move, until you mend the disk or stop the node. Before a hang is noticed, removals of its keys are refused, and each `set` on that node waits 3 s for it |
 | A disk is corrupt | The folder is renamed `state.damaged-TIME`, for you to delete, and the node fetches its share again. If `state` is a mount point, its files go to `state/damaged-TIME` |
 
@@ -159,7 +159,7 @@ Each id is stored on the five seats of its name, normally on the first three. A 
 | A save needs | any three | all three: while one is away, each save ends in `NAME_LOST`. A fourth node takes its seat after `repair-after-s` |
 | Disks that may be lost or put back at a time | two | one. A value that was loaded but never acknowledged may be on only two |
 | A seat that has restarted, or lost its store, counts again once it has compared itself with | three that count, or else all | the other two |
-| After a power cut of all | it waits 10 s for the fifth, then goes on with four. The absent disk is then one of the two that may be lost | it waits for all |
+| After a power cut of all | it waits for all | it waits for all |
 
 So a restart beside two absent seats stops that shard's saved state, and the moving of its seats, until one returns or you give them up with `bin/troupe down`.
 `status` names them, and `down` warns if saved state may be lost. A node is ready once its seats count, or wait only for nodes that are away.

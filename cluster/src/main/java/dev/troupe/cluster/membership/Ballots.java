@@ -9,9 +9,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The highest number under which this disk has promised to restart the cluster.
  *
- * <p>A restart that goes on without a voter must have a higher number than any proposal that may
- * lie on that voter's disk, or the proposal would win when the voter returns. Each proposal had
- * promises from all voters but one, so the others know its number.
+ * <p>A restart that goes on without a voter that was declared gone must have a higher number than
+ * any proposal that may lie on that voter's disk, or the proposal would win when the voter returns.
+ * Each proposal had promises from the other voters, so they know its number.
  */
 final class Ballots {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p><b>Invariant:</b> the proposal is released only once every keeper has promised, and then saved
  * it with its promise still standing. Of two rival calls, the later therefore finds the earlier's
- * proposal or makes it fail. That holds also if each does without one of five, and then its number
- * is higher than all earlier {@link Ballots}.
+ * proposal or makes it fail. One that does without a keeper, on an operator's word, has a higher
+ * number than all earlier {@link Ballots}.
  */
 final class EpochCall {
   private final Host<?> host;
@@ -87,7 +87,7 @@ final class EpochCall {
         || !mayGoOn
         || !promised.containsKey(host.self().name())
         || quorum.missing(promised.values(), shown).isPresent()
-        || (number <= earlier && !quorum.absent(promised.values()).isEmpty())) {
+        || (number <= earlier && !promised.keySet().containsAll(quorum.base().keepers()))) {
       return;
     }
     proposal = (quorum.base().exists() ? restart(quorum.base()) : found()).locating(shown);

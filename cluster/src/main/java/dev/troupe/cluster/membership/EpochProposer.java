@@ -20,9 +20,6 @@ final class EpochProposer {
   private static final long MOST_BACKOFF = Duration.ofSeconds(1).toNanos();
   private static final long BETWEEN_TURNS = Duration.ofSeconds(3).toNanos();
 
-  /** Machines take different times to boot, and each voter that is there adds to the safety. */
-  private static final long FOR_THE_LAST_VOTER = Duration.ofSeconds(10).toNanos();
-
   private final Host<MembershipMessage> host;
   private final MembershipSettings settings;
   private final InstantSource clock;
@@ -33,7 +30,6 @@ final class EpochProposer {
   private final Declarations declarations;
   private int expected;
   private long notBefore;
-  private long lacksAtMostOneSince;
   private long highestBallot;
   private @Nullable EpochCall call;
 
@@ -54,7 +50,6 @@ final class EpochProposer {
     this.heartbeats = heartbeats;
     this.gossip = gossip;
     this.declarations = declarations;
-    lacksAtMostOneSince = host.nanoTime();
     gather();
   }
 
@@ -72,10 +67,6 @@ final class EpochProposer {
   }
 
   void tick() {
-    if (heartbeats.leader().isPresent()
-        || quorum(true).missing(peers.all(), heartbeats.evidence()).isPresent()) {
-      lacksAtMostOneSince = host.nanoTime();
-    }
     if (call != null && call.hasFailed(agreements.known())) {
       call = null;
       notBefore = host.nanoTime() + host.random().nextLong(MOST_BACKOFF);
@@ -165,7 +156,7 @@ final class EpochProposer {
     return declarations.names().isEmpty() ? quorum().keepers().indexOf(host.self().name()) : 0;
   }
 
-  /** Whether enough keepers have reported, and too few of them vote to elect a leader. */
+  /** Whether all the keepers have reported, and too few of them vote to elect a leader. */
   private boolean tooFewVote() {
     Agreement known = agreements.known();
     List<String> keepers = quorum().keepers();
@@ -173,21 +164,13 @@ final class EpochProposer {
         keepers.stream()
             .flatMap(name -> peers.named(name).map(Member::id).flatMap(heartbeats::report).stream())
             .toList();
-    return reports.size() >= keepers.size() - (quorum().mayLackOne() ? 1 : 0)
+    return reports.size() == keepers.size()
         && reports.stream().filter(report -> report.voting() >= known.epoch()).count()
             < known.majority();
   }
 
   private Quorum quorum() {
-    return quorum(host.nanoTime() - lacksAtMostOneSince >= FOR_THE_LAST_VOTER);
-  }
-
-  private Quorum quorum(boolean mayLackOne) {
     return new Quorum(
-        agreements.known(),
-        Set.copyOf(declarations.names()),
-        settings.seeds(),
-        expected,
-        mayLackOne);
+        agreements.known(), Set.copyOf(declarations.names()), settings.seeds(), expected);
   }
 }

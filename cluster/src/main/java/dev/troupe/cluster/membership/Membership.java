@@ -45,9 +45,8 @@ import java.util.function.Supplier;
  * committed view is used only once it is on a majority of their disks. To change voters, the leader
  * commits a view that seals the epoch and names the next ones. A vote belongs to one start of a
  * node, so when most voters have stopped their epoch is over, and the next begins with a {@link
- * EpochCall} to all of them, or to four of five. So does the first. A node that takes the name of
- * one that may still be running counts towards majorities only by the rules of {@link Replacements}
- * and {@link Quorum}.
+ * EpochCall} to all of them. So does the first. A node that takes the name of one that may still be
+ * running counts towards majorities only by the rules of {@link Replacements} and {@link Quorum}.
  *
  * <p>The methods that it adds to {@link Protocol} are thread-safe.
  */

@@ -1,7 +1,6 @@
 package dev.troupe.cluster.membership;
 
 import dev.troupe.cluster.view.Address;
-import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Who must answer before an epoch may start without a leader.
@@ -21,18 +19,13 @@ import java.util.stream.Stream;
  * nodes as make most of the seeds, so that a few disks from the cluster's youth cannot start a
  * second history among themselves. Nodes that an operator has declared gone are not waited for.
  *
- * <p>One of five voters may be done without. It counts as one of the two disks that may be lost, so
- * at least three of the others must have their very disks.
- *
  * <p>A voter that was replaced may still be running, and voting, beyond a cut. So most voters must
  * answer either themselves, or through a later start that has {@link Evidence} of their end.
  *
  * @param base the newest agreement found, which does not exist at a founding
  * @param expected how many nodes a founding waits for
- * @param mayLackOne whether the others have waited long enough for one of five voters
  */
-record Quorum(
-    Agreement base, Set<String> declared, List<Address> seeds, int expected, boolean mayLackOne) {
+record Quorum(Agreement base, Set<String> declared, List<Address> seeds, int expected) {
   List<String> keepers() {
     return base.keepers().stream().filter(name -> !declared.contains(name)).toList();
   }
@@ -41,12 +34,15 @@ record Quorum(
   Optional<String> missing(Collection<Member> present, Map<NodeId, Evidence> shown) {
     Set<String> names = new HashSet<>();
     present.forEach(member -> names.add(member.name()));
-    List<String> keepers = absent(present);
-    if (!keepers.isEmpty() && !canDoWithout(keepers, present, shown)) {
-      return Optional.of("the voters " + keepers + "; start them, or declare them down");
+    List<String> keepers = keepers().stream().filter(name -> !names.contains(name)).toList();
+    if (!keepers.isEmpty()) {
+      return Optional.of(
+          ("the voters %s, whose disks may have the only copy of what was last acknowledged;"
+                  + " start them, or run 'bin/troupe down %s' if they are gone for good")
+              .formatted(keepers, String.join(" ", keepers)));
     }
     List<String> doubted = doubtedVoters(present, shown);
-    if (doubted.size() + keepers.size() >= base.majority()) {
+    if (doubted.size() >= base.majority()) {
       return Optional.of(
           ("word that the voters %s are not also running where they ran before; make sure of"
                   + " that, then run 'bin/troupe confirm' for them")
@@ -67,39 +63,6 @@ record Quorum(
               .formatted(needed, names.size(), seeds.size()));
     }
     return base.exists() ? Optional.empty() : missingSeeds(present);
-  }
-
-  /** The keepers that are not among those present. */
-  List<String> absent(Collection<Member> present) {
-    return keepers().stream()
-        .filter(name -> present.stream().noneMatch(member -> member.name().equals(name)))
-        .toList();
-  }
-
-  private boolean canDoWithout(
-      List<String> absent, Collection<Member> present, Map<NodeId, Evidence> shown) {
-    return mayLackOne
-        && absent.size() == 1
-        && Stream.of(base.voters(), base.outgoing())
-            .filter(voters -> voters.stream().anyMatch(voter -> absent.contains(voter.name())))
-            .allMatch(voters -> haveThreeDisks(voters, present, shown));
-  }
-
-  private boolean haveThreeDisks(
-      List<NodeId> voters, Collection<Member> present, Map<NodeId, Evidence> shown) {
-    return voters.size() == Group.SEATS
-        && voters.stream().noneMatch(voter -> declared.contains(voter.name()))
-        && voters.stream()
-                .filter(voter -> present.stream().anyMatch(it -> hasDiskOf(it.id(), voter, shown)))
-                .count()
-            > voters.size() / 2;
-  }
-
-  private boolean hasDiskOf(NodeId node, NodeId voter, Map<NodeId, Evidence> shown) {
-    return node.equals(voter)
-        || (node.name().equals(voter.name())
-            && shown.get(node) instanceof Evidence evidence
-            && evidence.hasDiskOf(voter, base));
   }
 
   private List<String> doubtedVoters(Collection<Member> present, Map<NodeId, Evidence> shown) {

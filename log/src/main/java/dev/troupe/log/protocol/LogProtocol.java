@@ -55,10 +55,8 @@ public final class LogProtocol implements Protocol<LogMessage> {
    * @param withoutVote how many have yet to merge before they count
    * @param fetching how many others have yet to fetch their blocks
    * @param awaited the nodes without which some merge cannot go on
-   * @param excused the nodes that it has not waited for, after a power cut
    */
-  public record Condition(
-      int withoutVote, int fetching, List<String> awaited, List<String> excused) {}
+  public record Condition(int withoutVote, int fetching, List<String> awaited) {}
 
   public final LogHolder holder;
   public final Reads reads;
@@ -84,7 +82,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
   private volatile long settledView;
   private volatile int members;
   private volatile int shards;
-  private volatile Condition condition = new Condition(0, 0, List.of(), List.of());
+  private volatile Condition condition = new Condition(0, 0, List.of());
 
   /**
    * Makes the protocol.
@@ -191,7 +189,6 @@ public final class LogProtocol implements Protocol<LogMessage> {
   @Override
   public void onPeerUp(Member peer) {
     holder.onPeerUp(peer.id());
-    merges.onPeerUp(peer.id());
     questions.onPeerUp(peer.id());
     fullDisks.onPeerUp(peer.id());
   }
@@ -238,8 +235,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
 
   private void onProgress() {
     settledView = seats.settledView();
-    condition =
-        new Condition(merges.withoutVote(), seats.fetching(), merges.awaited(), merges.excused());
+    condition = new Condition(merges.withoutVote(), seats.fetching(), merges.awaited());
     Map<Integer, Long> found = merges.lost();
     if (!found.equals(lost)) {
       lost = found;

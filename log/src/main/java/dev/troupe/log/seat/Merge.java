@@ -1,6 +1,5 @@
 package dev.troupe.log.seat;
 
-import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.wire.Ballot;
@@ -28,9 +27,8 @@ import org.jspecify.annotations.Nullable;
  * earlier roster. Half of the group, rounded up, meets every majority, but only a seat that votes
  * is known to have kept what it agreed to. Without so many it needs every seat.
  *
- * <p>After a power cut, four of five will do: a commit was on three disks, of which one may be
- * absent and another old. It was a power cut only if none of the four has heard of the fifth since
- * it started. Otherwise that one is merely late, and two of the others may be old.
+ * <p>Only an operator can excuse a seat. One that is merely late may have the only copy of a
+ * commit, since the other two may have been rolled back unnoticed.
  *
  * <p>If so many seats are given up or known to have lost their stores that they may have had all
  * copies of a commit, it waits until the view records that.
@@ -48,9 +46,6 @@ final class Merge {
   private final Set<NodeId> intact = new LinkedHashSet<>();
   private final Deque<NodeId> sources = new ArrayDeque<>();
 
-  /** The seats that none of those who have answered has ever heard of. */
-  private final Set<String> strangers = new LinkedHashSet<>();
-
   /** That of the present source when it was first compared. */
   private @Nullable Floor floor;
 
@@ -66,7 +61,6 @@ final class Merge {
     this.shard = shard;
     this.roster = roster;
     agreedMillis = merges.wallMillis.getAsLong();
-    strangers.addAll(merges.standing(shard).strangers());
   }
 
   /** Asks the seats that have not said that they vote. An empty range tries their disks too. */
@@ -126,7 +120,7 @@ final class Merge {
       return;
     }
     answered.add(node);
-    strangers.retainAll(standing.strangers());
+
     if (standing.votes()) {
       voters.add(node);
     }
@@ -135,20 +129,13 @@ final class Merge {
     } else {
       intact.add(node);
     }
-    boolean isLoss = roster.mayBeAllCopies(roster.seats().size() - intact.size());
+
     if (voters.size() >= roster.mergeQuorum()) {
       choose(voters);
     } else if (awaited().findAny().isEmpty()) {
+      boolean isLoss = roster.mayBeAllCopies(roster.seats().size() - intact.size());
       hasFoundLoss = isLoss && roster.lostIn() < roster.number();
       if (!hasFoundLoss) {
-        choose(answered);
-      }
-    } else if (!isLoss && answered.size() >= Math.max(Group.SEATS, roster.seats().size()) - 1) {
-      String absent = awaited().findAny().orElseThrow().name();
-      if (roster.seats().size() >= Group.SEATS
-          && strangers.contains(absent)
-          && merges.hasWaited()) {
-        merges.onExcused(absent);
         choose(answered);
       }
     }

@@ -18,14 +18,12 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -33,12 +31,9 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs the {@link Merge} of each seat that owes one, a few at a time, and answers other nodes'. */
 public final class Merges {
-  private static final Logger LOG = LoggerFactory.getLogger(Merges.class);
 
   /** A node that has just been admitted may need so long to reach all that are running. */
   private static final Duration TO_REACH_THE_OTHERS = Duration.ofSeconds(10);
@@ -70,10 +65,6 @@ public final class Merges {
   /** Each merge has at most one question open to each seat. */
   private final Map<Addressee, Question> openTo = new HashMap<>();
 
-  /** The names of the nodes that this start has had a stream to. */
-  private final Set<String> met = new HashSet<>();
-
-  private final Set<String> excused = new TreeSet<>();
   private boolean hasWaited;
   private long lastId;
   private long pauseMillis;
@@ -96,7 +87,6 @@ public final class Merges {
     this.store = store;
     this.onProgress = onProgress;
     self = host.self().id();
-    met.add(self.name());
   }
 
   /** This start has its first view. */
@@ -107,11 +97,6 @@ public final class Merges {
   /** Whether a node that has not been heard of by now is away. */
   public boolean hasWaited() {
     return hasWaited;
-  }
-
-  /** The nodes without which this start has merged after a power cut. */
-  public List<String> excused() {
-    return List.copyOf(excused);
   }
 
   /** Call it whenever the seats have changed. */
@@ -230,28 +215,14 @@ public final class Merges {
     }
   }
 
-  public void onPeerUp(NodeId peer) {
-    met.add(peer.name());
-  }
-
   public void onPeerDown(NodeId peer) {
     giveUp(question -> question.to().equals(peer));
   }
 
   Standing standing(int shard) {
-    var names = seats.roster(shard).seats().stream().map(seat -> seat.node().name());
-    boolean votes = seats.votes(shard);
-    return new Standing(
-        votes, !votes && lossMark.isSet(), names.filter(name -> !met.contains(name)).toList());
-  }
 
-  void onExcused(String node) {
-    if (excused.add(node)) {
-      LOG.warn(
-          "{} has not come back with the other nodes, so saved state goes on without it. Its disk counts as one of the two that may be lost",
-          node);
-      onProgress.run();
-    }
+    boolean votes = seats.votes(shard);
+    return new Standing(votes, !votes && lossMark.isSet());
   }
 
   void compare(

@@ -55,9 +55,8 @@ public sealed interface LogMessage {
    *
    * @param votes whether it has merged itself
    * @param hasForgotten whether it is known to have lost its store, and has not merged since
-   * @param strangers the names in the roster that its start has never had a stream to
    */
-  record Standing(boolean votes, boolean hasForgotten, List<String> strangers) {}
+  record Standing(boolean votes, boolean hasForgotten) {}
 
   /** A {@link Compare} is refused, for now. */
   record Declined(long id) implements LogMessage {}

@@ -31,8 +31,8 @@ public final class DiskFaults {
   /** Since the logs were last whole. */
   private final Set<String> lost = new TreeSet<>();
 
-  private final Set<String> restarted = new TreeSet<>();
   private final List<SimulatedNode> onSoundDisks = new ArrayList<>();
+  private Optional<View> newest = Optional.empty();
   private int losses;
   private int mostLost = 2;
   private boolean healed;
@@ -69,9 +69,7 @@ public final class DiskFaults {
     if (!lost.contains(node.machine().name())) {
       onSoundDisks.add(node);
     }
-    if (!everStarted.add(node.machine()) || node.machine().isReplacement()) {
-      restarted.add(node.machine().name());
-    }
+    everStarted.add(node.machine());
   }
 
   /** Also adds a node if fewer than three are left, since a commit needs three disks. */
@@ -106,7 +104,7 @@ public final class DiskFaults {
 
   /**
    * Runs checks of what is kept. They are void once two disks are lost and, before the repair, a
-   * group has shrunk below five, or four seats have restarted and gone on without the fifth.
+   * group has shrunk below five.
    */
   public void check(Runnable checks) {
     if (isWithinThePromise()) {
@@ -121,16 +119,10 @@ public final class DiskFaults {
   }
 
   private void review() {
-    if (!isBeyondThePromise && lost.size() >= 2 && (!allHaveFive() || hasExcused())) {
+    if (!isBeyondThePromise && lost.size() >= 2 && !allHaveFive()) {
       isBeyondThePromise = true;
       simulation.count("runs beyond the promise");
     }
-  }
-
-  private boolean hasExcused() {
-    return restarted.size() >= Group.SEATS - 1
-        && simulation.nodes().stream()
-            .anyMatch(node -> !protocols.apply(node).condition().excused().isEmpty());
   }
 
   private boolean allHaveFive() {
@@ -143,7 +135,6 @@ public final class DiskFaults {
     check(() -> newestView().ifPresent(this::checkNoLossIsRecorded));
     if (newestView().filter(this::isWhole).isPresent()) {
       lost.clear();
-      restarted.clear();
     }
   }
 
@@ -178,10 +169,15 @@ public final class DiskFaults {
             });
   }
 
+  /** It outlives a crash of all nodes. */
   private Optional<View> newestView() {
-    return simulation.nodes().stream()
-        .flatMap(node -> node.view().stream())
-        .max(Comparator.comparingLong(View::number));
+    newest =
+        simulation.nodes().stream()
+            .flatMap(node -> node.view().stream())
+            .max(Comparator.comparingLong(View::number))
+            .filter(view -> newest.isEmpty() || view.number() >= newest.get().number())
+            .or(() -> newest);
+    return newest;
   }
 
   private void harmOne() {

@@ -44,6 +44,7 @@ public final class LogsScenario implements Scenario {
   private final Simulation simulation;
   private final MembershipScenario membership;
   private final DiskFaults disks;
+  private final LateNodes lateNodes;
   private final LogSettings settings;
   private final List<Lineage> lineages = new ArrayList<>();
   private final List<List<Writer>> writers = new ArrayList<>();
@@ -81,6 +82,7 @@ public final class LogsScenario implements Scenario {
           }
         };
     membership = new MembershipScenario(simulation, setup, tenants);
+    lateNodes = new LateNodes(simulation, membership::mayLoseDisk);
     for (int name = 0; name < NAMES; name++) {
       lineages.add(new Lineage(simulation, "log " + name));
       writers.add(new ArrayList<>());
@@ -250,6 +252,7 @@ public final class LogsScenario implements Scenario {
   public void startLoad() {
     membership.startLoad();
     disks.start();
+    lateNodes.start();
     simulation.every(Duration.ofMillis(simulation.pick(List.of(15, 50))), this::act);
     simulation.every(Duration.ofMillis(simulation.pick(List.of(500, 2_000, 20_000))), this::lag);
   }
@@ -291,6 +294,7 @@ public final class LogsScenario implements Scenario {
     unproven.set(0, NAMES);
     writers.forEach(List::clear);
     simulation.nodes().forEach(node -> node.part(Lag.class).heal());
+    lateNodes.onHealed();
     disks.onHealed();
     membership.onHealed();
   }
@@ -337,9 +341,7 @@ public final class LogsScenario implements Scenario {
 
   @Override
   public void onCrash(SimulatedNode node) {
-    if (!node.part(Lag.class).protocol.condition().excused().isEmpty()) {
-      simulation.count("starts that went on without a fifth seat");
-    }
+
     disks.check(() -> {});
     membership.onCrash(node);
   }

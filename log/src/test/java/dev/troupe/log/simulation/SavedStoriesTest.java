@@ -80,31 +80,31 @@ class SavedStoriesTest {
     assertThat(add(0, "ada", 1)).isEqualTo(new Outcome.Failed<>(Reason.NAME_LOST));
   }
 
+  /** D600. Nothing shows that the two disks are old. */
   @Test
-  void afterAPowerCutFourOfFiveServeAlthoughOneHasAnOldDisk() {
+  void afterAPowerCutFourSeatsWaitForTheFifthWhichMayHaveTheOnlyCopy() {
     start(6);
-    Machine absent = nonVoter();
-    String id = idWithHome(absent);
-    Machine old = seats(id).stream().filter(seat -> seat != absent).findFirst().orElseThrow();
-    add(old.index(), id, 1);
-    old.backUpDisk();
-    add(old.index(), id, 1);
+    Machine late = nonVoter();
+    String id = idWithHome(late);
+    List<Machine> old = seats(id).subList(0, 3).stream().filter(it -> it != late).toList();
+    int asker = seats(id).getLast().index();
+    old.forEach(Machine::backUpDisk);
+    add(asker, id, 7);
 
     simulation.machines().forEach(Machine::crash);
-    old.restoreOldDisk();
-    simulation.machines().stream().filter(machine -> machine != absent).forEach(Machine::start);
-    simulation.runFor(ofSeconds(30));
-    assertThat(add(old.index(), id, 1)).isEqualTo(new Outcome.Replied<>(3L));
+    old.forEach(Machine::restoreOldDisk);
+    simulation.machines().stream().filter(machine -> machine != late).forEach(Machine::start);
+    simulation.runFor(ofSeconds(40));
+    assertThat(add(asker, id, 0)).isInstanceOf(Outcome.Failed.class);
+    assertThat(status(old.getFirst()).awaited()).containsExactly(late.name());
 
-    absent.start();
+    late.start();
     cluster.awaitReady();
-    cluster.await(counter(absent.index(), id).moveTo(absent.name()));
-    assertThat(add(absent.index(), id, 1)).isEqualTo(new Outcome.Replied<>(4L));
+    assertThat(add(asker, id, 0)).isEqualTo(new Outcome.Replied<>(7L));
   }
 
-  /** If its seats were renewed, shared state would not take the four for one restart. */
   @Test
-  void afterAPowerCutFourOfFiveServeAlthoughTheLogsOfOneAreDamaged() {
+  void afterAPowerCutFourOfFiveServeOnAnOperatorsWordAlthoughTheLogsOfOneAreDamaged() {
     start(5);
     var flag = cluster.node(0).state().flag("on");
     cluster.await(flag.enable());
@@ -113,14 +113,12 @@ class SavedStoriesTest {
     simulation.machines().forEach(Machine::crash);
     LogDisk.of(cluster.machine(0)).become(Condition.DAMAGED);
     simulation.machines().subList(0, 4).forEach(Machine::start);
-    simulation.runFor(ofSeconds(30));
+    simulation.runFor(ofSeconds(2));
+    var _ = cluster.machine(1).node().part(Membership.class).declareDown("n4");
+    simulation.runFor(ofSeconds(28));
 
     assertThat(add(0, "ada", 1)).isEqualTo(new Outcome.Replied<>(2L));
     assertThat(cluster.await(cluster.node(0).state().flag("on").read())).isTrue();
-    assertThat(
-            cluster.node(0).simulated().view().orElseThrow().admitted().values().stream()
-                .distinct())
-        .hasSize(2);
   }
 
   @Test

@@ -364,7 +364,6 @@ public final class StateProtocol implements Protocol<StateMessage> {
     peers.onUp(peer);
     reach.onUp(peer.id(), peers.view());
     holders.onPeerUp();
-    catchUp.onPeerUp(peer.id());
     mirrors.onPeerUp();
     baselines.onPeerUp(peer.id());
     hintedHandoff.onPeerUp(peer.id());

@@ -3,10 +3,8 @@ package dev.troupe.state.repair;
 import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.protocol.Host;
-import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
-import dev.troupe.cluster.view.Roster;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.message.Holding;
@@ -34,10 +32,6 @@ import org.slf4j.LoggerFactory;
  * an operator can excuse one. Only an answer given in the view that made this node a home, or a
  * later one, counts: after that view nobody lets go of a fact before this node has it.
  *
- * <p>After a restart of the cluster four of five seats will do, if one view has admitted them and
- * the fifth has not shown up. It counts as one of the two disks that may be lost, so three of the
- * four must have whole stores.
- *
  * <p>If no home has caught up or has a whole store, acknowledged writes may be gone. The shard then
  * waits until the view records that {@link Loss}, and takes what a stale store had of it.
  *
@@ -52,9 +46,6 @@ public final class CatchUp {
 
   /** Streams take a moment to open after a start. */
   private static final Duration GRACE = Duration.ofSeconds(1);
-
-  /** Machines take different times to boot, and each seat that is there adds to the safety. */
-  private static final Duration FOR_THE_LAST_SEAT = Duration.ofSeconds(10);
 
   private static final class Progress {
     final long sinceView;
@@ -88,8 +79,6 @@ public final class CatchUp {
   private final Set<NodeId> asked = new HashSet<>();
   private final Set<NodeId> withoutDisk = new HashSet<>();
   private final Set<NodeId> whole = new HashSet<>();
-  private final Set<String> met = new HashSet<>();
-  private final long startedAt;
   private boolean open;
   private boolean founder;
   private boolean storeHasFailed;
@@ -103,7 +92,6 @@ public final class CatchUp {
     this.traffic = traffic;
     this.queue = queue;
     this.salvage = salvage;
-    startedAt = host.nanoTime();
     nextRound = new OnDemandTimer(host, BETWEEN_ROUNDS, this::round);
     nextComplaint = new OnDemandTimer(host, BETWEEN_COMPLAINTS, this::complain);
     nextSecondLook = new OnDemandTimer(host, BETWEEN_SECOND_LOOKS, this::askHomesAgain);
@@ -148,9 +136,6 @@ public final class CatchUp {
   /** Starts on the shards that have come to this node, and lets go of those that have left. */
   public void onView() {
     founder |= peers.view().number() == 1;
-    if (peers.hasJoined()) {
-      met.retainAll(peers.view().members().keySet());
-    }
     if (caughtUp.isEmpty() && pending.isEmpty()) {
       graceEnds = host.nanoTime() + GRACE.toNanos();
     }
@@ -165,11 +150,6 @@ public final class CatchUp {
       }
     }
     round();
-  }
-
-  /** It is running, so it is waited for. */
-  public void onPeerUp(NodeId peer) {
-    met.add(peer.name());
   }
 
   /** Its question, if any, is lost. */
@@ -277,38 +257,7 @@ public final class CatchUp {
 
   private boolean hasAllSources(int shard, Progress progress) {
     return hasAllInReach(progress)
-        && (progress.absorbedCaughtUpHome
-            || missingSeats(shard, progress).findAny().isEmpty()
-            || hasFourOfFive(shard, progress));
-  }
-
-  private boolean hasFourOfFive(int shard, Progress progress) {
-    if (host.nanoTime() - startedAt < FOR_THE_LAST_SEAT.toNanos()) {
-      return false;
-    }
-    View view = peers.view();
-    List<String> seats = view.group(shard).seats();
-    List<NodeId> missing = missingSeats(shard, progress).toList();
-    long wholeSeats =
-        seats.stream().filter(progress.absorbedWhole::contains).count()
-            + (queue.content() == Content.WHOLE ? 1 : 0);
-    return seats.size() >= Group.SEATS
-        && missing.size() == 1
-        && !met.contains(missing.getFirst().name())
-        && haveRestartedTogether(view.roster(shard), missing.getFirst())
-        && wholeSeats >= seats.size() - 2;
-  }
-
-  /** Whether one view has admitted the other seats, of which one may have started again since. */
-  private static boolean haveRestartedTogether(Roster roster, NodeId absent) {
-    List<Long> since =
-        roster.seats().stream()
-            .filter(it -> !it.node().equals(absent))
-            .map(Roster.Seat::since)
-            .sorted()
-            .toList();
-    return since.getFirst() > roster.seatOf(absent).orElseThrow().since()
-        && since.getFirst().equals(since.get(since.size() - 2));
+        && (progress.absorbedCaughtUpHome || missingSeats(shard, progress).findAny().isEmpty());
   }
 
   private boolean lacksCurrentCopy(int shard, Progress progress) {

@@ -57,7 +57,7 @@ public final class MembershipScenario implements Scenario {
   private final Map<String, Integer> votersAtCrash = new HashMap<>();
   private final Set<String> replacements = new HashSet<>();
   private final Set<SimulatedNode> knownToBeReplaced = new HashSet<>();
-  private List<String> lastVoters = List.of();
+
   private boolean mayHaveLostViews;
   private int founders;
 
@@ -298,13 +298,9 @@ public final class MembershipScenario implements Scenario {
     long newest = history.newest().map(View::number).orElse(0L);
     if (view.number() > newest) {
       simulation.count(view.number() - newest < 5 ? "views" : "restarts of the cluster");
-      if (view.number() - newest >= 5 && behind.size() > 1 && lacksAVoter(node, view)) {
-        // Two lost disks and one that was done without are three, so the last views may be lost.
-        simulation.count("restarts without a voter and beside two lost disks");
-        history.forgetViews();
-      }
+
       destroyed.retainAll(view.members().keySet());
-      lastVoters = status(node).voters().stream().map(NodeId::name).toList();
+
       ambush.onNewView(node.machine());
     }
     history.used(node.id(), view);
@@ -319,18 +315,6 @@ public final class MembershipScenario implements Scenario {
         () -> history.settled(name, settled.accumulateAndGet(view.number(), Math::max));
     long delay = simulation.random().nextLong(setup.settling().toNanos());
     simulation.after(Duration.ofNanos(delay), () -> node.execute(settle));
-  }
-
-  private boolean lacksAVoter(SimulatedNode seenFrom, View view) {
-    return view.members().values().stream()
-        .filter(member -> lastVoters.contains(member.name()) && !destroyed.contains(member.name()))
-        .anyMatch(
-            member ->
-                simulation.nodes().stream()
-                    .filter(node -> node.id().equals(member.id()) && !node.isPaused())
-                    .noneMatch(
-                        node ->
-                            simulation.network().isHealthy(node.machine(), seenFrom.machine())));
   }
 
   private void leave(SimulatedNode node) {

@@ -174,22 +174,23 @@ class MembershipStoriesTest {
   }
 
   @Test
-  void aRestartOfTheClusterWaitsForFourOfFiveVotersOrForAnOperator() {
+  void aRestartOfTheClusterWaitsForEveryVoterOrForAnOperator() {
     form(7);
-    List<Machine> missing = voters().subList(0, 2);
-    missing.forEach(Machine::retire);
+    Machine missing = voters().getFirst();
+    missing.retire();
     simulation.machines().forEach(Machine::crash);
     simulation.machines().forEach(Machine::start);
     Machine machine = simulation.machines().getLast();
 
     simulation.runFor(ofSeconds(90));
     assertThat(simulation.nodes()).allMatch(node -> node.view().isEmpty());
-    assertThat(status(machine).waitingFor().orElseThrow()).contains(missing.toString(), "declare");
+    assertThat(status(machine).waitingFor().orElseThrow())
+        .contains("[" + missing + "]", "'bin/troupe down " + missing + "'");
 
-    missing.forEach(it -> scenario.history().declared(it.name()));
-    var removed = missing.stream().map(it -> membership(machine).declareDown(it.name())).toList();
+    scenario.history().declared(missing.name());
+    CompletableFuture<Void> removed = membership(machine).declareDown(missing.name());
     simulation.runUntilPasses(ofSeconds(60), scenario::checkProgress);
-    assertThat(removed).allMatch(it -> it.isDone() && !it.isCompletedExceptionally());
+    assertThat(removed).isCompleted();
   }
 
   /** That voter has saved a restart that came to nothing, under a number that is far ahead. */
@@ -202,7 +203,10 @@ class MembershipStoriesTest {
     simulation.machines().forEach(Machine::crash);
     simulation.machines().subList(0, 4).forEach(Machine::start);
 
-    simulation.runUntil(ofSeconds(40), () -> simulation.machine(0).node().view().isPresent());
+    simulation.runFor(ofSeconds(5));
+    scenario.history().declared("n4");
+    var _ = membership(simulation.machine(0)).declareDown("n4");
+    simulation.runUntil(ofSeconds(35), () -> simulation.machine(0).node().view().isPresent());
 
     assertThat(view().number()).isGreaterThan(ahead);
   }
