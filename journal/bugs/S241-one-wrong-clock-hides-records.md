@@ -8,4 +8,8 @@
 
 **Test.** `RecordsStoriesTest#oneSeatWhoseClockWasAheadDoesNotHideWhatSlowSeatsHave`.
 
-**Limit.** One is still believed if no other that has them is in reach. Otherwise two dead homes could not be replaced.
+**What that left.** One seat was still believed if no other with the records was in reach, and it never fetched its copies again. A model's test on real nodes set five clocks ahead in turn, and lost all copies.
+
+**Second fix.** A seat deletes only by [a time that most nodes' clocks have passed](../who-may-delete.md), so a wrong clock costs no copy.
+
+**Its tests.** `RetentionStoriesTest#clocksThatAreAheadInTurnDeleteNothing` and `#theLastSeatInReachDeletesNothingByItsOwnClock`.

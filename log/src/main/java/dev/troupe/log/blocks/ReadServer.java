@@ -6,6 +6,7 @@ import dev.troupe.log.seat.LogSeats;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Asked;
@@ -21,7 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Answers the {@linkplain LogQuestion questions} that this node's seats are asked. */
 public final class ReadServer {
@@ -35,25 +36,25 @@ public final class ReadServer {
   private final LogSeats seats;
   private final StorePipeline store;
   private final Repairs repairs;
-  private final LongSupplier wallMillis;
+  private final Supplier<Cutoff> cutoff;
 
   public ReadServer(
       Host<LogMessage> host,
       LogSeats seats,
       StorePipeline store,
       Repairs repairs,
-      LongSupplier wallMillis) {
+      Supplier<Cutoff> cutoff) {
     this.host = host;
     this.seats = seats;
     this.store = store;
     this.repairs = repairs;
-    this.wallMillis = wallMillis;
+    this.cutoff = cutoff;
   }
 
   public void onAsked(NodeId from, Asked asked) {
     int shard = asked.shard();
     boolean serves = seats.serves(shard, asked.roster());
-    long now = wallMillis.getAsLong();
+    Cutoff now = cutoff.get();
     switch (asked.question()) {
       case LogQuestion.Fetch fetch when host.backlog(from, Lane.BULK) < MOST_UNSENT_BYTES ->
           answer(from, asked, entries -> entries.blocks().read(shard, fetch, now, serves));

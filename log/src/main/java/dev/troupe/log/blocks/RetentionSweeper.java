@@ -3,17 +3,18 @@ package dev.troupe.log.blocks;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.StorePipeline;
+import dev.troupe.log.wire.Cutoff;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Once a second it deletes what has expired on this disk, and sees whether that has room. Each seat
- * does so by its own clock, so a log that lies still needs no holder. It also empties the journal
- * of what is a minute old, or a quiet node would keep expired records there.
+ * does so on terms that the cluster confirms, so a log that lies still needs no holder. It also
+ * empties the journal of what is a minute old, or a quiet node would keep expired records there.
  */
 public final class RetentionSweeper {
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
@@ -24,7 +25,7 @@ public final class RetentionSweeper {
 
   private final Host<?> host;
   private final StorePipeline store;
-  private final LongSupplier wallMillis;
+  private final Supplier<Cutoff> cutoff;
   private final LongPredicate isFullAt;
   private final Consumer<Boolean> onSpace;
 
@@ -37,12 +38,12 @@ public final class RetentionSweeper {
   public RetentionSweeper(
       Host<?> host,
       StorePipeline store,
-      LongSupplier wallMillis,
+      Supplier<Cutoff> cutoff,
       LongPredicate isFullAt,
       Consumer<Boolean> onSpace) {
     this.host = host;
     this.store = store;
-    this.wallMillis = wallMillis;
+    this.cutoff = cutoff;
     this.isFullAt = isFullAt;
     this.onSpace = onSpace;
   }
@@ -60,13 +61,13 @@ public final class RetentionSweeper {
   }
 
   private void look() {
-    long now = wallMillis.getAsLong();
+    Cutoff now = cutoff.get();
     long old = changes.size() < LOOKS_IN_THE_JOURNAL ? 0 : changes.element();
     store.submitUnhurried(entries -> tidy(entries, now, old), this::onTidied, this::lookLater);
   }
 
-  private Result tidy(Entries entries, long nowMillis, long oldChanges) {
-    boolean hasMore = entries.blocks().expireSome(nowMillis) | entries.writeSomeBelow(oldChanges);
+  private Result tidy(Entries entries, Cutoff now, long oldChanges) {
+    boolean hasMore = entries.expiries().expireSome(now) | entries.writeSomeBelow(oldChanges);
     return new Result(hasMore, isFullAt.test(entries.filedBytes()), entries.nextChange());
   }
 

@@ -15,6 +15,7 @@ import dev.troupe.log.blocks.Repairs;
 import dev.troupe.log.blocks.RetentionSweeper;
 import dev.troupe.log.holder.LogHolder;
 import dev.troupe.log.holder.OpenLog;
+import dev.troupe.log.retention.RetentionTerms;
 import dev.troupe.log.seat.Acceptor;
 import dev.troupe.log.seat.FormerSeats;
 import dev.troupe.log.seat.LogSeats;
@@ -29,9 +30,12 @@ import dev.troupe.log.wire.LogMessage.Asked;
 import dev.troupe.log.wire.LogMessage.Compare;
 import dev.troupe.log.wire.LogMessage.Compared;
 import dev.troupe.log.wire.LogMessage.Declined;
+import dev.troupe.log.wire.LogMessage.Keeps;
 import dev.troupe.log.wire.LogMessage.Replied;
 import dev.troupe.log.wire.LogMessage.Requests;
 import dev.troupe.log.wire.LogMessage.Space;
+import dev.troupe.log.wire.LogMessage.Time;
+import dev.troupe.log.wire.LogMessage.WhatTime;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.disk.Storage;
 import java.util.List;
@@ -60,6 +64,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
 
   public final LogHolder holder;
   public final Reads reads;
+  public final RetentionTerms retention;
   public final ReminderScheduler reminderScheduler;
   public final Intake intake;
   private final Host<LogMessage> host;
@@ -106,13 +111,14 @@ public final class LogProtocol implements Protocol<LogMessage> {
     questions = new Questions(host);
     repairs = new Repairs(host, seats, store, questions, this::onProgress);
     seats.afterEachMerge(repairs::onMerged);
-    readServer = new ReadServer(host, seats, store, repairs, wallMillis);
+    retention = new RetentionTerms(host, wallMillis);
+    readServer = new ReadServer(host, seats, store, repairs, retention::cutoff);
     reads = new Reads(host, seats, questions);
     reminderScheduler = new ReminderScheduler(host, seats, store, questions, repairs, wallMillis);
     fullDisks = new FullDisks(host, seats);
     LongPredicate isFullAt = bytes -> bytes >= settings.budgetBytes() || storage.isNearlyFull();
     retentionSweeper =
-        new RetentionSweeper(host, store, wallMillis, isFullAt, fullDisks::onOwnSpace);
+        new RetentionSweeper(host, store, retention::cutoff, isFullAt, fullDisks::onOwnSpace);
     acceptor = new Acceptor(host, seats, store, repairs::onCommit);
     merges =
         new Merges(
@@ -183,11 +189,15 @@ public final class LogProtocol implements Protocol<LogMessage> {
       case Asked asked -> readServer.onAsked(from, asked);
       case Replied replied -> questions.onReplied(replied);
       case Space space -> fullDisks.onSpace(from, space);
+      case Keeps keeps -> retention.onKeeps(from, keeps);
+      case WhatTime question -> retention.onWhatTime(from, question);
+      case Time answer -> retention.onTime(from, answer);
     }
   }
 
   @Override
   public void onPeerUp(Member peer) {
+    retention.onPeerUp(peer.id()); // So a seat has told its time before it answers a holder.
     holder.onPeerUp(peer.id());
     questions.onPeerUp(peer.id());
     fullDisks.onPeerUp(peer.id());
@@ -195,6 +205,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
 
   @Override
   public void onPeerDown(NodeId peer) {
+    retention.onPeerDown(peer);
     holder.onPeerDown(peer);
     merges.onPeerDown(peer);
     questions.onPeerDown(peer);
@@ -218,6 +229,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
       retentionSweeper.ensureStarted();
       sweeps.ensureStarted();
     }
+    retention.onView(view);
     fullDisks.review();
     formerSeats.onView();
     holder.onView();

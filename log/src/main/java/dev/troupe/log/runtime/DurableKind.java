@@ -1,11 +1,13 @@
 package dev.troupe.log.runtime;
 
+import static dev.troupe.log.wire.KeptLimits.UNLIMITED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.log.Saved;
 import dev.troupe.log.blocks.Reads;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.LogQuestion.Fetch;
 import dev.troupe.names.resource.Ownership;
 import dev.troupe.process.Bytes;
@@ -20,8 +22,6 @@ import java.util.concurrent.CompletableFuture;
  * the log's thread, or fail after 5 s with a {@code TimeoutException}. Thread-safe.
  */
 public final class DurableKind<S> {
-  /** More than that is for ever, and sums of it do not overflow. */
-  private static final long UNLIMITED = 1L << 56;
 
   /** Most logs have few recent records, so their keys are read in pages that grow. */
   private static final int FIRST_KEYS = 16;
@@ -40,6 +40,9 @@ public final class DurableKind<S> {
     this.saved = saved;
     keptMillis = age.compareTo(Duration.ofMillis(UNLIMITED)) > 0 ? UNLIMITED : age.toMillis();
     keptBytes = Math.clamp(bytes, 1, UNLIMITED);
+    var kept = new KeptLimits(keptMillis, keptBytes);
+    logContext.post(
+        () -> logContext.protocol.retention.declare(bytesOf(HeldLog.nameOf(kind, "")), kept));
   }
 
   /** Opens the log of a name that was won. A new log's first record will follow {@code start}. */

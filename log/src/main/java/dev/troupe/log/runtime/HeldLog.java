@@ -233,8 +233,7 @@ public final class HeldLog implements Resource {
         if (tail != null) {
           next =
               next.with(
-                  tail.extend(
-                      requireNonNull(next.chain()), logContext.protocol.holder.wallMillis()));
+                  tail.extend(requireNonNull(next.chain()), logContext.protocol.retention.stamp()));
         }
       }
       log.commit(next, isSaving);

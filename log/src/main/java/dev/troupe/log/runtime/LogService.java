@@ -43,7 +43,7 @@ public final class LogService implements Persistence, AutoCloseable {
    * Installs the protocol.
    *
    * @param registrar it is first needed in a step of the protocol
-   * @param wallMillis the time of day. Records expire by it
+   * @param wallMillis this node's time of day
    */
   public LogService(
       Hosts hosts,

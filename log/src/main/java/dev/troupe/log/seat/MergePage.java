@@ -67,7 +67,8 @@ record MergePage<T>(List<T> items, Optional<Bytes> through) {
     List<Bytes> names = new ArrayList<>();
     Consumer<SeatEntry> visitor =
         entry -> {
-          if (entry.head().isSpentAt(longAgoMillis) && !entry.promise().isAbove(swept)) {
+          if (entries.expiries().isSpentAt(entry, longAgoMillis)
+              && !entry.promise().isAbove(swept)) {
             names.add(entry.name());
           }
         };

@@ -2,6 +2,7 @@ package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.LogQuestion.Fetch;
 import dev.troupe.log.wire.LogReply.Fetched;
@@ -26,10 +27,9 @@ public final class Blocks {
   static final int RUN_BYTES = 32 << 10;
 
   /** What one call reads, at about the most. Commits wait behind it. */
-  private static final int EFFORT_BYTES = 512 << 10;
+  static final int EFFORT_BYTES = 512 << 10;
 
   private static final int REPAIR_BYTES = 128 << 10;
-  private static final int EXPIRED_AT_ONCE = 64;
 
   /**
    * What a name lacks.
@@ -82,7 +82,7 @@ public final class Blocks {
       return true;
     }
     if (!newest.hasRecords() && newest.end().equals(old.end())) {
-      setNewest(slot, chain, old); // It has expired by another seat's clock only.
+      setNewest(slot, chain, old); // Only another seat has deleted it so far.
     }
     return false;
   }
@@ -158,9 +158,9 @@ public final class Blocks {
     return new Lack(Long.MAX_VALUE, null);
   }
 
-  public Fetched read(int shard, Fetch fetch, long nowMillis, boolean isOfRoster) {
+  public Fetched read(int shard, Fetch fetch, Cutoff cutoff, boolean isOfRoster) {
     LogSlot slot = entries.slot(shard, fetch.name());
-    expire(slot, nowMillis);
+    expire(slot, cutoff);
     if (!(slot.entry.head().chain() instanceof Chain chain)) {
       return new Fetched(List.of(), 0, isOfRoster);
     }
@@ -191,23 +191,6 @@ public final class Blocks {
     return new Fetched(blocks, Math.min(gone, through), isOfRoster);
   }
 
-  /** Deletes some of what has expired, of any names. Returns whether more is due. */
-  public boolean expireSome(long nowMillis) {
-    List<byte[]> due = new ArrayList<>();
-    draft.scan(
-        LogLayout.expiryKey(0, 0, Bytes.EMPTY),
-        LogLayout.expiryKey(Math.max(0, nowMillis), 0, Bytes.EMPTY),
-        (key, _) -> due.add(key) && due.size() < EXPIRED_AT_ONCE);
-    long enough = draft.bytesTouched() + EFFORT_BYTES;
-    for (int i = 0; i < due.size() && draft.bytesTouched() < enough; i++) {
-      ByteBuffer key = ByteBuffer.wrap(due.get(i)).position(LogLayout.EXPIRY_PREFIX_BYTES);
-      LogSlot slot = entries.slot(key.getShort(), LogLayout.bytes(key));
-      expire(slot, nowMillis);
-      entries.write(slot);
-    }
-    return due.size() == EXPIRED_AT_ONCE || draft.bytesTouched() >= enough;
-  }
-
   /**
    * Deletes some blocks up to an offset, since other seats keep them. Returns whether that was all.
    */
@@ -223,19 +206,19 @@ public final class Blocks {
     return isDone;
   }
 
-  private void expire(LogSlot slot, long nowMillis) {
+  void expire(LogSlot slot, Cutoff cutoff) {
     if (!(slot.entry.head().chain() instanceof Chain chain)) {
       return;
     }
-    if (chain.hasExpired(slot.oldestMillis, slot.oldestBytes, nowMillis)) {
-      deleteWhile(slot, block -> chain.hasExpired(block, nowMillis));
+    if (cutoff.covers(slot.name, chain, slot.oldestMillis, slot.oldestBytes)) {
+      deleteWhile(slot, block -> cutoff.covers(slot.name, chain, block));
       slot.whole = Math.max(slot.whole, slot.floor);
       entries.write(slot);
     }
     Block newest = chain.newest();
     if (slot.oldestMillis == LogSlot.NEVER
         && newest.hasRecords()
-        && chain.hasExpired(newest, nowMillis)) {
+        && cutoff.covers(slot.name, chain, newest)) {
       setNewest(slot, chain, newest.withRecords(Bytes.EMPTY));
       entries.write(slot);
     }

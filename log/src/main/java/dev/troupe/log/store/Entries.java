@@ -47,6 +47,7 @@ public final class Entries {
   private final Journal journal;
   private final Blocks blocks;
   private final ReminderIndex reminderIndex;
+  private final ExpiryIndex expiries;
   private final long memoryBytes;
 
   /** The slots that were changed of late, by shard and by {@link CachedSlot#since}. */
@@ -74,6 +75,7 @@ public final class Entries {
     journal = new Journal(draft);
     blocks = new Blocks(this, draft);
     reminderIndex = new ReminderIndex(draft);
+    expiries = new ExpiryIndex(this, draft);
     journal.replay(
         (number, shard, entry) -> {
           LogSlot slot = slot(shard, entry.name());
@@ -85,6 +87,10 @@ public final class Entries {
 
   public Blocks blocks() {
     return blocks;
+  }
+
+  public ExpiryIndex expiries() {
+    return expiries;
   }
 
   public ReminderIndex reminderIndex() {
@@ -260,7 +266,7 @@ public final class Entries {
   }
 
   void write(LogSlot slot) {
-    slot.write(draft, journal.next());
+    slot.write(draft, journal.next(), expiries.latest());
     if (slot.held instanceof CachedSlot held) {
       held.isAhead = false;
       update(held, slot);

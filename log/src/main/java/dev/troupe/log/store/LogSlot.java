@@ -4,7 +4,9 @@ import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Buffers;
 import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
@@ -120,11 +122,11 @@ final class LogSlot {
   }
 
   /** Brings all its rows up to date, those of the indexes too. */
-  void write(Draft draft, long nextChange) {
+  void write(Draft draft, long nextChange, Cutoff by) {
     writeRun(draft);
     writtenBelow = nextChange;
     long indexed = expiry;
-    expiry = expiry();
+    expiry = expiry(by);
     if (entry.promise().equals(Ballot.NONE)) {
       draft.delete(LogLayout.headKey(shard, name));
     } else {
@@ -140,16 +142,21 @@ final class LogSlot {
     }
   }
 
-  private long expiry() {
+  boolean isIndexedBy(Cutoff by) {
+    return expiry == expiry(by);
+  }
+
+  private long expiry(Cutoff by) {
     if (!(entry.head().chain() instanceof Chain chain)) {
       return NEVER;
     }
     Block newest = chain.newest();
-    if (oldestBytes <= newest.bytesBefore() - withSlack(chain.keptBytes())) {
+    KeptLimits kept = by.keptOf(name, chain);
+    if (oldestBytes <= newest.bytesBefore() - withSlack(kept.bytes())) {
       return 0;
     }
     long oldest = oldestMillis == NEVER && newest.hasRecords() ? newest.timeMillis() : oldestMillis;
-    return oldest == NEVER ? NEVER : Math.max(0, oldest + withSlack(chain.keptMillis()));
+    return oldest == NEVER ? NEVER : Math.max(0, oldest + withSlack(kept.millis()));
   }
 
   private static long withSlack(long limit) {

@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
  * @param after the offset before its first record
  * @param previous the author of the block that ends there, or {@link #NOBODY} if it is the first
  * @param author drawn at random by each opening. Without records it is {@code previous}
- * @param timeMillis the holder's time of day
+ * @param timeMillis the time of day of its commit, as its holder had it confirmed
  * @param bytesBefore the {@link #weight} of all blocks before it
  * @param records each with a key of 8 bytes and a length of 4. Empty once they have expired
  */

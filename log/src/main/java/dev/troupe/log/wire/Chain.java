@@ -7,8 +7,8 @@ import dev.troupe.process.Bytes;
  * the head keeps that block. The older ones are acknowledged, and need only be copied.
  *
  * @param keySeed drawn at random once, for the hashes that are the records' keys
- * @param keptMillis a seat may delete a block that is older
- * @param keptBytes or one that is followed by so many bytes
+ * @param keptMillis the age that its last holder asked for. See {@link Cutoff.Rule}
+ * @param keptBytes and the size
  * @param bookmark an offset that the holder keeps for a reader
  */
 public record Chain(
@@ -24,14 +24,5 @@ public record Chain(
   /** What the next commit builds on, once this one is acknowledged. */
   public Chain acknowledged() {
     return with(newest.next(Block.NOBODY, 0, newest.timeMillis(), Bytes.EMPTY));
-  }
-
-  public boolean hasExpired(Block block, long nowMillis) {
-    return hasExpired(block.timeMillis(), block.bytesThrough(), nowMillis);
-  }
-
-  /** The same, for a block of which only this is known. */
-  public boolean hasExpired(long timeMillis, long bytesThrough, long nowMillis) {
-    return timeMillis <= nowMillis - keptMillis || bytesThrough <= newest.bytesBefore() - keptBytes;
   }
 }

@@ -2,6 +2,7 @@ package dev.troupe.log.wire;
 
 import dev.troupe.process.Bytes;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** All that the log's protocol sends. Every request is answered, unless its stream ends. */
@@ -67,4 +68,13 @@ public sealed interface LogMessage {
 
   /** Whether the sender wants no more records. It holds until the next, or the stream's end. */
   record Space(boolean isFull) implements LogMessage {}
+
+  /** What the sender asks to keep of each kind that it has declared so far. */
+  record Keeps(Map<Bytes, KeptLimits> byPrefix) implements LogMessage {}
+
+  /** {@code askedAt} is in milliseconds of the asker's steady clock. */
+  record WhatTime(long askedAt) implements LogMessage {}
+
+  /** The answer to a {@link WhatTime}. */
+  record Time(long askedAt, long wallMillis) implements LogMessage {}
 }

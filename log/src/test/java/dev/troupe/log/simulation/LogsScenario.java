@@ -152,7 +152,7 @@ public final class LogsScenario implements Scenario {
       if (log.head().chain() instanceof Chain chain) {
         boolean saves = simulation.random().nextBoolean();
         copiesOwed = saves ? Group.HOMES : 2;
-        long now = node.part(Lag.class).protocol.holder.wallMillis();
+        long now = node.part(Lag.class).protocol.retention.stamp();
         Chain next = transcripts.get(name).extend(chain, author, now);
         log.commit(log.head().withState(state).with(next), saves);
       } else {
@@ -244,6 +244,8 @@ public final class LogsScenario implements Scenario {
                         settings,
                         () -> simulation.now() / 1_000_000 + clockError,
                         () -> node.part(Membership.class))));
+    Lag lag = node.part(Lag.class);
+    lag.execute(() -> transcripts.forEach(it -> it.declareTo(lag.protocol.retention)));
     membership.boot(node);
     node.part(Membership.class).useLogs();
   }

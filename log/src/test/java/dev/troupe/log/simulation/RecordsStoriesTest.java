@@ -1,51 +1,28 @@
 package dev.troupe.log.simulation;
 
-import static java.time.Duration.ofDays;
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
-import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.cluster.view.Group;
-import dev.troupe.cluster.view.View;
-import dev.troupe.log.protocol.LogSettings;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.Listed;
 import dev.troupe.log.runtime.LogRecord;
-import dev.troupe.log.runtime.Records;
 import dev.troupe.log.runtime.Tip;
 import dev.troupe.log.store.Entries;
-import dev.troupe.names.resource.Ownership;
-import dev.troupe.names.simulation.node.SimulatedCluster;
-import dev.troupe.names.simulation.node.WholeNode;
-import java.nio.ByteBuffer;
+import dev.troupe.log.wire.Cutoff;
+import dev.troupe.log.wire.KeptLimits;
+import dev.troupe.process.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A log's records on simulated nodes, under chosen faults. Each record holds a new number. */
-class RecordsStoriesTest {
-  private static final String ID = "lobby";
-  private static final long START = 1000;
-
-  private final Simulation simulation = new Simulation(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(simulation, ofMinutes(10), this::declare);
-  private String clusterName = "first";
-  private long budgetBytes = Long.MAX_VALUE;
-  private Duration keptFor = ofDays(1);
-  private long keptBytes = Long.MAX_VALUE;
-  private int recordBytes = Long.BYTES;
-  private long lastNumber;
-
+/** A log's records under chosen faults. */
+class RecordsStoriesTest extends RecordsStories {
   @Test
   void aSuccessorHasTheEpochTheRecordsAndTheRecentKeys() {
     start(5);
@@ -134,7 +111,10 @@ class RecordsStoriesTest {
     ahead.crash();
     var entries = new Entries(LogDisk.of(ahead), 0);
     entries.writeChanges();
-    entries.blocks().expireSome(keptFor.multipliedBy(2).toMillis());
+    var rule =
+        new Cutoff.Rule(
+            Bytes.EMPTY, new KeptLimits(keptFor.toMillis(), KeptLimits.UNLIMITED), true);
+    entries.expiries().expireSome(new Cutoff(keptFor.multipliedBy(2).toMillis(), List.of(rule)));
     assertThat(entries.writeChanges()).isTrue();
     ahead.start();
     simulation.runFor(ofSeconds(15));
@@ -227,99 +207,5 @@ class RecordsStoriesTest {
         .noneMatch(Listed::mayHaveMore)
         .map(it -> "%s %d %d".formatted(it.id(), it.tip().last(), it.tip().mark()))
         .containsExactlyInAnyOrder("lobby 1003 1002", "größe/2 1000 1000");
-  }
-
-  private void start(int nodes) {
-    simulation.start(cluster, nodes);
-    cluster.awaitReady();
-  }
-
-  private void declare(WholeNode node) {
-    var settings = new LogSettings(Group.HOMES, budgetBytes, clusterName);
-    node.simulated()
-        .attach(
-            SavingNode.install(simulation, node, settings)
-                .durableKind("room", Long.class, 0L, keptFor, keptBytes));
-  }
-
-  private static DurableKind<?> kind(Machine machine) {
-    return machine.node().part(DurableKind.class);
-  }
-
-  private HeldLog open(Machine machine, String id) {
-    var hold = new Hold(id, new CompletableFuture<>());
-    HeldLog log = kind(machine).open(hold, START, hold);
-    cluster.await(hold.opened());
-    return log;
-  }
-
-  private void post(HeldLog log, int commits, int recordsEach) {
-    for (int commit = 0; commit < commits; commit++) {
-      long last = log.tip().last() + recordsEach;
-      for (int i = 0; i < recordsEach; i++) {
-        byte[] payload = ByteBuffer.allocate(recordBytes).putLong(++lastNumber).array();
-        log.append(lastNumber, payload, 0, payload.length);
-      }
-      log.release();
-      simulation.runFor(ofMillis(100));
-      assertThat(log.tip().last()).isEqualTo(last);
-    }
-  }
-
-  private List<Long> read(Machine machine, Tip tip) {
-    List<Long> numbers = new ArrayList<>();
-    for (long after = 0; after < tip.last(); ) {
-      Records page = cluster.await(kind(machine).read(ID, tip, after, tip.last(), 50_000));
-      page.all().forEach(it -> numbers.add(it.payload().asBuffer().getLong()));
-      after = page.last();
-    }
-    return numbers;
-  }
-
-  private static List<Long> numbers(long first, long last) {
-    return LongStream.rangeClosed(first, last).boxed().toList();
-  }
-
-  private List<Machine> seats() {
-    View view = simulation.nodes().getLast().view().orElseThrow();
-    return view.group(view.shardOf("room/" + ID)).seats().stream()
-        .map(simulation::machine)
-        .toList();
-  }
-
-  private record Hold(String id, CompletableFuture<Tip> opened)
-      implements Ownership, HeldLog.Listener {
-    @Override
-    public void onOpened(Tip tip) {
-      opened.complete(tip);
-    }
-
-    @Override
-    public void onAcknowledged(long last) {}
-
-    @Override
-    public boolean isValid() {
-      return true;
-    }
-
-    @Override
-    public boolean isLost() {
-      return false;
-    }
-
-    @Override
-    public void onReady() {}
-
-    @Override
-    public void beginWrite() {}
-
-    @Override
-    public void endWrite() {}
-
-    @Override
-    public void giveUp() {}
-
-    @Override
-    public void onUnused() {}
   }
 }

@@ -10,6 +10,7 @@ import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.simulation.node.WholeNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Gives a simulated whole node its logs. */
 public final class SavingNode {
@@ -37,6 +38,12 @@ public final class SavingNode {
   /** The same, with a time of day that is so far ahead. */
   public static LogService install(
       Simulation simulation, WholeNode whole, LogSettings settings, Duration clockError) {
+    return install(simulation, whole, settings, () -> clockError);
+  }
+
+  /** The same, with a clock that can be set. */
+  static LogService install(
+      Simulation simulation, WholeNode whole, LogSettings settings, Supplier<Duration> clockError) {
     SimulatedNode node = whole.simulated();
     var processes = node.part(SimulatedProcesses.class);
     var service =
@@ -49,7 +56,7 @@ public final class SavingNode {
             processes.engine(),
             whole.resources(),
             () -> node.part(Membership.class),
-            () -> simulation.now() / 1_000_000 + clockError.toMillis());
+            () -> simulation.now() / 1_000_000 + clockError.get().toMillis());
     whole.keepNotesIn(service::notesOf);
     whole.settlesWith(service::settledView);
     return node.attach(service);

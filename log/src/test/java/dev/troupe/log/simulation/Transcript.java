@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.log.blocks.Reads;
+import dev.troupe.log.retention.RetentionTerms;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Epoch;
+import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.LogQuestion.Fetch;
 import dev.troupe.log.wire.Mark;
 import dev.troupe.process.Bytes;
@@ -49,6 +52,10 @@ final class Transcript {
     origin = simulation.pick(List.of(0L, 1L << 40));
     keptMillis = simulation.pick(List.of(FOR_EVER, FOR_EVER, FOR_EVER, 15_000L));
     keptBytes = simulation.pick(List.of(FOR_EVER, FOR_EVER, FOR_EVER, 1_000L));
+  }
+
+  void declareTo(RetentionTerms terms) {
+    terms.declare(Bytes.copyOf(name.getBytes(UTF_8)), new KeptLimits(keptMillis, keptBytes));
   }
 
   Chain begin() {
@@ -154,7 +161,7 @@ final class Transcript {
   }
 
   private List<Block> read(Entries disk, int shard, long after) {
-    return disk.blocks().read(shard, fetch(after, last(), 1 << 20), -FOR_EVER, true).blocks();
+    return disk.blocks().read(shard, fetch(after, last(), 1 << 20), Cutoff.NOTHING, true).blocks();
   }
 
   private Fetch fetch(long after, long through, int bytes) {

@@ -1,0 +1,112 @@
+package dev.troupe.log.retention;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.troupe.log.wire.Cutoff;
+import dev.troupe.log.wire.LogMessage.Time;
+import dev.troupe.log.wire.LogMessage.WhatTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * The time of day by the members' clocks. Each reading is carried forward by the steady clock, and
+ * is known only to within its round trip.
+ *
+ * <p><b>Invariant:</b> while most members' clocks are right, {@link #reached} is not ahead and
+ * {@link #stamp} is not behind. So no record seems older than it is.
+ */
+final class AgreedTime {
+  /** By how many milliseconds a time of day is ahead of the steady clock. */
+  private record Lead(long least, long most) {}
+
+  private static final long A_STEP_MILLIS = 1_000;
+
+  private final LongSupplier nanoTime;
+  private final LongSupplier wallMillis;
+  private final Map<String, Lead> leads = new HashMap<>();
+  private Set<String> members = Set.of();
+  private Lead agreed = new Lead(Cutoff.NO_TIME, Cutoff.NO_TIME);
+  private boolean isOfMajority;
+
+  /** That of this node's own clock when all were last asked. */
+  private long ownLead;
+
+  AgreedTime(LongSupplier nanoTime, LongSupplier wallMillis) {
+    this.nanoTime = nanoTime;
+    this.wallMillis = wallMillis;
+  }
+
+  /** A time that most members' clocks have passed. */
+  long reached() {
+    return isOfMajority ? steadyMillis() + agreed.least() : Cutoff.NO_TIME;
+  }
+
+  /**
+   * For a new block. A step ahead is believed until all are asked, as they may have made it too.
+   */
+  long stamp() {
+    long steady = steadyMillis();
+    long own = wallMillis.getAsLong() - (isOfMajority ? Math.max(0, ownLead - agreed.most()) : 0);
+    return own < steady + agreed.least() ? steady + agreed.most() : own;
+  }
+
+  /** Whether this node's clock was set since all were last asked. */
+  boolean hasStepped() {
+    return Math.abs(wallMillis.getAsLong() - steadyMillis() - ownLead) > A_STEP_MILLIS;
+  }
+
+  /** All are about to be asked. */
+  void beginRound() {
+    if (hasStepped()) {
+      leads.clear();
+      review();
+    }
+    ownLead = wallMillis.getAsLong() - steadyMillis();
+  }
+
+  WhatTime question() {
+    return new WhatTime(steadyMillis());
+  }
+
+  Time answer(WhatTime question) {
+    return new Time(question.askedAt(), wallMillis.getAsLong());
+  }
+
+  void onTime(String node, Time time) {
+    leads.put(
+        node, new Lead(time.wallMillis() - steadyMillis(), time.wallMillis() - time.askedAt()));
+    review();
+  }
+
+  void forget(String node) {
+    leads.remove(node);
+    review();
+  }
+
+  void onMembers(Set<String> names) {
+    members = names;
+    review();
+  }
+
+  private void review() {
+    List<Lead> known = members.stream().map(leads::get).filter(Objects::nonNull).toList();
+    long[] least = known.stream().mapToLong(Lead::least).sorted().toArray();
+    long[] most = known.stream().mapToLong(Lead::most).sorted().toArray();
+    int majority = members.size() / 2 + 1;
+    isOfMajority = known.size() >= majority;
+    if (isOfMajority) {
+      agreed = new Lead(least[known.size() - majority], most[majority - 1]);
+    } else if (!known.isEmpty()) {
+      long latest = Math.max(agreed.most(), most[known.size() - 1]);
+      agreed = new Lead(Math.max(agreed.least(), least[known.size() - 1]), latest);
+    }
+  }
+
+  private long steadyMillis() {
+    return NANOSECONDS.toMillis(nanoTime.getAsLong());
+  }
+}

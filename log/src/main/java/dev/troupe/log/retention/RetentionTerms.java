@@ -1,0 +1,122 @@
+package dev.troupe.log.retention;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.view.View;
+import dev.troupe.log.wire.Cutoff;
+import dev.troupe.log.wire.KeptLimits;
+import dev.troupe.log.wire.LogMessage;
+import dev.troupe.log.wire.LogMessage.Keeps;
+import dev.troupe.log.wire.LogMessage.Time;
+import dev.troupe.log.wire.LogMessage.WhatTime;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * Exchanges clocks and limits with all other nodes, so that no record is deleted on one node's
+ * word. See {@link AgreedTime} and {@link AgreedLimits}. It is silent until the cluster uses logs.
+ */
+public final class RetentionTerms {
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+  private static final int LOOKS_A_ROUND = 10;
+
+  private final Host<LogMessage> host;
+  private final AgreedTime time;
+  private final AgreedLimits limits = new AgreedLimits();
+  private final Set<NodeId> peers = new LinkedHashSet<>();
+  private final Map<Bytes, KeptLimits> own = new LinkedHashMap<>();
+  private List<Cutoff.Rule> rules = List.of();
+  private boolean isStarted;
+
+  public RetentionTerms(Host<LogMessage> host, LongSupplier wallMillis) {
+    this.host = host;
+    time = new AgreedTime(host::nanoTime, wallMillis);
+    peers.add(host.self().id());
+  }
+
+  /** What may be deleted now. */
+  public Cutoff cutoff() {
+    return new Cutoff(time.reached(), rules);
+  }
+
+  /** The time of day for a new block. */
+  public long stamp() {
+    return time.stamp();
+  }
+
+  /** This node asks to keep so much of each log whose name has the prefix. */
+  public void declare(Bytes prefix, KeptLimits kept) {
+    own.merge(prefix, kept, KeptLimits::max);
+    if (isStarted) {
+      peers.forEach(this::tell);
+    }
+  }
+
+  public void onView(View view) {
+    var members = new LinkedHashSet<>(view.members().keySet());
+    members.removeAll(view.declared());
+    time.onMembers(members);
+    limits.onMembers(members);
+    review();
+    if (!isStarted && view.logs().since() > 0) {
+      isStarted = true;
+      peers.forEach(this::tell);
+      look(0);
+    }
+  }
+
+  public void onPeerUp(NodeId peer) {
+    peers.add(peer);
+    if (isStarted) {
+      tell(peer);
+      host.send(peer, Lane.LIVE, time.question());
+    }
+  }
+
+  public void onPeerDown(NodeId peer) {
+    peers.remove(peer);
+    if (peers.stream().noneMatch(it -> it.name().equals(peer.name()))) {
+      time.forget(peer.name());
+      limits.onAway(peer.name());
+      review();
+    }
+  }
+
+  public void onKeeps(NodeId from, Keeps keeps) {
+    limits.onSaid(from.name(), keeps.byPrefix(), host.nanoTime());
+    review();
+  }
+
+  public void onWhatTime(NodeId from, WhatTime question) {
+    host.send(from, Lane.LIVE, time.answer(question));
+  }
+
+  public void onTime(NodeId from, Time answer) {
+    time.onTime(from.name(), answer);
+  }
+
+  private void look(int looksLeft) {
+    boolean asks = looksLeft == 0 || time.hasStepped();
+    if (asks) {
+      time.beginRound();
+      peers.forEach(peer -> host.send(peer, Lane.LIVE, time.question()));
+      review();
+    }
+    host.schedule(BETWEEN_LOOKS, () -> look((asks ? LOOKS_A_ROUND : looksLeft) - 1));
+  }
+
+  private void tell(NodeId peer) {
+    host.send(peer, Lane.LIVE, new Keeps(new LinkedHashMap<>(own)));
+  }
+
+  private void review() {
+    rules = limits.rulesAt(host.nanoTime());
+  }
+}

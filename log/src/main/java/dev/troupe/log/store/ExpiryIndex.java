@@ -1,0 +1,82 @@
+package dev.troupe.log.store;
+
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Cutoff;
+import dev.troupe.log.wire.SeatEntry;
+import dev.troupe.process.Bytes;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has each log with records under the time at which some will have expired. That is only a hint of
+ * when to look, and is worked out anew whenever the rules change.
+ */
+public final class ExpiryIndex {
+  private static final int AT_ONCE = 64;
+  private static final byte[] FIRST = LogLayout.expiryKey(0, 0, Bytes.EMPTY);
+
+  private final Entries entries;
+  private final Draft draft;
+  private Cutoff latest = Cutoff.NOTHING;
+
+  /** The rows from this key on may be of earlier rules. */
+  private byte @Nullable [] staleFrom;
+
+  ExpiryIndex(Entries entries, Draft draft) {
+    this.entries = entries;
+    this.draft = draft;
+  }
+
+  Cutoff latest() {
+    return latest;
+  }
+
+  /** Whether a head is empty, and by that time had no commit for as long as records are kept. */
+  public boolean isSpentAt(SeatEntry entry, long millis) {
+    long age =
+        entry.head().chain() instanceof Chain chain
+            ? latest.keptOf(entry.name(), chain).millis()
+            : 0;
+    return entry.head().isSpentAt(millis, age);
+  }
+
+  /** Deletes some of what has expired, of any names. Returns whether there is more to do. */
+  public boolean expireSome(Cutoff cutoff) {
+    if (!cutoff.rules().equals(latest.rules())) {
+      staleFrom = FIRST;
+    }
+    latest = cutoff;
+    if (staleFrom != null) {
+      staleFrom = visitSome(staleFrom, LogSlot.NEVER, _ -> {});
+    }
+    Consumer<LogSlot> expire = slot -> entries.blocks().expire(slot, cutoff);
+    return visitSome(FIRST, Math.max(1, cutoff.millis()), expire) != null || staleFrom != null;
+  }
+
+  /** Brings the row of each log that it visits up to date. Returns where to go on, if anywhere. */
+  private byte @Nullable [] visitSome(byte[] from, long belowMillis, Consumer<LogSlot> visitor) {
+    List<byte[]> keys = new ArrayList<>();
+    draft.scan(
+        from,
+        LogLayout.expiryKey(belowMillis, 0, Bytes.EMPTY),
+        (key, _) -> keys.add(key) && keys.size() < AT_ONCE);
+    long enough = draft.bytesTouched() + Blocks.EFFORT_BYTES;
+    int visited = 0;
+    for (byte[] key : keys) {
+      ByteBuffer in = ByteBuffer.wrap(key).position(LogLayout.EXPIRY_PREFIX_BYTES);
+      LogSlot slot = entries.slot(in.getShort(), LogLayout.bytes(in));
+      visitor.accept(slot);
+      if (!slot.isIndexedBy(latest)) {
+        entries.write(slot);
+      }
+      if (++visited == AT_ONCE || draft.bytesTouched() >= enough) {
+        return Arrays.copyOf(key, key.length + 1);
+      }
+    }
+    return null;
+  }
+}

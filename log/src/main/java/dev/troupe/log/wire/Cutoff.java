@@ -1,0 +1,46 @@
+package dev.troupe.log.wire;
+
+import dev.troupe.process.Bytes;
+import java.util.List;
+
+/**
+ * What the cluster lets a seat delete just now.
+ *
+ * @param millis a time of day that most nodes' clocks have reached
+ * @param rules in the order of their prefixes. A log without one keeps everything
+ */
+public record Cutoff(long millis, List<Rule> rules) {
+  /** Before every block, by any limit. */
+  public static final long NO_TIME = -KeptLimits.UNLIMITED;
+
+  public static final Cutoff NOTHING = new Cutoff(NO_TIME, List.of());
+
+  /**
+   * The most that any node asks to keep of the logs whose names have a prefix.
+   *
+   * @param isOfAll if some node was not heard, the limits of a log's last holder stand in for it
+   */
+  public record Rule(Bytes prefix, KeptLimits kept, boolean isOfAll) {}
+
+  public KeptLimits keptOf(Bytes name, Chain chain) {
+    for (Rule rule : rules.reversed()) {
+      if (name.startsWith(rule.prefix)) {
+        return rule.isOfAll
+            ? rule.kept
+            : rule.kept.max(new KeptLimits(chain.keptMillis(), chain.keptBytes()));
+      }
+    }
+    return KeptLimits.ALL;
+  }
+
+  /** Whether a block of this time may go, which ends after so many bytes of its log. */
+  public boolean covers(Bytes name, Chain chain, long timeMillis, long bytesThrough) {
+    KeptLimits kept = keptOf(name, chain);
+    return timeMillis <= millis - kept.millis()
+        || bytesThrough <= chain.newest().bytesBefore() - kept.bytes();
+  }
+
+  public boolean covers(Bytes name, Chain chain, Block block) {
+    return covers(name, chain, block.timeMillis(), block.bytesThrough());
+  }
+}

@@ -1,0 +1,19 @@
+package dev.troupe.log.wire;
+
+/**
+ * How much of a log is kept.
+ *
+ * @param millis a block that is older may go
+ * @param bytes and one that is followed by so many bytes
+ */
+public record KeptLimits(long millis, long bytes) {
+  /** More than that is for ever, and sums of it do not overflow. */
+  public static final long UNLIMITED = 1L << 56;
+
+  public static final KeptLimits ALL = new KeptLimits(UNLIMITED, UNLIMITED);
+
+  /** At least what either keeps. */
+  public KeptLimits max(KeptLimits other) {
+    return new KeptLimits(Math.max(millis, other.millis), Math.max(bytes, other.bytes));
+  }
+}

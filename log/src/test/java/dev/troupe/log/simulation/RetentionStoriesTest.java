@@ -1,0 +1,165 @@
+package dev.troupe.log.simulation;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.log.runtime.HeldLog;
+import dev.troupe.log.runtime.Tip;
+import org.junit.jupiter.api.Test;
+
+/** Records go only by the limits that the nodes have today, and by a time that most confirm. */
+class RetentionStoriesTest extends RecordsStories {
+  /** S630. */
+  @Test
+  void aRaisedAgeHoldsForALogThatNobodyOpens() {
+    keptFor = ofSeconds(75);
+    Tip tip = startWithRecords(3, 5);
+    keptFor = ofDays(1);
+    restart(0, 1, 2);
+    simulation.runFor(ofMinutes(3));
+
+    assertThat(read(cluster.machine(1), tip)).isEqualTo(numbers(1, 5));
+  }
+
+  /** S630. */
+  @Test
+  void aLogIsNotAbandonedByItsFormerAge() {
+    betweenSweeps = ofSeconds(8);
+    abandonedAfter = ofSeconds(20);
+    aRaisedAgeHoldsForALogThatNobodyOpens();
+  }
+
+  /** S630. */
+  @Test
+  void oneNodeWithALongerAgeIsEnoughEvenWhileItIsAway() {
+    keptFor = ofSeconds(75);
+    Tip tip = startWithRecords(3, 5);
+    keptFor = ofDays(1);
+    restart(0);
+    cluster.machine(0).crash();
+    simulation.runFor(ofMinutes(3));
+
+    assertThat(read(cluster.machine(1), tip)).isEqualTo(numbers(1, 5));
+  }
+
+  /** S630. */
+  @Test
+  void lowerLimitsOnOneNodeDeleteNothingThoughItHoldsTheLogOrStartsFirst() {
+    recordBytes = 10_000;
+    Tip tip = startWithRecords(3, 5);
+    keptFor = ofSeconds(1);
+    keptBytes = 1024;
+    restart(0);
+    open(cluster.machine(0), ID);
+    simulation.runFor(ofMinutes(2));
+    simulation.machines().forEach(Machine::crash);
+    cluster.machine(0).start();
+    simulation.runFor(ofMinutes(2));
+    keptFor = ofDays(1);
+    keptBytes = Long.MAX_VALUE;
+    cluster.machine(1).start();
+    cluster.machine(2).start();
+    simulation.runFor(ofSeconds(30));
+
+    assertThat(read(cluster.machine(1), tip)).isEqualTo(numbers(1, 5));
+    assertThat(seats()).allMatch(seat -> LogDisk.of(seat).bytes() > 50_000);
+  }
+
+  /** S630. */
+  @Test
+  void anAgeThatAllHaveLoweredHoldsForALogThatNobodyOpens() {
+    recordBytes = 10_000;
+    startWithRecords(3, 5);
+    simulation.runFor(ofSeconds(70));
+    keptFor = ofSeconds(10);
+    restart(0, 1, 2);
+    simulation.runFor(ofSeconds(70));
+
+    assertThat(seats()).allMatch(seat -> LogDisk.of(seat).bytes() < 1_000);
+  }
+
+  @Test
+  void recordsExpireThoughANodeHasBeenAwaySinceTheOthersStarted() {
+    keptFor = ofSeconds(100);
+    Tip tip = startWithRecords(5, 5);
+    cluster.machine(4).crash();
+    restart(0, 1, 2, 3);
+    simulation.runFor(ofSeconds(90));
+
+    assertThat(read(cluster.machine(1), tip)).isEmpty();
+  }
+
+  /** S631. */
+  @Test
+  void aHolderWhoseClockIsBehindDoesNotAgeItsRecords() {
+    start(5);
+    HeldLog log = open(cluster.machine(0), ID);
+    clockErrors.put(cluster.machine(0), ofDays(-2));
+    post(log, 30, 1);
+    clockErrors.clear();
+    post(log, 1, 1);
+
+    assertThat(read(cluster.machine(1), log.tip())).isEqualTo(numbers(1, 31));
+  }
+
+  /** S631. */
+  @Test
+  void aHolderWhoseClockIsAheadDoesNotKeepItsRecordsLonger() {
+    keptFor = ofSeconds(20);
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    clockErrors.put(cluster.machine(0), ofDays(2));
+    simulation.runFor(ofSeconds(2));
+    post(log, 3, 1);
+    simulation.runFor(ofSeconds(15));
+    assertThat(read(cluster.machine(1), log.tip())).isEqualTo(numbers(1, 3));
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(read(cluster.machine(1), log.tip())).isEmpty();
+  }
+
+  /** S241. */
+  @Test
+  void clocksThatAreAheadInTurnDeleteNothing() {
+    Tip tip = startWithRecords(5, 3);
+    simulation.runFor(ofSeconds(70));
+    for (Machine machine : simulation.machines()) {
+      clockErrors.put(machine, ofDays(2));
+      simulation.runFor(ofSeconds(12));
+      clockErrors.clear();
+    }
+
+    assertThat(read(cluster.machine(1), tip)).isEqualTo(numbers(1, 3));
+  }
+
+  /** S241. */
+  @Test
+  void theLastSeatInReachDeletesNothingByItsOwnClock() {
+    Tip tip = startWithRecords(3, 3);
+    cluster.machine(1).crash();
+    cluster.machine(2).crash();
+    clockErrors.put(cluster.machine(0), ofDays(2));
+    simulation.runFor(ofSeconds(70));
+
+    assertThat(read(cluster.machine(0), tip)).isEqualTo(numbers(1, 3));
+  }
+
+  private Tip startWithRecords(int nodes, int records) {
+    start(nodes);
+    HeldLog log = open(cluster.machine(0), ID);
+    post(log, records, 1);
+    return log.tip();
+  }
+
+  /** One after another, each with the limits as they are set by then. */
+  private void restart(int... machines) {
+    for (int machine : machines) {
+      cluster.machine(machine).crash();
+      cluster.machine(machine).start();
+      simulation.runFor(ofSeconds(12));
+    }
+  }
+}
