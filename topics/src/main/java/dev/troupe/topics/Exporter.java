@@ -11,7 +11,8 @@ public interface Exporter<E> {
    * overlap, even for one topic.
    *
    * @param events of any number of topics, and in order for each. They are {@link Event.Published},
-   *     or an {@link Event.Gap} for messages that were deleted first or cannot be decoded.
+   *     or an {@link Event.Gap} for messages that were deleted first. At a message that its node
+   *     cannot decode, a topic waits for a node that can.
    */
   void export(List<Event<E>> events) throws Exception;
 }

@@ -5,7 +5,8 @@ import java.util.List;
 /**
  * One page of a topic's {@linkplain Subscribable#history earlier messages}.
  *
- * @param messages oldest first. Those that this node cannot decode are left out, and it logs why.
+ * @param messages oldest first, and with none left out. A page ends before one that this node
+ *     cannot decode, and the request for the next fails with that position.
  * @param more whether older ones can be had, by asking for those before the first of these
  */
 public record History<E>(List<Event.Published<E>> messages, boolean more) {

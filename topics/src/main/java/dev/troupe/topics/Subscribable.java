@@ -45,7 +45,8 @@ public interface Subscribable<E> {
    * @param joinedAt if not null, nothing is returned that was published up to it; see {@link
    *     From#notBefore}
    * @return fails with {@link TopicUnavailableException} within 10 s if the owner or the disks are
-   *     out of reach or too busy, or the topic is moving
+   *     out of reach or too busy, or the topic is moving, or this node cannot decode the newest of
+   *     those messages
    */
   CompletableFuture<History<E>> history(
       @Nullable Position before, int count, @Nullable Position joinedAt);

@@ -1,6 +1,6 @@
 package dev.troupe.topics;
 
-/** A topic's owner could not be reached in time. */
+/** A topic's owner could not be reached in time, or this node cannot read what it gave. */
 public final class TopicUnavailableException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

@@ -57,8 +57,8 @@ public sealed interface Update<E>
    * @param generation tells it from a page that was asked for before the topic was removed and
    *     added again
    * @param after the position before the first message
-   * @param head the offset of the owner's newest message, or {@link Long#MAX_VALUE} if that is not
-   *     known
+   * @param head the offset of the owner's newest message, or one that no reader reaches if that is
+   *     not known, or is in a later epoch
    * @param messages each is {@link Event.Published} or {@link Unreadable}
    * @param weight about how many bytes it counts for in a mailbox
    */

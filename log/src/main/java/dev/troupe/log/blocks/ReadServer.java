@@ -58,6 +58,11 @@ public final class ReadServer {
     switch (asked.question()) {
       case LogQuestion.Fetch fetch when host.backlog(from, Lane.BULK) < MOST_UNSENT_BYTES ->
           answer(from, asked, entries -> entries.blocks().read(shard, fetch, now, serves));
+      case LogQuestion.Strays(LogQuestion.Fetch gap) when serves ->
+          answer(
+              from,
+              asked,
+              entries -> new LogReply.Fetched(entries.blocks().lowestIn(shard, gap), 0, true));
       case LogQuestion.Offer(SeatEntry entry) when serves -> onOffer(from, asked, entry);
       case LogQuestion.Names names when serves && seats.votes(shard) ->
           answer(from, asked, entries -> list(entries, shard, names));

@@ -17,6 +17,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -28,6 +29,10 @@ import java.util.function.Function;
  *
  * <p><b>Invariant:</b> a home gives a gap up only if another seat says that it is gone, or if no
  * seat has it. Those answers count under one roster, in which no spare drops what this home lacks.
+ *
+ * <p>A backup may have a head from one folder, and from older folders not the blocks just below it.
+ * The last block before that hole is then a stray, which nothing can vouch for any more. So after a
+ * restore or a loss, a home files the strays of a gap before it gives up the rest.
  */
 final class Repair {
   /** So many gaps it fills before other names have their turn. */
@@ -46,6 +51,7 @@ final class Repair {
   private final Bytes name;
   private final Done done;
   private final Roster roster;
+  private final long era;
   private long wholeThrough = -1;
   private int steps;
 
@@ -56,7 +62,9 @@ final class Repair {
       Questions questions,
       int shard,
       Bytes name,
+      long era,
       Done done) {
+    this.era = era;
     this.host = host;
     this.seats = seats;
     this.store = store;
@@ -99,8 +107,42 @@ final class Repair {
         !found.isEmpty() ? 0 : haveAllReplied(replies) ? gap.through() : goneThrough(replies);
     if (found.isEmpty() && gone <= gap.after()) {
       giveUp();
+    } else if (found.isEmpty() && goneThrough(replies) <= gap.after() && isOfAnEarlierEra(gap)) {
+      var goal =
+          new QuorumRead.Goal<Fetched>(
+              this::haveAllReplied, _ -> false, strays -> onStrays(gap, strays));
+      new QuorumRead<>(
+              host, questions, shard, roster, new LogQuestion.Strays(gap), Fetched.class, goal)
+          .start();
+    } else {
+      file(gap, found, gone);
+    }
+  }
+
+  private boolean isOfAnEarlierEra(Fetch gap) {
+    return gap.epoch().era() != era || gap.after() < gap.epoch().began();
+  }
+
+  /** Of rivals for one place, an acknowledged one was on a majority. */
+  private void onStrays(Fetch gap, Map<NodeId, Fetched> replies) {
+    if (!haveAllReplied(replies)) {
+      giveUp();
       return;
     }
+    List<Block> all = blocksIn(replies);
+    List<Block> best =
+        all.stream()
+            .min(
+                Comparator.comparingLong(Block::after)
+                    .thenComparingInt(it -> -Collections.frequency(all, it))
+                    .thenComparingLong(it -> -it.timeMillis())
+                    .thenComparingLong(Block::author))
+            .stream()
+            .toList();
+    file(gap, best, best.isEmpty() ? gap.through() : 0);
+  }
+
+  private void file(Fetch gap, List<Block> found, long gone) {
     onDisk(
         entries -> {
           entries.blocks().onFetched(shard, gap, found, gone);

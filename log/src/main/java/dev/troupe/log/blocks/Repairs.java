@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 
 /**
  * Decides which names get a {@link Repair}, and runs a few at a time: all of a shard after each
@@ -36,6 +37,7 @@ public final class Repairs {
   private final LogSeats seats;
   private final StorePipeline store;
   private final Questions questions;
+  private final IntToLongFunction eraOf;
   private final Runnable onProgress;
 
   /** Those that have something to do. */
@@ -48,7 +50,13 @@ public final class Repairs {
 
   /** {@code onProgress} runs now and then, and when the last seat has settled. */
   public Repairs(
-      Host<?> host, LogSeats seats, StorePipeline store, Questions questions, Runnable onProgress) {
+      Host<?> host,
+      LogSeats seats,
+      StorePipeline store,
+      Questions questions,
+      IntToLongFunction eraOf,
+      Runnable onProgress) {
+    this.eraOf = eraOf;
     this.host = host;
     this.seats = seats;
     this.store = store;
@@ -187,7 +195,16 @@ public final class Repairs {
           forgetIfIdle(shard);
           startMore();
         };
-    new Repair(host, seats, store, questions, shard.number, name, done).start();
+    new Repair(
+            host,
+            seats,
+            store,
+            questions,
+            shard.number,
+            name,
+            eraOf.applyAsLong(shard.number),
+            done)
+        .start();
   }
 
   private void settleIfWhole(Shard shard) {

@@ -29,7 +29,7 @@ public final class LogHolder {
   final Openings openings;
   final CommitEncoder encoder = new CommitEncoder();
   final int copies;
-  final long clusterHash;
+  private final long clusterHash;
   private final Host<LogMessage> host;
   private final LogSeats seats;
   private final LongSupplier wallMillis;
@@ -88,6 +88,11 @@ public final class LogHolder {
 
   public long wallMillis() {
     return wallMillis.getAsLong();
+  }
+
+  /** See {@link dev.troupe.log.wire.Epoch#era}. */
+  public long eraOf(int shard) {
+    return clusterHash + seats.roster(shard).lostIn();
   }
 
   public RandomGenerator random() {

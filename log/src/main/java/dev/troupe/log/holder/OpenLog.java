@@ -10,7 +10,6 @@ import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogOperation;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +105,7 @@ public final class OpenLog {
 
   /** See {@link Epoch#era}. Only once a majority has answered. */
   public long era() {
-    return holder.clusterHash + Objects.requireNonNull(holder.rosterOf(shard())).lostIn();
+    return holder.eraOf(shard());
   }
 
   public Ballot ballot() {

@@ -109,7 +109,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
     lossMark = new LossMark(host, disk);
     store = new StorePipeline(host, storage, this::onStoreLost);
     questions = new Questions(host);
-    repairs = new Repairs(host, seats, store, questions, this::onProgress);
+    repairs = new Repairs(host, seats, store, questions, this::eraOf, this::onProgress);
     seats.afterEachMerge(repairs::onMerged);
     retention = new RetentionTerms(host, wallMillis);
     readServer = new ReadServer(host, seats, store, repairs, retention::cutoff);
@@ -243,6 +243,10 @@ public final class LogProtocol implements Protocol<LogMessage> {
       seats.onStoreLost();
     }
     merges.onStoreLost();
+  }
+
+  private long eraOf(int shard) {
+    return holder.eraOf(shard);
   }
 
   private void onProgress() {

@@ -3,6 +3,7 @@ package dev.troupe.log.runtime;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Mark;
+import java.util.OptionalLong;
 
 /** How far a log's records are acknowledged. Whoever has one may read up to it. */
 public final class Tip {
@@ -26,6 +27,24 @@ public final class Tip {
   /** The offset before the epoch's first record. Those of earlier epochs can still be read. */
   public long began() {
     return epoch.began();
+  }
+
+  /** The epoch in which the record at an offset was appended. */
+  public long epochAt(long offset) {
+    for (Epoch.Ended ended : epoch.earlier()) {
+      if (offset <= ended.last()) {
+        return ended.id();
+      }
+    }
+    return epoch.id();
+  }
+
+  /** The last offset of an earlier epoch of this log, if it is known as one. */
+  public OptionalLong endOf(long earlierEpoch) {
+    return epoch.earlier().stream()
+        .filter(it -> it.id() == earlierEpoch)
+        .mapToLong(Epoch.Ended::last)
+        .findAny();
   }
 
   public long last() {

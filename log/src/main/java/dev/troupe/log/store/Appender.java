@@ -17,7 +17,7 @@ final class Appender {
   // Where the fields are in an entry that has a chain, but no state and no reminder.
   private static final int NUMBER = 4 * Long.BYTES;
   private static final int SHAPE = NUMBER + Long.BYTES;
-  private static final byte[] ONLY_A_CHAIN = {0, 0, 0, 0, 0, 0, 1};
+  private static final byte[] NOTHING_SAVED = {0, 0, 0, 0, 0, 0};
   private static final int EPOCH = LogLayout.ENTRY_BYTES;
   private static final int BLOCK = LogLayout.ENTRY_BYTES + LogLayout.CHAIN_BYTES;
   private static final int PREVIOUS = BLOCK + Long.BYTES;
@@ -107,7 +107,9 @@ final class Appender {
   }
 
   private static boolean hasOnlyAChain(byte[] bytes, int entry) {
-    return Arrays.equals(bytes, entry + SHAPE, entry + EPOCH, ONLY_A_CHAIN, 0, ONLY_A_CHAIN.length);
+    int epochs = entry + EPOCH - 1;
+    return bytes[epochs] > 0
+        && Arrays.equals(bytes, entry + SHAPE, epochs, NOTHING_SAVED, 0, NOTHING_SAVED.length);
   }
 
   private static int weightOfBlock(byte[] bytes, int entry) {

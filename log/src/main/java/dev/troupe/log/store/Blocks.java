@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * that vouches for it. If this seat has missed the commits that would tell, it is kept as a stray.
  *
  * <p><b>Invariant:</b> a filed block is acknowledged, so any seat may hand it out, whether or not
- * it votes. A stray, or a head's block, is handed out only to one who vouches for it.
+ * it votes. A stray, or a head's block, is handed out only to one who vouches for it, or once the
+ * blocks that could are lost.
  */
 public final class Blocks {
   /** A run is written once it is this large. */
@@ -189,6 +190,29 @@ public final class Blocks {
     List<Block> blocks =
         found.stream().map(it -> fetch.keysOnly() ? it.withoutPayloads() : it).toList();
     return new Fetched(blocks, Math.min(gone, through), isOfRoster);
+  }
+
+  /** The first filed block within a gap, or else the first stray. */
+  public List<Block> lowestIn(int shard, Fetch gap) {
+    LogSlot slot = entries.slot(shard, gap.name());
+    if (!(slot.entry.head().chain() instanceof Chain chain)) {
+      return List.of();
+    }
+    long through = Math.min(gap.through(), chain.epoch().sharedThrough(gap.epoch()));
+    List<Block> found = consecutive(slot, gap.after(), through, 1);
+    if (found.isEmpty() && gap.after() < through) {
+      draft.scan(
+          LogLayout.strayKey(shard, slot.name, new Mark(gap.after() + 1, 0)),
+          LogLayout.strayKey(shard, slot.name, new Mark(through + 1, 0)),
+          (_, row) -> {
+            Block stray = LogLayout.block(ByteBuffer.wrap(row));
+            if (stray.after() >= gap.after()) {
+              found.add(stray);
+            }
+            return found.isEmpty();
+          });
+    }
+    return found;
   }
 
   /**

@@ -113,7 +113,12 @@ final class LogLayout {
   /** Without its name. */
   static int sizeOf(SeatEntry entry) {
     Head head = entry.head();
-    return ENTRY_BYTES + head.weight() + (head.chain() == null ? 0 : CHAIN_BYTES);
+    return ENTRY_BYTES + head.weight() + (head.chain() instanceof Chain chain ? sizeOf(chain) : 0);
+  }
+
+  /** Without its block. */
+  private static int sizeOf(Chain chain) {
+    return CHAIN_BYTES + 2 * Long.BYTES * chain.epoch().earlier().size();
   }
 
   static int sizeOf(Bytes bytes) {
@@ -131,12 +136,15 @@ final class LogLayout {
       put(out, reminder.name()).putLong(reminder.dueMillis()).putLong(reminder.periodMillis());
       put(out, reminder.message());
     }
-    out.put((byte) (head.chain() == null ? 0 : 1));
+    out.put((byte) (head.chain() instanceof Chain it ? 1 + it.epoch().earlier().size() : 0));
     if (head.chain() instanceof Chain chain) {
       Epoch epoch = chain.epoch();
       out.putLong(epoch.id()).putLong(epoch.era()).putInt(epoch.number()).putLong(epoch.began());
       out.putLong(chain.keySeed()).putLong(chain.keptMillis()).putLong(chain.keptBytes());
       put(out.putLong(chain.bookmark()), chain.newest());
+      for (Epoch.Ended ended : epoch.earlier()) {
+        out.putLong(ended.id()).putLong(ended.last());
+      }
     }
   }
 
@@ -162,13 +170,21 @@ final class LogLayout {
     Bytes state = bytes(in);
     var reminders = new Reminder[in.getShort()];
     Arrays.setAll(reminders, _ -> new Reminder(bytes(in), in.getLong(), in.getLong(), bytes(in)));
-    Chain chain = in.get() == 0 ? null : chain(in);
+    int epochs = in.get();
+    Chain chain = epochs == 0 ? null : chain(in, epochs);
     return new SeatEntry(name, promise, new Head(version, state, chain, List.of(reminders)));
   }
 
-  private static Chain chain(ByteBuffer in) {
-    var epoch = new Epoch(in.getLong(), in.getLong(), in.getInt(), in.getLong());
-    return new Chain(epoch, in.getLong(), in.getLong(), in.getLong(), in.getLong(), block(in));
+  private static Chain chain(ByteBuffer in, int epochs) {
+    var last = new Epoch(in.getLong(), in.getLong(), in.getInt(), in.getLong());
+    var chain = new Chain(last, in.getLong(), in.getLong(), in.getLong(), in.getLong(), block(in));
+    if (epochs == 1) {
+      return chain;
+    }
+    var earlier = new Epoch.Ended[epochs - 1];
+    Arrays.setAll(earlier, _ -> new Epoch.Ended(in.getLong(), in.getLong()));
+    return chain.with(
+        new Epoch(last.id(), last.era(), last.number(), last.began(), List.of(earlier)));
   }
 
   static Block block(ByteBuffer in) {

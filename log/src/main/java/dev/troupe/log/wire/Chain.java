@@ -13,6 +13,10 @@ import dev.troupe.process.Bytes;
  */
 public record Chain(
     Epoch epoch, long keySeed, long keptMillis, long keptBytes, long bookmark, Block newest) {
+  public Chain with(Epoch other) {
+    return new Chain(other, keySeed, keptMillis, keptBytes, bookmark, newest);
+  }
+
   public Chain with(Block next) {
     return with(bookmark, next);
   }

@@ -1,5 +1,8 @@
 package dev.troupe.log.wire;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * A stretch of a log in which no offset is given twice.
  *
@@ -9,8 +12,30 @@ package dev.troupe.log.wire;
  * @param number rises with each epoch of a name. A log's first has its ballot's minute, since a
  *     seat may still have an abandoned log of that name
  * @param began the offset before its first record
+ * @param earlier the last few epochs before it, the oldest first. Their records keep their ids
  */
-public record Epoch(long id, long era, int number, long began) {
+public record Epoch(long id, long era, int number, long began, List<Ended> earlier) {
+  /** Every commit carries them. */
+  private static final int MOST_EARLIER = 16;
+
+  /** An epoch, and the last of its offsets that is still in the log. */
+  public record Ended(long id, long last) {}
+
+  /** A log's first. */
+  public Epoch(long id, long era, int number, long began) {
+    this(id, era, number, began, List.of());
+  }
+
+  /** The one that follows this, if this ends at an offset. */
+  public Epoch next(long nextId, long nextEra, long last) {
+    List<Ended> all = new ArrayList<>(earlier);
+    all.add(new Ended(id, last));
+    if (all.size() > MOST_EARLIER) {
+      all.removeFirst();
+    }
+    return new Epoch(nextId, nextEra, number + 1, last, List.copyOf(all));
+  }
+
   /** Up to this offset the two have the same records. */
   public long sharedThrough(Epoch other) {
     if (id == other.id) {

@@ -24,6 +24,9 @@ public sealed interface LogQuestion {
     }
   }
 
+  /** Return the lowest blocks that you have within a gap, though nobody vouches for them. */
+  record Strays(Fetch gap) implements LogQuestion {}
+
   /** From a spare to a home: merge this, and fetch what you then lack. */
   record Offer(SeatEntry entry) implements LogQuestion {}
 

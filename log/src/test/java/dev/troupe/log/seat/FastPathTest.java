@@ -88,7 +88,7 @@ class FastPathTest {
             : head.version().next();
     Epoch epoch =
         happens(rarity)
-            ? new Epoch(random.nextLong(), 0, chain.epoch().number() + 1, newest.after() - 1)
+            ? chain.epoch().next(random.nextLong(), 0, newest.after() - 1)
             : chain.epoch();
     int count = happens(rarity) ? 0 : random.nextInt(1, 4);
     Block block =

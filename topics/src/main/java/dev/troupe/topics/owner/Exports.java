@@ -5,6 +5,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.schedule.BriefLock;
+import dev.troupe.process.time.LogThrottle;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
 import dev.troupe.topics.Position;
@@ -12,9 +13,11 @@ import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.wire.TopicEntry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,10 +37,13 @@ final class Exports {
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
   private static final int MOST_DOUBLINGS = 7;
 
+  /** A type may be registered at any time. */
+  private static final Duration BEFORE_DECODING_AGAIN = Duration.ofSeconds(10);
+
   private record Next() {}
 
-  /** What follows a topic's {@code mark}. */
-  private record Share(OwnedTopic topic, Position mark, TopicLog.Slice slice) {}
+  /** The first of what a topic has to export. */
+  private record Share(OwnedTopic topic, OwnedTopic.Span span, TopicLog.Slice slice) {}
 
   private final String kind;
   private final OwnedKind.Parts parts;
@@ -46,6 +52,10 @@ final class Exports {
   /** The topics that may have something to export, in turn. */
   private final SequencedSet<OwnedTopic> due = new LinkedHashSet<>();
 
+  /** Those whose next message this node could not decode a moment ago. */
+  private final Set<OwnedTopic> unreadable = new HashSet<>();
+
+  private final LogThrottle warnings = new LogThrottle(BEFORE_DECODING_AGAIN);
   private volatile @Nullable Pid<Next> pump;
   private boolean isPumping;
 
@@ -76,10 +86,36 @@ final class Exports {
   }
 
   private boolean addAndMustWake(OwnedTopic topic) {
+    if (unreadable.contains(topic)) {
+      return false;
+    }
     due.add(topic);
     boolean wasResting = !isPumping;
     isPumping = true;
     return wasResting;
+  }
+
+  private void waitAt(OwnedTopic topic, Position position) {
+    if (warnings.admits(parts.engine().nanoTime())) {
+      LOG.warn(
+          "The export of topic {} waits at {}, since this node cannot decode that message. Deploy a version that can, before the message expires",
+          topic.name(),
+          position);
+    }
+    lock.run(
+        () -> {
+          unreadable.add(topic);
+          due.remove(topic);
+        });
+    Runnable retry =
+        () -> {
+          lock.run(() -> unreadable.remove(topic));
+          onNews(topic);
+        };
+    parts
+        .engine()
+        .clock()
+        .after(BEFORE_DECODING_AGAIN.toNanos(), () -> parts.engine().execute(retry));
   }
 
   private List<OwnedTopic> takeDue() {
@@ -110,13 +146,13 @@ final class Exports {
       }
       var reads = new ArrayList<CompletableFuture<Share>>();
       for (OwnedTopic topic : topics) {
-        if (topic.unexported() instanceof OwnedTopic.Span(long mark, Position head)) {
-          var from = new Position(head.epoch(), mark);
+        if (topic.unexported() instanceof OwnedTopic.Span span) {
+          long mark = span.after();
           reads.add(
               topic
-                  .read(mark, head.offset(), BYTES_A_BATCH / topics.size())
+                  .read(mark, span.head().offset(), BYTES_A_BATCH / topics.size())
                   .exceptionally(_ -> new TopicLog.Slice(mark, List.of()))
-                  .thenApply(slice -> new Share(topic, from, slice)));
+                  .thenApply(slice -> new Share(topic, span, slice)));
         }
       }
       self.onComplete(
@@ -126,13 +162,17 @@ final class Exports {
 
     private void export(Context<Next> self, List<Share> shares) {
       var events = new ArrayList<Event<Object>>();
-      shares.forEach(share -> decode(share, events));
-      boolean hasProgressed = shares.isEmpty() || (!events.isEmpty() && hand(events));
-      for (Share share : shares) {
+      long[] decoded = shares.stream().mapToLong(share -> decode(share, events)).toArray();
+      boolean hasProgressed =
+          events.isEmpty()
+              ? shares.stream().noneMatch(it -> it.slice().messages().isEmpty())
+              : hand(events);
+      for (int index = 0; index < decoded.length; index++) {
+        OwnedTopic topic = shares.get(index).topic();
         if (hasProgressed) {
-          share.topic().onExported(share.slice().after() + share.slice().messages().size());
+          topic.onExported(decoded[index]);
         }
-        onNews(share.topic());
+        onNews(topic);
       }
       if (hasProgressed) {
         failures = 0;
@@ -154,21 +194,23 @@ final class Exports {
       }
     }
 
-    private void decode(Share share, List<Event<Object>> events) {
+    /** Returns the offset that it has got through. */
+    private long decode(Share share, List<Event<Object>> events) {
       String id = share.topic().id();
-      long epoch = share.mark().epoch();
       long offset = share.slice().after();
-      if (offset > share.mark().offset()) {
-        events.add(new Event.Gap<>(id, new Position(epoch, offset), Event.Cause.EVICTED));
+      if (offset > share.span().after()) {
+        events.add(new Event.Gap<>(id, share.span().at(offset), Event.Cause.EVICTED));
       }
       for (Bytes message : share.slice().messages()) {
-        var position = new Position(epoch, ++offset);
-        events.add(
-            new TopicEntry(position, message.toArray()).open(id, type, parts.codec())
-                    instanceof Event.Published<Object> published
-                ? published
-                : new Event.Gap<>(id, position, Event.Cause.UNREADABLE));
+        var entry = new TopicEntry(share.span().at(offset + 1), message.toArray());
+        if (!(entry.open(id, type, parts.codec()) instanceof Event.Published<Object> published)) {
+          waitAt(share.topic(), entry.position());
+          break;
+        }
+        events.add(published);
+        offset++;
       }
+      return offset;
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Answers requests for the history of the topics of one kind that this node owns. Thread-safe. */
 final class Histories {
@@ -32,8 +33,8 @@ final class Histories {
     }
     open.incrementAndGet();
     var _ =
-        new Search(topic, span.head().epoch(), Math.min(withheld, through), through)
-            .newest(Math.clamp(question.count(), 1, History.MAX_MESSAGES))
+        new Search(topic, span, Math.min(withheld, through))
+            .newest(through, Math.clamp(question.count(), 1, History.MAX_MESSAGES))
             .whenComplete(
                 (answer, failure) -> {
                   open.decrementAndGet();
@@ -41,42 +42,69 @@ final class Histories {
                 });
   }
 
-  /** For the messages above {@code withheld}, and up to {@code through}. */
-  private record Search(OwnedTopic topic, long epoch, long withheld, long through) {
-    /**
-     * Logs are read forwards, so if a read ends early it asks again for as many as that has got. It
-     * reads one more than it needs, to see whether there are older ones.
-     */
-    CompletableFuture<TopicAnswer> newest(int count) {
-      long after = Math.max(withheld, through - count - 1);
+  /**
+   * For the messages above {@code withheld}. Logs are read forwards, and after a restore they may
+   * have holes.
+   */
+  private record Search(OwnedTopic topic, OwnedTopic.Span span, long withheld) {
+    /** It reads one more than it needs, which mostly tells that there are older ones. */
+    CompletableFuture<TopicAnswer> newest(long through, int count) {
+      return among(Math.max(withheld, through - count - 1), through, count, false);
+    }
+
+    /** If a read ends early, it asks again for as many as that has got. */
+    private CompletableFuture<TopicAnswer> among(
+        long after, long through, int count, boolean hasOlder) {
       return topic
           .read(after, through, History.ENOUGH_BYTES)
           .thenCompose(
               slice -> {
                 List<Bytes> found = slice.messages();
-                if (slice.after() + found.size() < through) {
-                  return exactly(Math.clamp(found.size(), 1, count));
+                if (found.isEmpty()) {
+                  return lastBetween(withheld, withheld, after)
+                      .thenCompose(
+                          last -> last > withheld ? newest(last, count) : page(last, found, false));
+                } else if (slice.after() + found.size() < through) {
+                  long fewer = Math.min(found.size(), (through - slice.after()) * 3 / 4);
+                  return among(through - fewer, through, count, true);
+                } else if (found.size() > count) {
+                  return page(through, found.subList(1, found.size()), true);
                 }
-                int extra = Math.max(0, found.size() - count);
-                return page(found.subList(extra, found.size()), extra > 0);
+                if (hasOlder || slice.after() == withheld) {
+                  return page(through, found, hasOlder);
+                }
+                return topic
+                    .read(withheld, slice.after(), 1)
+                    .thenCompose(older -> page(through, found, !older.messages().isEmpty()));
               });
     }
 
-    /** There are older ones than these. */
-    private CompletableFuture<TopicAnswer> exactly(int count) {
+    /**
+     * The highest offset of a message above {@code low} and up to {@code high}, or else {@code
+     * low}.
+     */
+    private CompletableFuture<Long> lastBetween(long low, long tried, long high) {
+      if (low >= high) {
+        return CompletableFuture.completedFuture(low);
+      }
       return topic
-          .read(through - count, through, History.ENOUGH_BYTES)
+          .read(tried, high, 1)
           .thenCompose(
-              slice ->
-                  count > 1 && slice.after() + slice.messages().size() < through
-                      ? exactly(Math.clamp(slice.messages().size(), 1, count * 3 / 4))
-                      : page(slice.messages(), !slice.messages().isEmpty()));
+              slice -> {
+                int found = slice.messages().size();
+                long from = found == 0 ? low : slice.after() + found;
+                long to = found == 0 ? tried : high;
+                return lastBetween(from, from + (to - from) / 2, to);
+              });
     }
 
-    private CompletableFuture<TopicAnswer> page(List<Bytes> messages, boolean more) {
-      var after = new Position(epoch, through - messages.size());
+    private CompletableFuture<TopicAnswer> page(long through, List<Bytes> messages, boolean more) {
+      List<Position> positions =
+          LongStream.rangeClosed(through - messages.size() + 1, through)
+              .mapToObj(span::at)
+              .toList();
       return CompletableFuture.completedFuture(
-          new TopicAnswer.Earlier(after, List.copyOf(messages), more));
+          new TopicAnswer.Earlier(positions, List.copyOf(messages), more));
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.troupe.topics.owner;
 
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.log.runtime.Tip;
 import dev.troupe.names.resource.Ownership;
 import dev.troupe.names.resource.Release;
 import dev.troupe.names.resource.Resource;
@@ -55,11 +56,19 @@ public final class OwnedTopic implements Resource, Outlet {
     void onReleased(OwnedTopic topic, @Nullable TopicLog log, Release release);
   }
 
-  /** The offsets above {@code after}, up to the head. */
-  record Span(long after, Position head) {
+  /** The offsets above {@code after}, up to the head. Only a durable topic has a {@code tip}. */
+  record Span(long after, Position head, @Nullable Tip tip) {
     /** Any other epoch has ended before this span. */
     long endOf(long epoch) {
-      return epoch == head.epoch() ? head.offset() : after;
+      if (epoch == head.epoch()) {
+        return head.offset();
+      }
+      return tip == null ? after : tip.endOf(epoch).orElse(after);
+    }
+
+    /** A message keeps the position that it was accepted at, also in later epochs. */
+    Position at(long offset) {
+      return new Position(tip == null ? head.epoch() : tip.epochAt(offset), offset);
     }
   }
 
@@ -237,8 +246,13 @@ public final class OwnedTopic implements Resource, Outlet {
 
   /** What may be retained of the present epoch. Null unless the head can be trusted. */
   @Nullable Span span() {
-    return lock.get(
-        () -> log != null && ownership.isValid() ? new Span(floorOf(log), log.head()) : null);
+    return lock.get(() -> log != null && ownership.isValid() ? spanOf(log) : null);
+  }
+
+  private Span spanOf(TopicLog log) {
+    return durable == null
+        ? new Span(log.floor(), log.head(), null)
+        : new Span(durable.began(), log.head(), durable.held().tip());
   }
 
   /** Null if there is nothing to export. */
@@ -246,7 +260,7 @@ public final class OwnedTopic implements Resource, Outlet {
     return lock.get(
         () ->
             log != null && durable != null && durable.exported() < log.head().offset()
-                ? new Span(durable.exported(), log.head())
+                ? new Span(durable.exported(), log.head(), durable.held().tip())
                 : null);
   }
 
@@ -419,15 +433,13 @@ public final class OwnedTopic implements Resource, Outlet {
     }
   }
 
+  /** A durable topic may have more of an ended epoch, so its readers must ask. */
   private void sendHead(Attachment attachment, TopicLog log) {
     var succession =
-        hasEnded(earlierEpoch) ? new Update.Succession(earlierEpoch, floorOf(log)) : null;
+        durable == null && hasEnded(earlierEpoch)
+            ? new Update.Succession(earlierEpoch, log.floor())
+            : null;
     attachment.link.send(new TopicMessage.Head(attachment.number, log.head(), succession));
-  }
-
-  /** No message of the epoch up to this offset is retained. */
-  private long floorOf(TopicLog log) {
-    return durable == null ? log.floor() : durable.began();
   }
 
   private TopicLog.@Nullable Slice readMemory(long after, long through, int enoughBytes) {
@@ -509,14 +521,18 @@ public final class OwnedTopic implements Resource, Outlet {
     }
     Position head = log.head();
     boolean isValid = asked.epoch() == head.epoch() && asked.offset() <= head.offset();
-    long after = Math.max(durable.began(), isValid ? asked.offset() : 0);
+    Span span = spanOf(log);
+    long after =
+        durable.held().tip().endOf(asked.epoch()).isPresent()
+            ? Math.min(asked.offset(), span.endOf(asked.epoch()))
+            : Math.max(span.after(), isValid ? asked.offset() : 0);
     if (after >= inMemory.after()) {
       return false;
     }
     attachment.isInLine = true;
     int bytes = Math.clamp(attachment.enoughBytes, 1, TopicLog.LARGEST_PAGE);
-    durable.read(
-        after, inMemory.after(), bytes, slice -> lock.run(() -> onRead(attachment, asked, slice)));
+    long through = Math.min(inMemory.after(), span.endOf(span.at(after + 1).epoch()));
+    durable.read(after, through, bytes, slice -> lock.run(() -> onRead(attachment, asked, slice)));
     return true;
   }
 
@@ -548,15 +564,16 @@ public final class OwnedTopic implements Resource, Outlet {
         : log.extentAfter(after, enoughBytes);
   }
 
-  private static void sendPage(
-      Attachment attachment, Lane lane, TopicLog log, TopicLog.Extent extent) {
+  private void sendPage(Attachment attachment, Lane lane, TopicLog log, TopicLog.Extent extent) {
     Position head = log.head();
-    var after = new Position(head.epoch(), extent.after());
+    var after = new Position(spanOf(log).at(extent.after() + 1).epoch(), extent.after());
+    long newest =
+        after.epoch() == head.epoch() ? head.offset() : TopicMessage.Page.IN_A_LATER_EPOCH;
     TopicLog.Slice slice = attachment.fromDisk != null ? attachment.fromDisk : log.read(extent);
     attachment.fetch = null;
     attachment.fromDisk = null;
     attachment.link.send(
-        lane, new TopicMessage.Page(attachment.number, after, head.offset(), slice.messages()));
+        lane, new TopicMessage.Page(attachment.number, after, newest, slice.messages()));
   }
 
   private void detachIf(Predicate<Attachment> gone) {

@@ -54,7 +54,8 @@ final class FetchedPage {
 
   /** The same messages for those who asked later, with a head that no reader reaches. */
   FetchedPage forLateReaders(Position theyAsked) {
-    return new FetchedPage(this, theyAsked, Long.MAX_VALUE, entries, weight);
+    long beyond = head == TopicMessage.Page.IN_A_LATER_EPOCH ? head : Long.MAX_VALUE;
+    return new FetchedPage(this, theyAsked, beyond, entries, weight);
   }
 
   /**

@@ -1,10 +1,8 @@
 package dev.troupe.topics.runtime;
 
-import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.History;
-import dev.troupe.topics.Position;
 import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.wire.Link;
@@ -14,7 +12,10 @@ import dev.troupe.topics.wire.TopicQuestion;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 
-/** Asks a topic's owner for one page of its history, and decodes it. */
+/**
+ * Asks a topic's owner for one page of its history, and decodes it. A page ends at a message that
+ * this node cannot decode, and the next one fails.
+ */
 record HistoryRequest(OwnedKind.Parts parts, Class<?> type, TopicQuestion.Earlier question) {
   HistoryRequest {
     if (question.count() < 1 || question.count() > History.MAX_MESSAGES) {
@@ -30,29 +31,28 @@ record HistoryRequest(OwnedKind.Parts parts, Class<?> type, TopicQuestion.Earlie
     } else {
       answer.complete(new TopicAnswer.Unknown());
     }
-    return answer.thenComposeAsync(given -> decode(given, owner), parts.engine());
+    return answer.thenApplyAsync(this::decode, parts.engine());
   }
 
-  private CompletableFuture<History<Object>> decode(TopicAnswer answer, NodeId owner) {
-    if (!(answer instanceof TopicAnswer.Earlier(Position after, var encoded, boolean more))) {
+  private History<Object> decode(TopicAnswer answer) {
+    if (!(answer instanceof TopicAnswer.Earlier(var positions, var encoded, boolean more))) {
       throw new TopicUnavailableException(
           "The history of topic %s cannot be read just now; try again".formatted(question.topic()));
     }
-    var messages = new ArrayList<Event.Published<Object>>(encoded.size());
-    long offset = after.offset();
-    for (Bytes message : encoded) {
-      var entry = new TopicEntry(new Position(after.epoch(), ++offset), message.toArray());
+    var newestFirst = new ArrayList<Event.Published<Object>>(encoded.size());
+    for (int index = encoded.size() - 1; index >= 0; index--) {
+      var entry = new TopicEntry(positions.get(index), encoded.get(index).toArray());
       if (entry.open(question.topic().id(), type, parts.codec())
           instanceof Event.Published<Object> published) {
-        messages.add(published);
+        newestFirst.add(published);
+      } else if (newestFirst.isEmpty()) {
+        throw new TopicUnavailableException(
+            "This node cannot decode the message at %s of topic %s. Ask a node that can, or ask for the history before that position"
+                .formatted(entry.position(), question.topic()));
+      } else {
+        return new History<>(newestFirst.reversed(), true);
       }
     }
-    if (messages.isEmpty() && more) { // The caller would have no position to go on from.
-      var first = new Position(after.epoch(), after.offset() + 1);
-      var older =
-          new TopicQuestion.Earlier(question.topic(), first, question.count(), question.limit());
-      return new HistoryRequest(parts, type, older).ask(owner);
-    }
-    return CompletableFuture.completedFuture(new History<>(messages, more));
+    return new History<>(newestFirst.reversed(), more);
   }
 }

@@ -22,8 +22,9 @@ public sealed interface TopicAnswer {
 
   record Messages(List<Bytes> newestFirst) implements TopicAnswer {}
 
-  /** The messages that follow {@code after}, and whether there are older ones. */
-  record Earlier(Position after, List<Bytes> messages, boolean more) implements TopicAnswer {}
+  /** Consecutive messages with their positions, and whether there are older ones. */
+  record Earlier(List<Position> positions, List<Bytes> messages, boolean more)
+      implements TopicAnswer {}
 
   /**
    * The nodes that are attached, or were until the owner lost them a moment ago.

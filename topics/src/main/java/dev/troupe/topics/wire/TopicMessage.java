@@ -69,8 +69,10 @@ public sealed interface TopicMessage {
   record Probe(long attachment) implements ToRelay {}
 
   /** Messages that follow {@code after}, and the offset of the owner's newest. */
-  record Page(long attachment, Position after, long head, List<Bytes> messages)
-      implements ToRelay {}
+  record Page(long attachment, Position after, long head, List<Bytes> messages) implements ToRelay {
+    /** The head of a page whose epoch has ended. No reader reaches it. */
+    public static final long IN_A_LATER_EPOCH = Long.MAX_VALUE - 1;
+  }
 
   /** Answers a fetch whose first message is still on the previous owner. The relay asks again. */
   record NotYet(long attachment) implements ToRelay {}

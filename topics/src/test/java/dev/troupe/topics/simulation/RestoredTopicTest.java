@@ -1,0 +1,147 @@
+package dev.troupe.topics.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.Pid;
+import dev.troupe.topics.Durability;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.From;
+import dev.troupe.topics.History;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Topic;
+import dev.troupe.topics.Topics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A durable topic in a cluster that was restored from a backup. */
+class RestoredTopicTest {
+  private final TopicCluster cluster = TopicCluster.startDurable(1, 5, TopicCluster.AMPLE);
+  private final Map<Machine, Topics<String>> kinds = new LinkedHashMap<>();
+
+  @BeforeEach
+  void declare() {
+    restartAs(cluster.name);
+  }
+
+  /** T632, S633. */
+  @Test
+  void historyGoesOnBelowWhatTheCopiesOfTheHomesAreTooOldFor() {
+    View view = cluster.machine(0).node().view().orElseThrow();
+    List<Machine> seats =
+        view.group(view.shardOf("minutes/hall")).seats().stream()
+            .map(cluster.simulation()::machine)
+            .toList();
+    List<Machine> homes = seats.subList(0, 3);
+    publish("a", "b", "c");
+    homes.forEach(Machine::backUpDisk);
+    publish("1", "2", "3", "4", "5", "6");
+    homes.getFirst().kill();
+    cluster.simulation().runFor(Duration.ofSeconds(8));
+    publish("last");
+    start(homes.getFirst());
+    cluster.simulation().runFor(Duration.ofSeconds(15));
+    cluster.simulation().machines().forEach(Machine::kill);
+    homes.forEach(Machine::restoreOldDisk);
+    restartAs("second");
+
+    for (int count : List.of(1, 2, 50)) {
+      assertThat(all(count)).map(Event.Published::message).containsExactly("a", "b", "c", "last");
+    }
+  }
+
+  /** T634. */
+  @Test
+  void messagesKeepTheirPositionsInHistoryAndExport() {
+    var accepted = new ArrayList<>(publish("a", "b"));
+    restartAs("second");
+    accepted.addAll(publish("c"));
+    restartAs("third");
+    accepted.addAll(publish("d"));
+    List<Event<String>> exported = new ArrayList<>();
+    kinds.values().forEach(kind -> kind.export(exported::addAll));
+    cluster.simulation().runUntil(Duration.ofSeconds(10), () -> exported.size() == 4);
+
+    assertThat(all(3)).isEqualTo(exported).map(Event.Published::position).isEqualTo(accepted);
+  }
+
+  /** T635. */
+  @Test
+  void aSubscriberGetsTheRestOfEachEpochButNothingUpToItsLimit() {
+    List<Position> first = publish("a", "b", "c");
+    restartAs("second");
+    List<Position> second = publish("d", "e");
+    restartAs("third");
+    Position third = publish("f", "g").getFirst();
+    From fromA = From.after(first.getFirst());
+
+    assertThat(heard(fromA)).isEqualTo("b c Gap d e Gap f g Live");
+    assertThat(heard(From.after(new Position(first.getFirst().epoch(), 4))))
+        .isEqualTo("Gap d e Gap f g Live");
+    assertThat(heard(fromA.notBefore(first.get(1)))).isEqualTo("Gap c Gap d e Gap f g Live");
+    assertThat(heard(fromA.notBefore(second.getFirst()))).isEqualTo("Gap e Gap f g Live");
+    assertThat(heard(fromA.notBefore(third))).isEqualTo("Gap g Live");
+    assertThat(heard(fromA.notBefore(new Position(7, 2)))).isEqualTo("Gap Gap f g Live");
+  }
+
+  private String heard(From from) {
+    var heard = new ArrayList<String>();
+    Pid<Event<String>> ada =
+        TopicsNode.of(cluster.machine(0).node())
+            .processes()
+            .spawn(
+                (_, event) ->
+                    heard.add(event instanceof Event.Gap ? "Gap" : BareTopics.brief(event)));
+    hall().subscribe(ada, from, event -> event);
+    cluster.simulation().runUntil(Duration.ofSeconds(10), () -> heard.contains("Live"));
+    return String.join(" ", heard);
+  }
+
+  private List<Event.Published<String>> all(int count) {
+    List<Event.Published<String>> all = new ArrayList<>();
+    for (boolean more = true; more; ) {
+      Position before = all.isEmpty() ? null : all.getFirst().position();
+      History<String> page = cluster.await(hall().history(before, count, null));
+      all.addAll(0, page.messages());
+      more = page.more();
+    }
+    return all;
+  }
+
+  private List<Position> publish(String... texts) {
+    return Stream.of(texts)
+        .map(text -> ((Receipt.Accepted) cluster.await(hall().publish(text))).position())
+        .toList();
+  }
+
+  private Topic<String> hall() {
+    return Objects.requireNonNull(kinds.get(cluster.simulation().nodes().getFirst().machine()))
+        .get("hall");
+  }
+
+  private void restartAs(String name) {
+    cluster.name = name;
+    cluster.simulation().machines().stream().filter(Machine::isRunning).forEach(Machine::kill);
+    cluster.simulation().machines().forEach(this::start);
+    cluster.nodes.awaitReady();
+    cluster.simulation().runFor(Duration.ofSeconds(5));
+  }
+
+  private void start(Machine machine) {
+    machine.start();
+    kinds.put(
+        machine,
+        TopicsNode.of(machine.node())
+            .service
+            .durableTopics("minutes", String.class, Durability.DEFAULT));
+  }
+}
