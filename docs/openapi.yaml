@@ -170,7 +170,7 @@ components:
         data: { $ref: "#/components/schemas/Data" }
         key:
           $ref: "#/components/schemas/Name"
-          description: A room publishes one post for each author and key.
+          description: A room publishes one post for each author and key, if the retry comes within a minute. With `--keep-posts 0` and little memory, that is 15 seconds.
     Accepted:
       type: object
       required: [number, position, repeat]

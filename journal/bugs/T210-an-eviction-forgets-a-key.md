@@ -20,3 +20,11 @@ The tests of T19 took a known key as proof of a retained message, and now read t
 **Cost.** Up to 64 bytes of heap for each such key, and at most an eighth of the heap. Beyond that, and beyond a topic's newest 393,216, keys are still forgotten early.
 
 **On real nodes.** With posts of 2,500 to 3,000 bytes, four nodes of two cores and one kill, the first run before the fix had two such repeats. Three runs with it had none.
+
+## The rest of it
+
+**Found by** a model's test of histories. After 550,000 small messages to one topic, or 320,000 on a heap of 128 MB, a retry within 4 s was published again. Those are the two bounds under "Cost".
+
+**Fix.** Keys have a table of their own, and only time removes one. With no room, the new request is refused. See [keys that last](../keys-that-last.md).
+
+**Test.** `TopicLogTest#aKeyOutlastsAnyNumberOfMessages`, `#aFloodOfKeysFindsNoRoomUntilOldOnesHaveHadTheirTimeAndSparesAQuietTopic`. The second replaces a test that demanded early forgetting.

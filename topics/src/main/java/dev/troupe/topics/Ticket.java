@@ -7,8 +7,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stands for one {@linkplain EntityTopic#submit request to publish}. It travels in the entity's
  * message, and says where the receipt goes.
+ *
+ * @param madeAt the nanoseconds on the steady clock of that node
  */
-public record Ticket(NodeId node, long number, @Nullable Key key) {
+public record Ticket(NodeId node, long number, @Nullable Key key, long madeAt) {
   /** Only the library makes tickets. */
   public Ticket {
     Objects.requireNonNull(node, "node");

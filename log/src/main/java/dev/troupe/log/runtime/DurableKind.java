@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.log.Saved;
 import dev.troupe.log.blocks.Reads;
+import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.KeptLimits;
@@ -22,11 +23,6 @@ import java.util.concurrent.CompletableFuture;
  * the log's thread, or fail after 5 s with a {@code TimeoutException}. Thread-safe.
  */
 public final class DurableKind<S> {
-
-  /** Most logs have few recent records, so their keys are read in pages that grow. */
-  private static final int FIRST_KEYS = 16;
-
-  private static final int MOST_KEYS_AT_ONCE = 8192;
 
   private final LogContext logContext;
   private final String kind;
@@ -66,9 +62,14 @@ public final class DurableKind<S> {
     return read(id, tip, after, Math.min(through, tip.last()), enoughBytes, false);
   }
 
-  /** The records with a key, within a span of the newest, oldest first and without payloads. */
-  public CompletableFuture<List<LogRecord>> recentKeys(String id, Tip tip, Duration span) {
-    return keysBelow(id, tip, span, tip.last(), FIRST_KEYS, new ArrayList<>());
+  /**
+   * The records whose keys may be {@linkplain LogTiming#KEYS_NEEDED needed}, oldest first and
+   * without payloads. It stops reading once it has {@code enough}.
+   */
+  public CompletableFuture<List<LogRecord>> recentKeys(String id, Tip tip, int enough) {
+    return new RecentKeys(
+            (after, through) -> keysBetween(id, tip, after, through, new ArrayList<>()), enough)
+        .readBackFrom(tip.last());
   }
 
   /** None until the cluster has agreed to use logs. */
@@ -92,24 +93,6 @@ public final class DurableKind<S> {
     var found = new CompletableFuture<Reads.Found>();
     logContext.post(() -> logContext.protocol.reads.fetch(name, fetch, found));
     return found.thenApply(it -> recordsIn(it, through));
-  }
-
-  private CompletableFuture<List<LogRecord>> keysBelow(
-      String id, Tip tip, Duration span, long through, int count, List<LogRecord> newestFirst) {
-    long after = Math.max(0, through - count);
-    return keysBetween(id, tip, after, through, new ArrayList<>())
-        .thenCompose(
-            page -> {
-              newestFirst.addAll(page.reversed());
-              long since =
-                  newestFirst.isEmpty() ? 0 : newestFirst.getFirst().timeMillis() - span.toMillis();
-              if (page.size() == count && page.getFirst().timeMillis() >= since) {
-                int more = Math.min(4 * count, MOST_KEYS_AT_ONCE);
-                return keysBelow(id, tip, span, after, more, newestFirst);
-              }
-              newestFirst.removeIf(it -> it.key() == 0 || it.timeMillis() < since);
-              return CompletableFuture.completedFuture(newestFirst.reversed());
-            });
   }
 
   private CompletableFuture<List<LogRecord>> keysBetween(

@@ -28,8 +28,10 @@ class RecordsStoriesTest extends RecordsStories {
     start(5);
     HeldLog first = open(cluster.machine(0), ID);
     post(first, 3, 1);
-    simulation.runFor(ofSeconds(61));
-    post(first, 2, 10_000);
+    for (int commit = 0; commit < 20; commit++) {
+      simulation.runFor(ofSeconds(5));
+      post(first, 1, 1_000);
+    }
     cluster.machine(0).crash();
     simulation.runFor(ofMinutes(2));
 
@@ -38,7 +40,7 @@ class RecordsStoriesTest extends RecordsStories {
     assertThat(tip.epoch()).isEqualTo(first.tip().epoch());
     assertThat(tip.keySeed()).isEqualTo(first.tip().keySeed());
     assertThat(read(cluster.machine(2), tip)).isEqualTo(numbers(1, 20_003));
-    assertThat(cluster.await(kind(cluster.machine(1)).recentKeys(ID, tip, ofSeconds(60))))
+    assertThat(cluster.await(kind(cluster.machine(1)).recentKeys(ID, tip, 100_000)))
         .allMatch(it -> it.offset() == START + it.key() && it.payload().length() == 0)
         .map(LogRecord::key)
         .isEqualTo(numbers(4, 20_003));

@@ -426,7 +426,9 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   }
 
   private boolean isTooLate(Request.Say say) {
-    return chat.nanoTime() - client.notHeldUpSince(say.madeAt()) >= Submitter.LONGEST_WAIT;
+    long now = chat.nanoTime();
+    return now - client.notHeldUpSince(say.madeAt()) >= Submitter.LONGEST_WAIT
+        || Submitter.mayOutwaitItsKey(say, now);
   }
 
   private Submitter submitter(Context<SessionMessage> self) {

@@ -46,6 +46,12 @@ final class Submitter {
   /** A post that has waited so long, here or in the mailbox, is refused. */
   static final long LONGEST_WAIT = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * A post with a key is refused once it is so old, whatever it has waited for. With the gateway's
+   * 3 s, that is the 10 s for which a topic keeps keys beyond its promise and its own queues.
+   */
+  private static final long OLDEST_WITH_A_KEY = Duration.ofSeconds(7).toNanos();
+
   /** A post may never be read, as when its room is left. */
   private static final long LONGEST_WAY = Duration.ofSeconds(3).toNanos();
 
@@ -88,6 +94,11 @@ final class Submitter {
     return client.wasEverSlow() || receiptsByMail >= MOST_RECEIPTS_BY_MAIL;
   }
 
+  /** Whether its room might forget its key before it gets there. */
+  static boolean mayOutwaitItsKey(Request.Say say, long now) {
+    return say.key() != null && now - say.madeAt() >= OLDEST_WITH_A_KEY;
+  }
+
   /** The session gets a {@link Session.Local.Receipted}. */
   static void submitByMail(Context<SessionMessage> self, Chat chat, Post post, Request.Say say) {
     long tag = say.tag();
@@ -117,10 +128,12 @@ final class Submitter {
   void flush() throws Exception {
     while (!waiting.isEmpty()) {
       Request.Say say = takeNext();
-      if (reader.isLive(say.room())) {
-        submitAtOnce(say);
-      } else {
+      if (!reader.isLive(say.room())) {
         client.onNotice(new Refused(say.tag(), Refusal.UNAVAILABLE));
+      } else if (mayOutwaitItsKey(say, chat.nanoTime())) {
+        client.onNotice(new Refused(say.tag(), Refusal.OVERLOADED));
+      } else {
+        submitAtOnce(say);
       }
     }
   }
@@ -172,7 +185,7 @@ final class Submitter {
       int window = now - since >= LONGEST_WAIT ? WINDOW_OF_THE_OVERDUE : window(now);
       if (!reader.isLive(say.room())) {
         client.onNotice(new Refused(takeNext().tag(), Refusal.UNAVAILABLE));
-      } else if (now - client.notHeldUpSince(since) >= LONGEST_WAIT) {
+      } else if (now - client.notHeldUpSince(since) >= LONGEST_WAIT || mayOutwaitItsKey(say, now)) {
         client.onNotice(new Refused(takeNext().tag(), Refusal.OVERLOADED));
       } else if (unitsInRound < window && unitsOnTheirWay() < window) {
         unitsInRound += units(say);

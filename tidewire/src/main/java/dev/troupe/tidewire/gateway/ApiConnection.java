@@ -2,6 +2,7 @@ package dev.troupe.tidewire.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.troupe.topics.Receipt;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -11,6 +12,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -18,6 +20,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpContentException;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,6 +29,12 @@ import java.util.concurrent.CompletableFuture;
  */
 final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final String BEARER = "Bearer ";
+
+  /** By then the connections that were made during a pause have been accepted. */
+  private static final long TO_ACCEPT = Duration.ofSeconds(1).toNanos();
+
+  /** A request that has waited so long behind earlier ones publishes nothing. */
+  private static final long LONGEST_WAIT = Duration.ofSeconds(7).toNanos();
 
   /** Passes on an oversized request as a faulty one, which Netty would answer out of turn. */
   static final class Bodies extends HttpObjectAggregator {
@@ -44,10 +53,13 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   private final byte[] key;
   private final ApiRoutes routes;
+  private final LongPauses pauses;
+  private final long openedAt = System.nanoTime();
   private boolean hasShownKey;
   private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
 
-  ApiConnection(byte[] key, ApiRoutes routes) {
+  ApiConnection(byte[] key, ApiRoutes routes, LongPauses pauses) {
+    this.pauses = pauses;
     this.key = key;
     this.routes = routes;
   }
@@ -59,9 +71,10 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest pooled) {
     FullHttpRequest request = pooled.replace(Unpooled.copiedBuffer(pooled.content()));
+    long readAt = System.nanoTime();
     lastWrite =
         lastWrite
-            .thenCompose(_ -> answer(request))
+            .thenCompose(_ -> answer(request, readAt))
             .thenComposeAsync(response -> write(context, response), context.executor());
   }
 
@@ -77,7 +90,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
     context.close();
   }
 
-  private CompletableFuture<FullHttpResponse> answer(FullHttpRequest request) {
+  private CompletableFuture<FullHttpResponse> answer(FullHttpRequest request, long readAt) {
     if (HttpRequests.faultOf(request) instanceof HttpRequests.Fault fault) {
       return last(ApiResponses.error(fault.status(), "invalid", fault.message()));
     }
@@ -91,7 +104,16 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
       return last(refusal);
     }
     hasShownKey = true;
+    if (request.method().equals(HttpMethod.POST) && mayBeGivenUp(readAt)) {
+      return last(ApiResponses.overloaded(new Receipt.Overloaded().retryAfterMillis()));
+    }
     return routes.answer(request);
+  }
+
+  /** Nothing tells how long a request has waited in a connection that is older than a pause. */
+  private boolean mayBeGivenUp(long readAt) {
+    return System.nanoTime() - readAt >= LONGEST_WAIT
+        || (pauses.last() instanceof LongPauses.Pause it && openedAt - it.ended() < TO_ACCEPT);
   }
 
   private boolean hasKey(HttpRequest request) {

@@ -40,6 +40,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   /** No token fits into fewer bytes. */
   private static final int SHORTEST_PART = 100;
 
+  final SocketWait socketWait;
   private final Service service;
   private final Outbox outbox;
   private final Allowance allowance;
@@ -64,7 +65,8 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   /** That of a sign-in's last part, which the next one need not have checked again. */
   private @Nullable String tokenOfParts;
 
-  Connection(Service service, Outbox outbox, Allowance allowance) {
+  Connection(Service service, Outbox outbox, Allowance allowance, LongPauses pauses) {
+    socketWait = new SocketWait(pauses, outbox);
     this.service = service;
     this.outbox = outbox;
     this.allowance = allowance;
@@ -106,7 +108,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
         outbox.send(Outbound.done(message.tag()));
       } else if (message.isRefresh()) {
         refresh(channel, client.user(), message);
-      } else if (!client.pass(message.request(service.node().nanoTime()))) {
+      } else if (!client.pass(message.request(service.node().nanoTime() - socketWait.nanos()))) {
         outbox.send(Outbound.error(id, "too_early", "Wait for signed_in"));
       }
     } catch (Inbound.Invalid mistake) {

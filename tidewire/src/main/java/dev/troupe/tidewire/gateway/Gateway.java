@@ -41,7 +41,7 @@ public final class Gateway implements AutoCloseable {
 
   private final Service service;
   private final Map<EventExecutor, Sweep> sweeps = new HashMap<>();
-  private final EventLoopGroup loops;
+  final EventLoopGroup loops;
   private final Listener listener;
   private final URI uri;
 
@@ -144,7 +144,7 @@ public final class Gateway implements AutoCloseable {
     var outbox = new Outbox(channel, service);
     var allowance = new Allowance(service.limits().framesPerSecond(), System.nanoTime());
     Sweep sweep = Objects.requireNonNull(sweeps.get(channel.eventLoop()));
-    var connection = new Connection(service, outbox, allowance);
+    var connection = new Connection(service, outbox, allowance, sweep.pauses());
     var meter = new Meter(outbox, allowance, sweep, connection, service.limits().maxSilence());
     service.roster().onUpgraded(channel);
     sweep.add(meter);

@@ -74,6 +74,10 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
     outbox.close(why);
   }
 
+  void onStalledLately() {
+    connection.socketWait.lookForAPause();
+  }
+
   boolean isOpen() {
     return isOpen;
   }

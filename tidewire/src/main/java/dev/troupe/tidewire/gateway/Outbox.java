@@ -153,7 +153,13 @@ final class Outbox {
     onEventLoop(this::sendChallenge);
   }
 
-  private synchronized void sendChallenge() {
+  /** On the event loop. */
+  boolean hasMetChallenges() {
+    return challenges == null || challenges.areAllMet();
+  }
+
+  /** A {@link #challenge}, on the event loop. */
+  synchronized void sendChallenge() {
     challenges = challenges == null ? new Challenges(channel.eventLoop()) : challenges;
     ping = challenges.issue();
     ping();

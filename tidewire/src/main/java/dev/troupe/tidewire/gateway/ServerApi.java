@@ -32,13 +32,14 @@ public final class ServerApi implements AutoCloseable {
 
   private static final int CLOSING_SECONDS = 3;
 
-  private final EventLoopGroup loop =
+  final EventLoopGroup loop =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
 
   /** Oldest first. Only the loop uses it. */
   private final Map<Channel, ApiConnection> connections = new LinkedHashMap<>();
 
+  private final LongPauses pauses = new LongPauses(loop.next());
   private final byte[] key;
   private final ApiRoutes routes;
   private final URI uri;
@@ -84,7 +85,7 @@ public final class ServerApi implements AutoCloseable {
   }
 
   private void greet(Channel channel) {
-    var connection = new ApiConnection(key, routes);
+    var connection = new ApiConnection(key, routes, pauses);
     channel
         .pipeline()
         .addLast(

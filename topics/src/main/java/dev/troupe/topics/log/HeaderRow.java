@@ -6,14 +6,12 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** What a {@link LogHeader} says of one message. */
-record HeaderRow(long key, long expiresAt, int length) {
+record HeaderRow(long expiresAt, int length) {
   /** Oldest first. */
   static List<HeaderRow> allOf(LogHeader header, long now) {
     var rows = new ArrayList<HeaderRow>(header.rows().length() / LogHeader.ROW_BYTES);
     for (ByteBuffer in = header.rows().asBuffer(); in.hasRemaining(); ) {
-      rows.add(
-          new HeaderRow(
-              in.getLong(), now + TimeUnit.MILLISECONDS.toNanos(in.getInt()), in.getInt()));
+      rows.add(new HeaderRow(now + TimeUnit.MILLISECONDS.toNanos(in.getInt()), in.getInt()));
     }
     return rows;
   }

@@ -43,11 +43,8 @@ public final class LogStore {
   /** A message takes at least this much, which bounds the topics' arrays on the heap as well. */
   private static final int SMALLEST_RECORD = 96;
 
-  /** A key takes up to 64 bytes, and twice the least number may be kept: an eighth of the heap. */
-  private static final int HEAP_BYTES_FOR_EACH_KEY = 1024;
-
   private final Clock clock;
-  private final long leastKeys;
+  private final KeyBudget keys;
   private final long budget;
   private final long age;
   private final int segmentBytes;
@@ -57,24 +54,16 @@ public final class LogStore {
 
   private volatile int allocated;
 
-  /** The time is marked after each {@code leastKeys} messages. This is the last mark but one. */
-  private volatile long keysSince;
-
-  private long markedAt;
-  private long placedSinceMark;
-
   public LogStore(Retention retention, Clock clock) {
-    this(retention, clock, Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_EACH_KEY);
+    this(retention, clock, Runtime.getRuntime().maxMemory() / 5);
   }
 
-  /** There is room for the keys of at least the newest {@code leastKeys} messages. */
-  LogStore(Retention retention, Clock clock, long leastKeys) {
-    this.leastKeys = leastKeys;
+  /** The topics' keys may take {@code keyBytes} of the heap. */
+  LogStore(Retention retention, Clock clock, long keyBytes) {
+    keys = new KeyBudget(keyBytes);
     this.clock = clock;
     budget = retention.bytes();
     age = retention.age().toNanos();
-    markedAt = clock.now() - age;
-    keysSince = markedAt;
     segmentBytes = (int) Math.min(LARGEST_SEGMENT, budget / FEWEST_SEGMENTS);
     mostSegments = (int) (budget / segmentBytes);
     Arrays.setAll(rings, _ -> new Ring(segmentBytes, mostSegments));
@@ -88,6 +77,10 @@ public final class LogStore {
   /** The memory that has been taken so far. It is used again, but not given back. */
   public long allocatedBytes() {
     return (long) allocated * segmentBytes;
+  }
+
+  public KeyBudget keyBudget() {
+    return keys;
   }
 
   long now() {
@@ -122,11 +115,6 @@ public final class LogStore {
           }
           return segments >= needed;
         });
-  }
-
-  /** Whether the keys of all messages since this time fit in their share of the heap. */
-  boolean hasRoomForKeysSince(long time) {
-    return time - keysSince >= 0;
   }
 
   /** Stores a message, and returns a handle for it. */
@@ -176,11 +164,6 @@ public final class LogStore {
   }
 
   private long place(int length, int ringNumber, long expiresAt, long now) {
-    if (++placedSinceMark >= leastKeys) {
-      placedSinceMark = 0;
-      keysSince = markedAt;
-      markedAt = now;
-    }
     int size = sizeOf(length);
     if (size > budget / 4) {
       return NOWHERE;

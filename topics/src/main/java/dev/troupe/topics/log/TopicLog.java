@@ -13,9 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * One epoch of one topic: its offsets, and the messages that are retained. Not thread-safe.
  *
- * <p>Invariant: {@code 0 <= keyFloor <= floor <= head}, and the index has a row for each offset
- * above {@code keyFloor}. Up to the floor those are kept only for their keys. The store evicts
- * without telling the topics, so the floor rises only once that is noticed.
+ * <p>Invariant: {@code 0 <= floor <= head}, and the index has a row for each offset above the
+ * floor. The store evicts without telling the topics, so the floor rises only once that is noticed.
+ *
+ * <p>Invariant: only time makes it forget a key. Where there is {@linkplain #hasRoomForAKey no
+ * room} for another, the new request must be refused.
  */
 public final class TopicLog {
   /**
@@ -40,7 +42,10 @@ public final class TopicLog {
   private static final int MOST_MESSAGES = 1 << 19;
 
   /** So many of the newest are kept when the index is full. */
-  static final int MOST_KEYS = MOST_MESSAGES * 3 / 4;
+  private static final int KEPT_OF_THE_MOST = MOST_MESSAGES * 3 / 4;
+
+  /** This bounds the header too. */
+  public static final int MOST_KEYS = 1 << 20;
 
   /** A slice ends once it has reached either figure. */
   private record Enough(int messages, int bytes) {}
@@ -57,10 +62,17 @@ public final class TopicLog {
   private final LogStore store;
   private final long epoch;
   private final long keySeed;
+  private final KeyTable keys = new KeyTable();
+
+  /** A key is promised for so long, whatever becomes of its message. */
+  private final long keysLast;
+
   private OffsetIndex index = EMPTY;
   private long head;
   private long floor;
-  private long keyFloor;
+
+  /** When a key was last forgotten. An earlier owner may have done so until this log was made. */
+  private long forgotAt;
 
   /** A move has lost messages up to this offset. Their keys last as long as they would have. */
   private long lostUpTo;
@@ -76,12 +88,17 @@ public final class TopicLog {
 
   /** Begins an epoch, whose first message will follow {@code start}. The seed is random. */
   public TopicLog(LogStore store, Position start, long keySeed) {
+    this(store, start, keySeed, TopicTiming.KEY_OUTLASTS_EVICTION);
+  }
+
+  private TopicLog(LogStore store, Position start, long keySeed, long keysLast) {
+    this.keysLast = keysLast;
     this.store = store;
     this.keySeed = keySeed;
     epoch = start.epoch();
     head = start.offset();
     floor = head;
-    keyFloor = head;
+    forgotAt = store.now();
   }
 
   /**
@@ -89,27 +106,24 @@ public final class TopicLog {
    * are evicted in that order, although they are {@linkplain #addCopied copied} newest first.
    */
   public TopicLog(LogStore store, LogHeader header) {
-    this(store, header.head(), header.keySeed());
+    this(store, header, TopicTiming.KEY_OUTLASTS_EVICTION);
+  }
+
+  /** The same, with keys that are promised for so many nanoseconds. */
+  public TopicLog(LogStore store, LogHeader header, long keysLast) {
+    this(store, header.head(), header.keySeed(), keysLast);
     long now = store.now();
-    List<HeaderRow> all = HeaderRow.allOf(header, now);
-    List<HeaderRow> rows =
-        thoseThatFit(all.subList(all.size() - header.retained(), all.size()), now);
-    keyFloor = head - all.size();
+    keys.read(header.keys(), head, now);
+    List<HeaderRow> rows = thoseThatFit(HeaderRow.allOf(header, now), now);
     floor = head - rows.size();
     lostUpTo = header.lostUpTo();
     uncopied = head;
-    index = all.isEmpty() ? EMPTY : new OffsetIndex(keyFloor + 1, all.size());
-    for (HeaderRow row : all.subList(0, all.size() - rows.size())) {
-      index.add(LogStore.NOWHERE, row.length(), row.key(), row.expiresAt());
-    }
+    index = rows.isEmpty() ? EMPTY : new OffsetIndex(floor + 1, rows.size());
     retainedBytes = HeaderRow.sizeOf(rows);
     tier = store.tierFor(retainedBytes);
     for (HeaderRow row : rows) {
       index.add(
-          store.reserve(row.length(), tier, row.expiresAt(), now),
-          row.length(),
-          row.key(),
-          row.expiresAt());
+          store.reserve(row.length(), tier, row.expiresAt(), now), row.length(), row.expiresAt());
     }
     dropEvicted(now);
   }
@@ -127,10 +141,8 @@ public final class TopicLog {
   public Position append(@Nullable Key key, byte[] bytes, int offset, int length, long now) {
     if (index.isFull()) {
       dropEvicted(now);
-      raiseFloor(head - MOST_KEYS);
-      keyFloor = Math.max(keyFloor, head - MOST_KEYS);
-      forgetKeys(now);
-      int needed = (int) (head - keyFloor);
+      raiseFloor(head - KEPT_OF_THE_MOST);
+      int needed = (int) (head - floor);
       boolean fits = needed >= index.capacity() / 2 && needed < index.capacity() * 4L / 5;
       reindex(fits ? index.capacity() : Math.min(MOST_MESSAGES, needed * 3 / 2 + 2));
     }
@@ -142,18 +154,45 @@ public final class TopicLog {
     // A topic that went back and forth between two tiers would be left with many holes.
     tier = Math.clamp(tier, store.tierFor(retainedBytes), store.tierFor(2 * retainedBytes));
     long handle = store.write(bytes, offset, length, tier, now);
-    index.add(handle, length, KeyHash.of(key, keySeed), now + store.age());
+    index.add(handle, length, now + store.age());
     head++;
+    if (key != null) {
+      if (keys.isFull()) {
+        forgetKeys(now);
+      }
+      keys.add(KeyHash.of(key, keySeed), head, now);
+    }
     return head();
   }
 
   /** The position of the message that has this key, unless the key has been forgotten. */
-  public @Nullable Position find(Key key, long now) {
-    long offset = index.find(KeyHash.of(key, keySeed));
-    boolean isKnown =
-        offset > keyFloor
-            && (mayBeRetried(offset, now) || (offset > floor && isRetained(offset, now)));
-    return isKnown ? new Position(epoch, offset) : null;
+  public @Nullable Position find(Key key) {
+    long offset = keys.find(KeyHash.of(key, keySeed));
+    return offset == 0 ? null : new Position(epoch, offset);
+  }
+
+  /** Whether it still has every key that was promised when a request was made. */
+  public boolean hasKeysPromisedAt(long time) {
+    return forgotAt - time <= TopicTiming.LONGEST_TRY;
+  }
+
+  public boolean hasRoomForAKey(long now) {
+    boolean mayGrow = store.keyBudget().letsGrow(keys.bytes());
+    if (!mayGrow || keys.size() >= MOST_KEYS) {
+      forgetKeys(now);
+    }
+    return keys.size() < MOST_KEYS && (mayGrow || keys.hasSpareRows());
+  }
+
+  /** Whether a retry of any of its messages may still come. */
+  public boolean hasKeys(long now) {
+    forgetKeys(now);
+    return keys.size() > 0;
+  }
+
+  /** What its keys take on the heap. */
+  public int keyBytes() {
+    return keys.bytes();
   }
 
   /**
@@ -184,8 +223,9 @@ public final class TopicLog {
   public void trim() {
     dropEvicted(store.now());
     forgetKeys(store.now());
-    if (head - keyFloor < index.capacity() / 2 || head == keyFloor) {
-      reindex((int) (head - keyFloor));
+    keys.trim();
+    if (head - floor < index.capacity() / 2 || head == floor) {
+      reindex((int) (head - floor));
     }
   }
 
@@ -194,13 +234,13 @@ public final class TopicLog {
     long now = store.now();
     dropEvicted(now);
     forgetKeys(now);
-    var rows = ByteBuffer.allocate(headerBytes());
-    for (long offset = keyFloor + 1; offset <= head; offset++) {
+    var rows = ByteBuffer.allocate((int) (head - floor) * LogHeader.ROW_BYTES);
+    for (long offset = floor + 1; offset <= head; offset++) {
       long millis = Math.ceilDiv(index.expiresAt(offset) - now, 1_000_000);
-      rows.putLong(index.key(offset)).putInt((int) millis).putInt(index.length(offset));
+      rows.putInt((int) millis).putInt(index.length(offset));
     }
     return new LogHeader(
-        head(), keySeed, Bytes.copyOf(rows.array()), (int) (head - floor), lostUpTo);
+        head(), keySeed, Bytes.copyOf(rows.array()), keys.write(head, now), lostUpTo);
   }
 
   /** For the next owner: the message at this offset and some before it, newest first. */
@@ -215,7 +255,7 @@ public final class TopicLog {
 
   /** How many bytes a {@link #header} takes at most. */
   public int headerBytes() {
-    return (int) (head - keyFloor) * LogHeader.ROW_BYTES;
+    return (int) (head - floor) * LogHeader.ROW_BYTES + keys.size() * KeyTable.SENT_BYTES;
   }
 
   /** The offset of the newest message that has yet to be copied, or 0 if none has. */
@@ -331,19 +371,17 @@ public final class TopicLog {
     raiseFloor(newestGone);
   }
 
-  /** Whether the key of a message is needed even if the message has gone. */
-  private boolean mayBeRetried(long offset, long now) {
-    long publishedAt = index.expiresAt(offset) - store.age();
-    return index.key(offset) != OffsetIndex.NO_KEY
-        && now - publishedAt < store.age()
-        && (now - publishedAt < TopicTiming.KEY_OUTLASTS_EVICTION || offset <= lostUpTo)
-        && store.hasRoomForKeysSince(publishedAt);
+  private void forgetKeys(long now) {
+    skipEvicted(floor, now);
+    if (keys.forgetUpTo((offset, publishedAt) -> mayBeRetried(offset, now - publishedAt))) {
+      forgotAt = now;
+    }
   }
 
-  private void forgetKeys(long now) {
-    while (keyFloor < floor && !mayBeRetried(keyFloor + 1, now)) {
-      keyFloor++;
-    }
+  private boolean mayBeRetried(long offset, long age) {
+    boolean wasEvictedEarly = offset <= floor && offset > lostUpTo && age < store.age();
+    long promised = wasEvictedEarly ? keysLast : Math.max(keysLast, store.age());
+    return offset > floor || age < promised + TopicTiming.KEY_GRACE;
   }
 
   private void raiseFloor(long to) {
@@ -357,8 +395,8 @@ public final class TopicLog {
     if (capacity == 0) {
       index = EMPTY;
     } else {
-      index = capacity == old.capacity() ? old : new OffsetIndex(keyFloor + 1, capacity);
-      index.refill(old, keyFloor + 1);
+      index = capacity == old.capacity() ? old : new OffsetIndex(floor + 1, capacity);
+      index.refill(old, floor + 1);
     }
   }
 }

@@ -14,6 +14,7 @@ import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.log.KeyHash;
 import dev.troupe.topics.log.LogHeader;
 import dev.troupe.topics.log.TopicLog;
+import dev.troupe.topics.time.TopicTiming;
 import dev.troupe.topics.wire.Frame;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,9 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("NullAway.Init") // The held log needs its listener first.
 final class DurableLog implements HeldLog.Listener {
-
-  /** A new owner reads no more of its predecessors' keys, counted back from the newest. */
-  private static final Duration KEYS_READ_BACK = Duration.ofSeconds(60);
+  /** No owner has had more, with those that were on their way to disk. */
+  private static final int MOST_KEYS_READ_BACK = TopicLog.MOST_KEYS * 3 / 2;
 
   private static final int LOOKS_AT_THE_VIEW = 100;
   private static final long BETWEEN_LOOKS = Duration.ofMillis(50).toNanos();
@@ -215,13 +215,12 @@ final class DurableLog implements HeldLog.Listener {
       return;
     }
     exports.onNews(topic);
-    var span = Duration.ofNanos(Math.min(KEYS_READ_BACK.toNanos(), parts.store().age()));
     var _ =
-        kind.recentKeys(ownership.id(), tip, span)
+        kind.recentKeys(ownership.id(), tip, MOST_KEYS_READ_BACK)
             .whenCompleteAsync(
                 (keyed, failure) -> {
                   if (failure == null) {
-                    topic.open(new TopicLog(parts.store(), headerOf(head, tip.keySeed(), keyed)));
+                    topic.open(logOf(head, tip.keySeed(), keyed));
                   } else {
                     ownership.giveUp();
                   }
@@ -230,8 +229,9 @@ final class DurableLog implements HeldLog.Listener {
   }
 
   /** Their time begins anew, since nobody could retry while the topic had no owner. */
-  private LogHeader headerOf(Position head, long seed, List<LogRecord> keyed) {
-    return LogHeader.ofKeys(head, seed, keyed, parts.store().age());
+  private TopicLog logOf(Position head, long seed, List<LogRecord> keyed) {
+    return new TopicLog(
+        parts.store(), LogHeader.ofKeys(head, seed, keyed), TopicTiming.DURABLE_KEY_LASTS);
   }
 
   private InFlight inFlight() {

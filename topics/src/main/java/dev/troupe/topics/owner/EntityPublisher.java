@@ -65,7 +65,7 @@ final class EntityPublisher<E> implements Publisher<E> {
   @Override
   public Receipt publish(E message, Ticket ticket) {
     Frame frame = frameOf(ticket.key(), message);
-    Receipt receipt = act(() -> decide(ticket.key(), frame));
+    Receipt receipt = act(() -> decide(ticket, frame));
     answer(ticket, receipt);
     return receipt;
   }
@@ -73,13 +73,7 @@ final class EntityPublisher<E> implements Publisher<E> {
   @Override
   public void reject(Ticket ticket, String why) {
     Objects.requireNonNull(why, "why");
-    answer(
-        ticket,
-        act(
-            () ->
-                findEarlier(ticket.key(), clock.now()) instanceof Position first
-                    ? new Receipt.Accepted(first, true)
-                    : new Receipt.Rejected(why)));
+    answer(ticket, act(() -> rejection(ticket, why)));
   }
 
   @Override
@@ -110,22 +104,33 @@ final class EntityPublisher<E> implements Publisher<E> {
     }
   }
 
-  private Receipt decide(@Nullable Key key, Frame frame) {
+  private Receipt rejection(Ticket ticket, String why) {
+    if (findEarlier(ticket.key()) instanceof Position first) {
+      return new Receipt.Accepted(first, true);
+    }
+    return ticket.key() == null || topic.hasKeysPromisedAt(submissions.madeAt(ticket, clock.now()))
+        ? new Receipt.Rejected(why)
+        : new Receipt.Overloaded();
+  }
+
+  private Receipt decide(Ticket ticket, Frame frame) {
     long now = clock.now();
-    if (findEarlier(key, now) instanceof Position first) {
+    Key key = ticket.key();
+    if (findEarlier(key) instanceof Position first) {
       return new Receipt.Accepted(first, true);
     }
     if (Caller.backlog() > MOST_BACKLOG) {
       return new Receipt.Overloaded();
     }
-    return topic.refusal(now) instanceof Receipt.Overloaded refusal
+    return topic.refusal(key != null, submissions.madeAt(ticket, now), now)
+            instanceof Receipt.Overloaded refusal
         ? refusal
         : new Receipt.Accepted(append(key, frame, now), false);
   }
 
   /** The position of the message that has this key, if the key is known. */
-  private @Nullable Position findEarlier(@Nullable Key key, long now) {
-    return key == null ? null : outlet.find(key, now);
+  private @Nullable Position findEarlier(@Nullable Key key) {
+    return key == null ? null : outlet.find(key);
   }
 
   private Frame frameOf(@Nullable Key key, E message) {

@@ -15,7 +15,7 @@ interface Outlet {
   }
 
   /** The position of the message with this key, if the key is known. */
-  @Nullable Position find(Key key, long now);
+  @Nullable Position find(Key key);
 
   Position publish(@Nullable Key key, Frame frame, long now);
 

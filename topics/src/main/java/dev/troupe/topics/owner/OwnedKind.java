@@ -244,6 +244,11 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
     return parts.store().age();
   }
 
+  @Override
+  public void countKeys(int bytes) {
+    parts.store().keyBudget().add(bytes);
+  }
+
   private void sweep(Iterator<OwnedTopic> rest) {
     for (int count = 0; count < TOPICS_A_STEP && rest.hasNext(); count++) {
       rest.next().sweep();

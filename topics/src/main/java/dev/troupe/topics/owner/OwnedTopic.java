@@ -52,6 +52,9 @@ public final class OwnedTopic implements Resource, Outlet {
     /** How long messages are retained, in nanoseconds. */
     long retention();
 
+    /** The keys of a topic take so many more bytes, or fewer. */
+    void countKeys(int bytes);
+
     /** The log is null if there was none yet. */
     void onReleased(OwnedTopic topic, @Nullable TopicLog log, Release release);
   }
@@ -91,6 +94,7 @@ public final class OwnedTopic implements Resource, Outlet {
 
   private @Nullable Pace pace;
   private byte requests;
+  private int keyBytes;
   private boolean isSealed;
   private long lastUsed;
   private boolean reportedUnused;
@@ -134,6 +138,7 @@ public final class OwnedTopic implements Resource, Outlet {
           if (!isSealed) {
             boolean isFirst = log == null;
             log = first;
+            countKeys();
             if (isFirst) {
               Arrays.stream(attachments.all()).forEach(each -> sendHead(each, first));
             }
@@ -158,20 +163,28 @@ public final class OwnedTopic implements Resource, Outlet {
   }
 
   @Override
-  public @Nullable Position find(Key key, long now) {
+  public @Nullable Position find(Key key) {
     lock.lock();
     try {
-      Position position = openLog().find(key, now);
+      Position position = openLog().find(key);
       return position == null && durable != null ? durable.findPending(key) : position;
     } finally {
       lock.unlock();
     }
   }
 
-  /** Null if one more request may be published. */
-  Receipt.@Nullable Overloaded refusal(long now) {
+  /** Whether a key that is not found proves that a request of that time is no retry. */
+  boolean hasKeysPromisedAt(long time) {
+    return lock.get(() -> openLog().hasKeysPromisedAt(time));
+  }
+
+  /** Null if one more request may be published. It was made at {@code madeAt} or later. */
+  Receipt.@Nullable Overloaded refusal(boolean hasKey, long madeAt, long now) {
     lock.lock();
     try {
+      if (hasKey && !(openLog().hasKeysPromisedAt(madeAt) && openLog().hasRoomForAKey(now))) {
+        return new Receipt.Overloaded();
+      }
       if (attachments.areMostlyPaused() || (durable != null && durable.held().isOverloaded())) {
         return new Receipt.Overloaded();
       }
@@ -206,6 +219,7 @@ public final class OwnedTopic implements Resource, Outlet {
   Position deliver(@Nullable Key key, Frame frame, long now) {
     Position position =
         openLog().append(key, frame.bytes(), Frame.HEADER_BYTES, frame.entryLength(), now);
+    countKeys();
     frame.setPosition(id(), position);
     onUsed(now);
     for (Attachment attachment : attachments.all()) {
@@ -319,6 +333,7 @@ public final class OwnedTopic implements Resource, Outlet {
               detachIf(attachment -> attachment.link.isGivenUp());
               if (log != null) {
                 log.trim();
+                countKeys();
               }
               boolean due = !reportedUnused && !isSealed && !isInUse();
               reportedUnused |= due;
@@ -356,6 +371,7 @@ public final class OwnedTopic implements Resource, Outlet {
               isSealed = true;
               expected = attachedOrExpected();
               log = null;
+              countKeys();
               if (durable != null) {
                 durable.close(release);
               }
@@ -582,6 +598,14 @@ public final class OwnedTopic implements Resource, Outlet {
     }
   }
 
+  private void countKeys() {
+    int bytes = log == null ? 0 : log.keyBytes();
+    if (bytes != keyBytes) {
+      surroundings.countKeys(bytes - keyBytes);
+      keyBytes = bytes;
+    }
+  }
+
   private void onUsed(long now) {
     lastUsed = now;
     reportedUnused = false;
@@ -589,13 +613,13 @@ public final class OwnedTopic implements Resource, Outlet {
 
   /**
    * A subscriber may return for as long as messages are retained, and must then find the same
-   * epoch.
+   * epoch. So must a retry.
    */
   private boolean isInUse() {
     return !attachments.isEmpty()
         || (durable != null && log != null && durable.hasWorkLeft())
-        || surroundings.clock().now() - lastUsed
-            < Math.max(KEPT_AT_LEAST, surroundings.retention());
+        || surroundings.clock().now() - lastUsed < Math.max(KEPT_AT_LEAST, surroundings.retention())
+        || (durable == null && log != null && log.hasKeys(surroundings.clock().now()));
   }
 
   private TopicLog openLog() {

@@ -37,9 +37,9 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   }
 
   @Override
-  public @Nullable Position find(Key key, long now) {
+  public @Nullable Position find(Key key) {
     requireEntity();
-    return byKey.get(key) instanceof Position staged ? staged : topic.find(key, now);
+    return byKey.get(key) instanceof Position staged ? staged : topic.find(key);
   }
 
   @Override

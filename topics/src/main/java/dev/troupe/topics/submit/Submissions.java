@@ -59,7 +59,8 @@ public final class Submissions {
       @Nullable Key key,
       Function<Ticket, ? extends M> request,
       Consumer<Receipt> then) {
-    long number = open.open(engine.nanoTime(), then);
+    long now = engine.nanoTime();
+    long number = open.open(now, then);
     if (number == OpenTickets.NONE) {
       refused.increment();
       then.accept(new Receipt.Overloaded());
@@ -67,7 +68,7 @@ public final class Submissions {
     }
     sweepLater();
     try {
-      M message = Messages.<M>frozen(request.apply(new Ticket(engine.id(), number, key)));
+      M message = Messages.<M>frozen(request.apply(new Ticket(engine.id(), number, key, now)));
       int bytes = Messages.weigh(message);
       if (bytes >= BYTES_A_PLACE) {
         open.enlarge(number, Math.min(PLACES / 4, bytes / BYTES_A_PLACE));
@@ -81,6 +82,11 @@ public final class Submissions {
       var _ = open.close(number);
       throw notSent;
     }
+  }
+
+  /** The earliest time, on this node's clock, at which the ticket may have been made. */
+  public long madeAt(Ticket ticket, long now) {
+    return now - links.clocks().ageAtMost(ticket.node(), ticket.madeAt(), now);
   }
 
   /** Sends a receipt to whoever made the ticket, if their node is within reach. */

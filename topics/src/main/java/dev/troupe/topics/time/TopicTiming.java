@@ -54,8 +54,23 @@ public final class TopicTiming {
   /** Retries and suspended subscribers need the messages of so long ago. */
   public static final long RECENT = Duration.ofSeconds(10).toNanos();
 
-  /** A key is known for so long even if its message is evicted, since a retry may still come. */
-  public static final long KEY_OUTLASTS_EVICTION = Duration.ofSeconds(15).toNanos();
+  /**
+   * A key is known for so long even if its message is evicted, since a retry may still come. That
+   * is the promised 15 s, and the rest of the JavaScript client's patience.
+   */
+  public static final long KEY_OUTLASTS_EVICTION = Duration.ofSeconds(20).toNanos();
+
+  /** The same in a durable topic. */
+  public static final long DURABLE_KEY_LASTS = Duration.ofSeconds(60).toNanos();
+
+  /**
+   * Each key is kept so much longer than is promised, for a retry that was made in time and is on
+   * its way. What {@link #LONGEST_TRY} leaves of that is for the application's own queues.
+   */
+  public static final long KEY_GRACE = Duration.ofSeconds(15).toNanos();
+
+  /** A ticket that is older is not published once its topic has forgotten any further key. */
+  public static final long LONGEST_TRY = Duration.ofSeconds(5).toNanos();
 
   private TopicTiming() {}
 }

@@ -48,7 +48,8 @@ final class LocalLink implements Link {
           TopicMessage.Searching _,
           TopicMessage.Ping _,
           TopicMessage.Pong _,
-          TopicMessage.Time _ -> {}
+          TopicMessage.Time _,
+          TopicMessage.SteadyTime _ -> {}
       case TopicMessage.Asked _, TopicMessage.Answered _ ->
           throw new IllegalArgumentException("Questions go through ask()");
     }

@@ -60,6 +60,7 @@ final class StreamLink implements Link, Receiver {
   private final Codec codec;
   private final Listener listener;
   private final LatestTime time;
+  private final PeerClocks clocks;
   private final Consumer<StreamLink> onEnd;
   private final Input in = new Input();
   private final AtomicLong questions = new AtomicLong();
@@ -86,6 +87,7 @@ final class StreamLink implements Link, Receiver {
       Listener listener,
       AtomicLong bytesPromised,
       LatestTime time,
+      PeerClocks clocks,
       Consumer<StreamLink> onEnd) {
     this.stream = stream;
     this.engine = engine;
@@ -93,6 +95,7 @@ final class StreamLink implements Link, Receiver {
     this.listener = listener;
     this.bytesPromised = bytesPromised;
     this.time = time;
+    this.clocks = clocks;
     this.onEnd = onEnd;
     toOwners = new Intake(engine);
     nextOwnerAnsweredAt = engine.nanoTime();
@@ -255,6 +258,8 @@ final class StreamLink implements Link, Receiver {
       case TopicMessage.Ping(long round) -> send(new TopicMessage.Pong(round));
       case TopicMessage.Pong(long round) -> listener.onPong(this, round);
       case TopicMessage.Time(long micros) -> time.onHeard(micros);
+      case TopicMessage.SteadyTime(long nanos) ->
+          clocks.onHeard(node(), nanos, engine.nanoTime() - stream.lag());
       case TopicMessage.Asked(long number, TopicQuestion question) ->
           listener.onQuestion(question, new StreamReply(this, number));
       case TopicMessage.Answered(long number, TopicAnswer answer) -> {

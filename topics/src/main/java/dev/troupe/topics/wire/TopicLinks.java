@@ -32,6 +32,7 @@ public final class TopicLinks {
   private final AtomicLong bytesPromised = new AtomicLong();
   private final OwnerSearches searches;
   private final LatestTime time;
+  private final PeerClocks clocks;
 
   /** Until then this node has not recovered from a member's link that has ended or come back. */
   private volatile long recoversAt;
@@ -55,17 +56,21 @@ public final class TopicLinks {
     this.engine = engine;
     searches = new OwnerSearches(engine, byNode.values(), isReviving);
     time = new LatestTime(engine, byNode.values(), millisSince1970);
+    clocks = new PeerClocks(engine, byNode.values());
     this.codec = codec.register(TopicMessage.class, Key.class, Update.class);
   }
 
   /** Takes the topics' channel. Call it before the node goes on the network. */
   public void serve(Streams streams, Link.Listener listener) {
     byNode.put(engine.id(), new LocalLink(engine, listener));
+    clocks.tellAgainAndAgain();
     streams.serve(
         Channel.TOPICS,
         stream -> {
           var link =
-              new StreamLink(stream, engine, codec, listener, bytesPromised, time, this::onEnded);
+              new StreamLink(
+                  stream, engine, codec, listener, bytesPromised, time, clocks, this::onEnded);
+          clocks.tell(link); // Ahead of any request.
           if (lost.remove(link.node().name())) {
             recoversAt = engine.nanoTime() + Link.TO_RECOVER;
           }
@@ -145,6 +150,10 @@ public final class TopicLinks {
 
   public LatestTime time() {
     return time;
+  }
+
+  public PeerClocks clocks() {
+    return clocks;
   }
 
   public OwnerSearches searches() {

@@ -108,6 +108,9 @@ public sealed interface TopicMessage {
   /** See {@link LatestTime}. */
   record Time(long micros) implements TopicMessage {}
 
+  /** See {@link PeerClocks}. */
+  record SteadyTime(long nanos) implements TopicMessage {}
+
   /** See {@link Link#ask}. */
   record Asked(long number, TopicQuestion question) implements TopicMessage {}
 

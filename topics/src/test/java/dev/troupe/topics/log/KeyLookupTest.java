@@ -8,17 +8,17 @@ class KeyLookupTest {
   @Test
   void keysThatDifferInOneBitAreToldApart() {
     long key = 0x9E3779B97F4A7C15L;
-    var index = new OffsetIndex(100, Long.SIZE + 1);
+    var index = new KeyTable();
     for (int bit = 0; bit < Long.SIZE; bit++) {
       assertThat(index.find(key ^ (1L << bit))).isZero();
-      index.add(0, 0, key ^ (1L << bit), 0);
+      index.add(key ^ (1L << bit), 100 + bit, 0);
     }
 
     assertThat(index.find(key)).isZero();
     for (int bit = 0; bit < Long.SIZE; bit++) {
       assertThat(index.find(key ^ (1L << bit))).isEqualTo(100 + bit);
     }
-    index.add(0, 0, key ^ 1, 0);
+    index.add(key ^ 1, 100 + Long.SIZE, 0);
     assertThat(index.find(key ^ 1)).isEqualTo(100 + Long.SIZE);
   }
 }

@@ -9,6 +9,7 @@ import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Retention;
+import dev.troupe.topics.time.TopicTiming;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 class TopicLogTest {
   private static final int BUDGET = 1 << 20;
   private static final Position START = new Position(7, 0);
+  private static final Duration GRACE = Duration.ofNanos(TopicTiming.KEY_GRACE);
 
   private long now;
   private final LogStore store = newStore();
@@ -49,10 +51,15 @@ class TopicLogTest {
 
     pass(ofSeconds(30));
 
-    assertThat(log.find(key(2), now)).isNull();
-    assertThat(log.find(key(3), now)).isEqualTo(at(3));
     assertThat(requireNonNull(log.readAfter(START)).after()).isEqualTo(2);
     assertThat(readAfter(log, START)).isEqualTo(newer);
+    pass(GRACE.minusNanos(1));
+    log.trim();
+    assertThat(log.find(key(2))).isEqualTo(at(2));
+    pass(Duration.ofNanos(1));
+    log.trim();
+    assertThat(log.find(key(2))).isNull();
+    assertThat(log.find(key(3))).isEqualTo(at(3));
   }
 
   @Test
@@ -80,28 +87,58 @@ class TopicLogTest {
       assertThat(each.floor()).isGreaterThan(3_000);
       assertFindsKeys(each, 1, 5_000);
     }
-    pass(ofSeconds(1));
+    pass(ofSeconds(6).plus(GRACE));
     for (TopicLog each : List.of(log, next)) {
-      assertThat(each.find(key(3_000), now)).isNull();
       each.trim();
+      assertThat(each.find(key(3_000))).isNull();
       assertFindsKeys(each, 4_200, 5_000);
-      assertThat(each.headerBytes()).isEqualTo((5_000 - each.floor()) * LogHeader.ROW_BYTES);
+      assertThat(each.headerBytes())
+          .isEqualTo((5_000 - each.floor()) * (LogHeader.ROW_BYTES + KeyTable.SENT_BYTES));
     }
   }
 
+  /** T210. */
   @Test
-  void aFloodOfKeysIsBoundedForAllTopicsOfANodeTogether() {
-    LogStore small = newStore(3_000);
+  void aKeyOutlastsAnyNumberOfMessages() {
+    append(log, 1, 10);
+
+    for (int i = 0; i < 600_000; i++) {
+      log.append(null, new byte[1], 0, 1, now);
+    }
+
+    assertFindsKeys(log, 1, 1);
+    assertFindsKeys(new TopicLog(newStore(), log.header()), 1, 1);
+  }
+
+  /** T210. */
+  @Test
+  void aFloodOfKeysFindsNoRoomUntilOldOnesHaveHadTheirTimeAndSparesAQuietTopic() {
+    LogStore small = newStore(100_000);
     var logs = List.of(new TopicLog(small, START, 1), new TopicLog(small, START, 2));
-    for (int round = 0; round < 100; round++) {
-      pass(Duration.ofMillis(1));
-      logs.forEach(each -> append(each, 100, 1_000));
+    for (int round = 0; round < 10_000; round++) {
+      for (TopicLog each : logs) {
+        int before = each.keyBytes();
+        append(each, each.hasRoomForAKey(now) ? 1 : 0, 1_000);
+        small.keyBudget().add(each.keyBytes() - before);
+      }
     }
-    for (TopicLog each : logs) {
-      each.trim();
-      assertFindsKeys(each, 8_501, 10_000);
-      assertThat(each.headerBytes()).isLessThanOrEqualTo(3_000 * LogHeader.ROW_BYTES);
+
+    assertThat(logs.stream().mapToInt(TopicLog::keyBytes).sum()).isBetween(50_000, 100_000);
+    assertThat(logs).noneMatch(each -> each.hasRoomForAKey(now));
+    logs.forEach(each -> assertFindsKeys(each, 1, (int) each.head().offset()));
+    assertThat(new TopicLog(small, START, 3).hasRoomForAKey(now)).isTrue();
+    pass(ofSeconds(60).plus(GRACE));
+    assertThat(logs).allMatch(each -> each.hasRoomForAKey(now));
+  }
+
+  @Test
+  void oneTopicHasRoomForNoMoreKeysThanAMoveCanCarry() {
+    while (log.hasRoomForAKey(now)) {
+      log.append(key(log.head().offset() + 1), new byte[1], 0, 1, now);
     }
+
+    assertThat(log.head()).isEqualTo(at(TopicLog.MOST_KEYS));
+    assertFindsKeys(log, 1, 100);
   }
 
   @Test
@@ -141,12 +178,12 @@ class TopicLogTest {
     pass(ofSeconds(59));
     append(log, 5, 10);
 
-    pass(ofSeconds(1));
+    pass(GRACE.plusSeconds(1));
     log.trim();
 
     assertFindsKeys(log, 3_001, 3_005);
-    assertThat(log.find(key(3_000), now)).isNull();
-    assertThat(log.find(key(3_006), now)).isNull();
+    assertThat(log.find(key(3_000))).isNull();
+    assertThat(log.find(key(3_006))).isNull();
   }
 
   @Test
@@ -158,7 +195,8 @@ class TopicLogTest {
       int gone = 5 * Math.max(0, second - 60);
       assertRetains(log, gone + 1, 5 * second);
       assertThat(readAfter(log, at(gone)).getFirst()).startsWith((gone + 1) + ".");
-      assertThat(log.find(key(gone), now)).isNull();
+      log.trim();
+      assertThat(log.find(key(gone - 5 * GRACE.toSeconds()))).isNull();
     }
   }
 
@@ -221,15 +259,15 @@ class TopicLogTest {
     var third = new TopicLog(newStore(), second.header());
     third.addCopied(List.of());
     assertFindsKeys(third, 1, 700);
-    assertThat(third.find(key(701), now)).isNull();
+    assertThat(third.find(key(701))).isNull();
 
-    pass(ofSeconds(40));
+    pass(GRACE.plusSeconds(40));
     third.trim();
-    assertThat(third.find(key(300), now)).isNull();
+    assertThat(third.find(key(300))).isNull();
     assertFindsKeys(third, 301, 700);
     pass(ofSeconds(20));
     third.trim();
-    assertThat(third.find(key(700), now)).isNull();
+    assertThat(third.find(key(700))).isNull();
     assertThat(third.headerBytes()).isZero();
   }
 
@@ -374,7 +412,7 @@ class TopicLogTest {
 
   private void assertFindsKeys(TopicLog in, int first, int last) {
     for (int offset = first; offset <= last; offset++) {
-      assertThat(in.find(key(offset), now)).isEqualTo(at(offset));
+      assertThat(in.find(key(offset))).isEqualTo(at(offset));
     }
   }
 
@@ -415,7 +453,7 @@ class TopicLogTest {
     return newStore(Long.MAX_VALUE);
   }
 
-  private LogStore newStore(long leastKeys) {
+  private LogStore newStore(long keyBytes) {
     Clock clock =
         new Clock(1) {
           @Override
@@ -423,6 +461,6 @@ class TopicLogTest {
             return now;
           }
         };
-    return new LogStore(new Retention(BUDGET, ofSeconds(60)), clock, leastKeys);
+    return new LogStore(new Retention(BUDGET, ofSeconds(60)), clock, keyBytes);
   }
 }

@@ -1,0 +1,77 @@
+package dev.troupe.log.runtime;
+
+import dev.troupe.log.time.LogTiming;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One reading of a log's keys, from the newest back to those that are surely too old.
+ *
+ * <p>Records are stamped with a time of day, in which a step of the clock looks like a silence. So
+ * the time between two records counts for a few seconds at most, and a step back cancels a step
+ * forward.
+ */
+final class RecentKeys {
+  /** Gives the records above one offset and up to another, but for those that are gone. */
+  interface Pages {
+    CompletableFuture<List<LogRecord>> between(long after, long through);
+  }
+
+  private static final long LONGEST_STEP_MILLIS = 8000;
+
+  /** With room for three steps forward. */
+  private static final long ENOUGH_MILLIS =
+      LogTiming.KEYS_NEEDED.toMillis() + 3 * LONGEST_STEP_MILLIS;
+
+  /** Most logs have few recent records, so pages grow. One is enough for a quiet log. */
+  private static final int FIRST_PAGE = 16;
+
+  private static final int LARGEST_PAGE = 8192;
+
+  private final Pages pages;
+  private final int enough;
+  private final List<LogRecord> newestFirst = new ArrayList<>();
+  private @Nullable LogRecord later;
+  private long ageMillis;
+
+  RecentKeys(Pages pages, int enough) {
+    this.pages = pages;
+    this.enough = enough;
+  }
+
+  /** Oldest first. */
+  CompletableFuture<List<LogRecord>> readBackFrom(long last) {
+    return read(last, FIRST_PAGE);
+  }
+
+  private CompletableFuture<List<LogRecord>> read(long through, int count) {
+    long after = Math.max(0, through - count);
+    return pages
+        .between(after, through)
+        .thenCompose(
+            page ->
+                take(page) && page.size() == count
+                    ? read(after, Math.min(4 * count, LARGEST_PAGE))
+                    : CompletableFuture.completedFuture(newestFirst.reversed()));
+  }
+
+  /** Returns whether older keys may be needed too. */
+  private boolean take(List<LogRecord> page) {
+    for (LogRecord record : page.reversed()) {
+      if (later != null) {
+        long between = later.timeMillis() - record.timeMillis();
+        ageMillis += Math.clamp(between, -LONGEST_STEP_MILLIS, LONGEST_STEP_MILLIS);
+      }
+      if (ageMillis > ENOUGH_MILLIS) {
+        return false;
+      }
+      later = record;
+      if (record.key() != 0) {
+        newestFirst.add(record);
+      }
+    }
+    return newestFirst.size() < enough;
+  }
+}

@@ -1,0 +1,29 @@
+package dev.troupe.topics.log;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The heap that the keys of a node's topics may take. Keys that arrive with a topic count, but are
+ * taken in any case. Thread-safe.
+ */
+public final class KeyBudget {
+  /** About a hundred keys. */
+  private static final int SMALL_TABLE_BYTES = 4 << 10;
+
+  private final long most;
+  private final AtomicLong used = new AtomicLong();
+
+  KeyBudget(long most) {
+    this.most = most;
+  }
+
+  /** Counts so many more bytes, or fewer if that is negative. */
+  public void add(long bytes) {
+    used.addAndGet(bytes);
+  }
+
+  /** Whether a table may grow by half. The last quarter is kept for the quiet topics. */
+  boolean letsGrow(int tableBytes) {
+    return used.get() + tableBytes / 2 < (tableBytes <= SMALL_TABLE_BYTES ? most : most / 4 * 3);
+  }
+}

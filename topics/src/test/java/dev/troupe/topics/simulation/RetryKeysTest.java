@@ -1,0 +1,173 @@
+package dev.troupe.topics.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.log.protocol.LogSettings;
+import dev.troupe.log.simulation.SavingNode;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Placement;
+import dev.troupe.process.Behavior;
+import dev.troupe.topics.Durability;
+import dev.troupe.topics.EntityTopic;
+import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.PubSub;
+import dev.troupe.topics.Publisher;
+import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Retention;
+import dev.troupe.topics.Ticket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A key lasts as long as is promised, and a try that may have outwaited it is not published. */
+class RetryKeysTest {
+  private static final Key KEY = new Key("ada", "rent");
+  private static final Retention BRIEF = new Retention(1 << 20, ofSeconds(5));
+
+  /** The entity sits on it for so many seconds. */
+  record Say(String text, int delay, Ticket ticket) {}
+
+  private final List<EntityTopic<Say, String>> halls = new ArrayList<>();
+
+  @SuppressWarnings("NullAway.Init")
+  private TopicCluster cluster;
+
+  private int others;
+
+  /** T660. */
+  @Test
+  void aKeyOutlastsAShortRetention() {
+    startInMemory(BRIEF);
+    Position first = post(1, KEY, "rent");
+
+    cluster.simulation().runFor(ofSeconds(14));
+
+    assertThat(post(1, KEY, "rent")).isEqualTo(first);
+  }
+
+  /** T660. */
+  @Test
+  void aDurableKeyLastsAMinuteThoughItsMessageHasLeftMemory() {
+    startDurable(BRIEF, Durability.DEFAULT, Duration.ZERO);
+    Position first = post(1, KEY, "rent");
+
+    chatFor(55);
+
+    assertThat(post(1, KEY, "rent")).isEqualTo(first);
+  }
+
+  /** T661. */
+  @Test
+  void aNewOwnerFindsAKeyBehindAStepInTheTimeOfDay() {
+    startDurable(TopicCluster.AMPLE, Durability.DEFAULT, Duration.ofMinutes(10));
+    Position first = post(1, KEY, "rent");
+    moveTo(2);
+    chatFor(1);
+
+    moveTo(1);
+
+    assertThat(post(1, KEY, "rent")).isEqualTo(first);
+  }
+
+  /** T662. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aTryThatHasOutwaitedItsKeyIsNotPublished(int from) {
+    startInMemory(BRIEF);
+    var _ = halls.get(from).submit(KEY, ticket -> new Say("rent", 60, ticket));
+    Position retried = post(from, KEY, "rent");
+
+    cluster.simulation().runFor(ofSeconds(61));
+
+    assertThat(cluster.await(halls.get(from).head())).isEqualTo(retried);
+  }
+
+  @Test
+  void aSlowTryIsPublishedIfNoKeyWasForgottenMeanwhile() {
+    startInMemory(BRIEF);
+    var _ = halls.get(1).submit(KEY, ticket -> new Say("rent", 60, ticket));
+
+    cluster.simulation().runFor(ofSeconds(61));
+
+    assertThat(cluster.await(halls.get(1).head()).offset()).isOne();
+  }
+
+  @Test
+  void triesWithinTheirPatienceAreAcceptedWhileOldKeysAreForgotten() {
+    startInMemory(BRIEF);
+
+    for (int i = 0; i < 60; i++) {
+      var receipt = halls.get(1).submit(new Key("bob", "" + i), it -> new Say("hi", 2, it));
+
+      assertThat(cluster.await(receipt)).isInstanceOf(Receipt.Accepted.class);
+    }
+  }
+
+  private void startInMemory(Retention retention) {
+    cluster = TopicCluster.start(1, 3, retention);
+    declare(
+        it -> it.entityTopics("hall", String.class, RetryKeysTest::hall, KeepAliveOptions.DEFAULT));
+  }
+
+  /** The last machine's clock is so far ahead. */
+  private void startDurable(Retention retention, Durability kept, Duration clockError) {
+    cluster = TopicCluster.startDurable(1, 3, retention);
+    cluster.installLogs =
+        whole ->
+            SavingNode.install(
+                cluster.simulation(),
+                whole,
+                new LogSettings(3, Long.MAX_VALUE, cluster.name),
+                whole.simulated().machine().index() == 2 ? clockError : Duration.ZERO);
+    cluster.simulation().machines().forEach(Machine::kill);
+    cluster.simulation().machines().forEach(Machine::start);
+    declare(
+        it ->
+            it.durableTopics(
+                "hall", String.class, RetryKeysTest::hall, KeepAliveOptions.DEFAULT, kept));
+  }
+
+  private void declare(Function<PubSub, EntityTopics<Say, String>> kind) {
+    for (int i = 0; i < 3; i++) {
+      cluster.nodes.node(i).cluster().register(Say.class);
+      halls.add(kind.apply(TopicsNode.of(cluster.machine(i).node()).service).get("a"));
+    }
+    cluster.nodes.awaitReady();
+    cluster.simulation().runFor(ofSeconds(3));
+    cluster.await(halls.getFirst().entity().start(Placement.NEAR_CALLER));
+  }
+
+  private static Behavior<Say> hall(Publisher<String> topic) {
+    return (self, say) -> {
+      if (say.delay() > 0) {
+        self.sendAfter(ofSeconds(say.delay()), new Say(say.text(), 0, say.ticket()));
+      } else {
+        topic.publish(say.text(), say.ticket());
+      }
+    };
+  }
+
+  private void moveTo(int machine) {
+    assertThat(cluster.await(halls.get(machine).entity().moveTo("n" + machine))).isTrue();
+  }
+
+  private void chatFor(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      post(1, new Key("bob", "" + others++), "x".repeat(500));
+      cluster.simulation().runFor(ofSeconds(1));
+    }
+  }
+
+  private Position post(int from, Key key, String text) {
+    Receipt receipt = cluster.await(halls.get(from).submit(key, it -> new Say(text, 0, it)));
+    return ((Receipt.Accepted) receipt).position();
+  }
+}
