@@ -60,9 +60,10 @@ class WaitingInLineTest {
     assertThat(suspensionsOf(100)).isZero();
   }
 
-  /** That member may own any of them. */
+  /** That member has a lease, and so may own any of them. */
   @Test
   void butThoseInLineAreToldIfOnlyTheirNodeMissesAMember() {
+    cluster.place(TopicName.room("lobby"), 0);
     var sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(2)));
     cluster.simulation().network().cut(sides);
     cluster.simulation().runFor(ofSeconds(5));
