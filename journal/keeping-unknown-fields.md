@@ -22,7 +22,7 @@ Two cases were not in the first design:
 - **Concurrent values.** Taking the union of their unknown fields would bring back a field that the new version has just emptied, when a replica lags.
   So all replaced values must agree, or the write is refused.
 
-An unknown constant reads as absent, as it does in proto2. An unknown *type* stays unreadable: the application may only have forgotten to register it,
+An unknown constant first read as absent, as it does in proto2, which [gave wrong answers](bugs/C727-a-new-constant-is-read-as-another-value.md). An unknown *type* stays unreadable: the application may only have forgotten to register it,
 and a silent null would hide that.
 
 The simulator's scenario `upgrade` runs two versions of one record on alternate machines. It catches both the erasure (`erased-field`) and

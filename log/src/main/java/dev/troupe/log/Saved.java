@@ -40,14 +40,15 @@ public interface Saved<S> {
   S get();
 
   /**
-   * Replaces the state. Fields and enum constants that only another version of the application
-   * knows are carried over.
+   * Replaces the state. Fields that only another version of the application knows are carried over.
    *
    * @return completes with {@code next} once that is on three disks. Its callbacks run before the
    *     next message. A handler that joins it has the save written at once, and waits for that
    *     whatever its timeout. It fails only if the handler has thrown or the process has died
    * @throws SavedStateException if the state is too large, or has no place for what only another
    *     version knows, or the cluster has fewer than three members. Nothing has changed then
+   * @throws dev.troupe.process.InvalidMessageException if it is mutable, or would not read back
+   *     equal
    * @throws IllegalStateException if the caller is not the process
    */
   CompletableFuture<S> save(S next);

@@ -11,13 +11,14 @@ public interface SharedRegister<T> extends Shared<Set<T>, Set<T>> {
    * Replaces the values that this node wrote since it started, or that the nodes in its reach have.
    * It may do without one slow node.
    *
-   * <p>If another version of the application wrote them, they may have fields or enum constants
-   * that this version does not know. Those are kept, at the same place in the new value. Where
-   * there is no such place, the write is refused with {@link WriteOutcome.Why#UNKNOWN_PARTS}.
+   * <p>If another version of the application wrote them, they may have fields that this version
+   * does not know. Those are kept, at the same place in the new value. Where there is no such
+   * place, or a value has a constant that this version lacks, the write is refused with {@link
+   * WriteOutcome.Why#UNKNOWN_PARTS}.
    */
   Write set(T value);
 
-  /** Like {@link #set}, but erases whatever this version does not know, such as a retired field. */
+  /** Like {@link #set}, but erases whatever this version does not know. */
   Write overwrite(T value);
 
   /** Removes the values. */

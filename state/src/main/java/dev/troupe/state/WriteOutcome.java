@@ -26,7 +26,8 @@ public sealed interface WriteOutcome {
     WRONG_TYPE,
     /**
      * A register holds fields or constants that only another version of the application knows, and
-     * the new value has no place for them. See {@link SharedRegister#set}.
+     * the new value has no place for them. See {@link SharedRegister#set}. Or the element or key
+     * stands for several stored ones, which only another version can tell apart.
      */
     UNKNOWN_PARTS,
     /** The write exceeds one of the limits in {@link State}. */

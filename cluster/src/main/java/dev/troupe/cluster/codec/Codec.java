@@ -194,48 +194,38 @@ public final class Codec {
   }
 
   /**
-   * Like {@link #decode(byte[], Class)}, for a value that another version may have stored. An enum
-   * constant that is unknown here reads as if it had not been written: a field has its default, and
-   * a collection lacks the element. {@link #withUnknownPartsOf} keeps it.
+   * Like {@link #decode(byte[], Class)}, for a stored value. That may declare a collection such as
+   * {@code SortedSet}, which no write takes.
    */
   public <T> T decodeStored(byte[] bytes, Class<T> type) {
     Input in = new Input().wrap(bytes, 0, bytes.length);
     in.isStored = true;
-    try {
-      return decodeAll(in, type);
-    } catch (DecodeException unreadable) {
-      ValueTree visible = unknownParts.visible(ValueTree.parse(bytes));
-      if (visible == null) {
-        throw unreadable;
-      }
-      return decode(visible.encode().toArray(), type);
-    }
+    return decodeAll(in, type);
   }
 
   /**
-   * Whether {@link #decode(byte[], Class)} would meet an enum constant in these bytes that only
-   * another version has. It runs none of the application's code.
+   * Tells apart the values that this version reads as one. It is empty for a value without unknown
+   * fields, and equal for two values only if they agree in those.
    */
-  public boolean hasUnknownConstant(byte[] bytes) {
-    // Most values hold no constant, and need not be taken apart.
-    for (byte each : bytes) {
-      if (each == ValueKind.ENUM) {
-        return unknownParts.hasUnknownConstant(ValueTree.parse(bytes));
-      }
-    }
-    return false;
+  public Bytes unknownIdentity(byte[] bytes) {
+    ValueTree value = parseWithoutDefaults(Bytes.copyOf(bytes));
+    return unknownParts.isKnown(value) ? Bytes.EMPTY : value.encode();
   }
 
-  /** The same for a record or enum that is not registered. */
+  /**
+   * Whether {@link #decode(byte[], Class)} would meet a record or enum in these bytes that is not
+   * registered. It runs none of the application's code.
+   */
   public boolean hasUnregisteredType(byte[] bytes) {
     return unknownParts.hasUnregisteredType(ValueTree.parse(bytes));
   }
 
   /**
    * The bytes to store in place of some values, so that nothing is erased that only another version
-   * knows: {@code written}, with their unknown fields and constants at the same places.
+   * knows: {@code written}, with their unknown fields at the same places.
    *
-   * @throws DecodeException if one has no place there, or the values disagree about one
+   * @throws DecodeException if one has no place there, or the values disagree about one, or have a
+   *     constant or type that this version cannot read
    */
   public Bytes withUnknownPartsOf(List<Bytes> replaced, Bytes written) {
     List<ValueTree> stored = replaced.stream().map(this::parseWithoutDefaults).toList();

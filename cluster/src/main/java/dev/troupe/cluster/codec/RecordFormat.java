@@ -2,6 +2,7 @@ package dev.troupe.cluster.codec;
 
 import static java.lang.invoke.MethodType.methodType;
 
+import dev.troupe.process.RemovedFields;
 import dev.troupe.process.message.Component;
 import dev.troupe.process.message.RecordCode;
 import dev.troupe.process.message.Shape;
@@ -10,9 +11,11 @@ import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +31,7 @@ final class RecordFormat extends NamedFormat {
   private final MethodHandle writeFields;
   private final MethodHandle readFields;
   private final Map<Integer, Component> components = new HashMap<>();
+  private final Set<Integer> removed = new HashSet<>();
 
   RecordFormat(Shape.Composite shape, Construction construction) {
     super(shape.type());
@@ -38,6 +42,9 @@ final class RecordFormat extends NamedFormat {
           "Two fields of " + type.getName() + " have the same tag; rename the newer one");
     }
     byTag.forEach(component -> components.put(tag(component), component));
+    if (type.getAnnotation(RemovedFields.class) instanceof RemovedFields declared) {
+      List.of(declared.value()).forEach(this::addRemoved);
+    }
     plain = type.isRecord() && RecordCode.of(type).isPlain() && initialize(type);
     mayReadOtherwise =
         !plain || !RecordCode.of(type).keepsArguments() || type.getTypeParameters().length > 0;
@@ -92,6 +99,21 @@ final class RecordFormat extends NamedFormat {
     }
   }
 
+  private void addRemoved(String name) {
+    int tag = ValueKind.tag(name);
+    if (has(tag)) {
+      throw new IllegalArgumentException(
+          "%s would read the values of the removed field '%s'; give it another name"
+              .formatted(nameOf(tag), name));
+    }
+    removed.add(tag);
+  }
+
+  /** Whether it is declared to have lost the field with this tag. */
+  boolean hasRemoved(int tag) {
+    return removed.contains(tag);
+  }
+
   /** Whether it has a field with this tag. */
   boolean has(int tag) {
     return components.containsKey(tag);
@@ -107,11 +129,6 @@ final class RecordFormat extends NamedFormat {
 
   String nameOf(int tag) {
     return type.getSimpleName() + "." + Objects.requireNonNull(components.get(tag)).name();
-  }
-
-  /** Whether a field that was not written reads as something empty, and not as null. */
-  boolean isEmptyByDefault(int tag) {
-    return Expected.absent(Objects.requireNonNull(components.get(tag)).type()) != null;
   }
 
   /** Throws if it has a field with this tag, whose default is of another kind. */

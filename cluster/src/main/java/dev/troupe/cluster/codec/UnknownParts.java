@@ -7,16 +7,16 @@ import dev.troupe.cluster.codec.ValueTree.Fields;
 import dev.troupe.cluster.codec.ValueTree.Items;
 import dev.troupe.cluster.codec.ValueTree.Leaf;
 import dev.troupe.process.Bytes;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: {@link #carryOver} either puts every unknown part of the stored value at the same
  * place in the new value, or throws. Places are the same field of the same record, the same key of
- * a map, and an element of a list or set whose known parts have not changed.
+ * a map, and an element of a list or set whose known parts have not changed. Where two items could
+ * have one place, it throws. So it does for a value that this version cannot read.
  */
 final class UnknownParts {
   private final Registry registry;
@@ -34,9 +35,17 @@ final class UnknownParts {
     this.registry = registry;
   }
 
-  /** A value in the form that {@link #carryOver} takes. A field at its default needs no place. */
+  /**
+   * A value in the form that {@link #carryOver} takes. A field at its default needs no place, nor
+   * does one that is declared as removed.
+   */
   ValueTree withoutDefaults(ValueTree value) {
-    return withFields(value, (_, fields) -> fields.values().removeIf(Default.class::isInstance));
+    return withFields(
+        value,
+        (format, fields) -> {
+          fields.values().removeIf(Default.class::isInstance);
+          fields.keySet().removeIf(format::hasRemoved);
+        });
   }
 
   /** The way back, as this version would write the fields that it knows. */
@@ -77,12 +86,7 @@ final class UnknownParts {
     };
   }
 
-  /** Whether a part of a value that this version reads has a constant that it lacks. */
-  boolean hasUnknownConstant(ValueTree value) {
-    return anyPartRead(value, part -> part instanceof Constant && visible(part) == null);
-  }
-
-  /** Whether such a part is a record or a constant of a type that is not registered. */
+  /** Whether a part that this version reads is of a type that is not registered. */
   boolean hasUnregisteredType(ValueTree value) {
     return anyPartRead(
         value,
@@ -107,52 +111,27 @@ final class UnknownParts {
         };
   }
 
-  /**
-   * A value as this version reads it: without unknown fields and constants. Unknown types stay, and
-   * make it unreadable, since the application may merely have forgotten to register one.
-   *
-   * @return null if the value is an unknown constant, or an entry with one as its key or value
-   */
-  @Nullable ValueTree visible(ValueTree value) {
+  /** A value as this version reads it: without unknown fields. */
+  private ValueTree visible(ValueTree value) {
     return switch (value) {
-      case Leaf _, Default _ -> value;
-      case Constant constant ->
-          registry.find(constant.type()) == null || isKnown(constant) ? value : null;
-      case Fields record ->
-          registry.find(record.type()) instanceof RecordFormat format
-              ? visibleFields(record, format)
-              : value;
-      case Items(int kind, var items) -> {
-        var shown = new ArrayList<ValueTree>();
-        for (ValueTree item : items) {
-          if (visible(item) instanceof ValueTree known) {
-            shown.add(known);
-          }
-        }
-        yield new Items(kind, shown);
+      case Fields record when registry.find(record.type()) instanceof RecordFormat format -> {
+        var shown = new TreeMap<>(record.fields());
+        shown.keySet().removeIf(tag -> !format.has(tag));
+        shown.replaceAll((_, field) -> visible(field));
+        yield new Fields(record.type(), shown);
       }
-      case Entry entry ->
-          visible(entry.key()) instanceof ValueTree key
-                  && visible(entry.value()) instanceof ValueTree held
-              ? new Entry(key, held)
-              : null;
+      case Items(int kind, var items) -> {
+        Stream<ValueTree> shown = items.stream().map(this::visible);
+        yield new Items(kind, kind == ValueKind.SET ? distinct(shown) : shown.toList());
+      }
+      case Entry(ValueTree key, ValueTree held) -> new Entry(visible(key), visible(held));
+      default -> value;
     };
   }
 
-  private Fields visibleFields(Fields record, RecordFormat format) {
-    var shown = new TreeMap<Integer, ValueTree>();
-    record
-        .fields()
-        .forEach(
-            (tag, field) -> {
-              // A collection that has become empty is left out, as a default is in the brief form.
-              if (format.has(tag)
-                  && visible(field) instanceof ValueTree known
-                  && !(isEmpty(known) && !isEmpty(field) && format.isEmptyByDefault(tag))) {
-                shown.put(tag, known);
-              }
-            });
-    return new Fields(record.type(), shown);
+  private static List<ValueTree> distinct(Stream<ValueTree> elements) {
+    return List.copyOf(
+        elements.collect(Collectors.toMap(ValueTree::encode, it -> it, (one, _) -> one)).values());
   }
 
   /**
@@ -166,8 +145,7 @@ final class UnknownParts {
     if (isKnown(stored)) {
       return written;
     }
-    ValueTree shown = visible(stored);
-    if (written == null ? shown == null || isEmpty(shown) : isSame(shown, written)) {
+    if (written != null && visible(stored).encode().equals(visible(written).encode())) {
       return stored;
     }
     return switch (stored) {
@@ -178,8 +156,7 @@ final class UnknownParts {
           carryOverFields(old, next, format);
       case Items old when written instanceof Items next && next.kind() == old.kind() ->
           carryOverItems(old, next.items(), where);
-      case Items old when written == null -> carryOverItems(old, List.of(), where);
-      case Entry old when written instanceof Entry next && shown != null ->
+      case Entry old when written instanceof Entry next ->
           new Entry(old.key(), Objects.requireNonNull(carryOver(old.value(), next.value(), where)));
       default -> throw noPlace(where);
     };
@@ -199,44 +176,43 @@ final class UnknownParts {
   }
 
   private Items carryOverItems(Items stored, List<ValueTree> written, String where) {
-    Map<Bytes, Queue<Integer>> places = new HashMap<>();
-    for (int index = 0; index < written.size(); index++) {
-      places
-          .computeIfAbsent(identity(stored, written.get(index)), _ -> new ArrayDeque<>())
-          .add(index);
-    }
+    Map<Bytes, List<Integer>> placesByIdentity =
+        IntStream.range(0, written.size())
+            .boxed()
+            .collect(Collectors.groupingBy(index -> identity(stored, written.get(index))));
     var merged = new ArrayList<>(written);
-    for (ValueTree item : stored.items()) {
-      ValueTree shown = visible(item);
-      Queue<Integer> candidates = places.get(identity(stored, shown != null ? shown : item));
-      Integer place = candidates == null ? null : candidates.poll();
-      if (place != null) {
-        merged.set(place, Objects.requireNonNull(carryOver(item, written.get(place), where)));
-      } else if (shown == null
-          && (stored.kind() == ValueKind.SET || stored.kind() == ValueKind.MAP)) {
-        merged.add(item);
-      } else if (!isKnown(item)) {
+    for (var group :
+        stored.items().stream()
+            .collect(Collectors.groupingBy(it -> identity(stored, it)))
+            .entrySet()) {
+      List<ValueTree> alike = group.getValue();
+      if (alike.stream().allMatch(this::isKnown)) {
+        continue;
+      }
+      List<Integer> places = placesByIdentity.get(group.getKey());
+      if (places == null) {
         throw noPlace(where);
+      }
+      if (stored.kind() == ValueKind.SET) {
+        // They read as one element, and that is still there.
+        merged.addAll(alike.subList(1, alike.size()));
+      } else if (places.size() != alike.size() || alike.stream().distinct().count() > 1) {
+        throw new DecodeException(where + " has items that only another version can tell apart");
+      }
+      for (int place : places) {
+        merged.set(
+            place, Objects.requireNonNull(carryOver(alike.getFirst(), written.get(place), where)));
       }
     }
     return new Items(stored.kind(), merged);
   }
 
   /** What an item is recognised by in the new value. */
-  private static Bytes identity(Items container, ValueTree item) {
+  private Bytes identity(Items container, ValueTree item) {
     if (container.kind() == ValueKind.OPTIONAL) {
       return Bytes.EMPTY;
     }
-    return (item instanceof Entry entry ? entry.key() : item).encode();
-  }
-
-  /** Compares bytes, since a set's elements may have changed their order. */
-  private static boolean isSame(@Nullable ValueTree one, ValueTree other) {
-    return one != null && one.encode().equals(other.encode());
-  }
-
-  private static boolean isEmpty(ValueTree value) {
-    return value instanceof Items(_, var items) && items.isEmpty();
+    return visible(item instanceof Entry entry ? entry.key() : item).encode();
   }
 
   private static DecodeException noPlace(String where) {

@@ -33,12 +33,13 @@ class UnknownPartsTest {
       record Box(int n, Optional<Part> part, List<Part> parts, Set<Mood> moods) implements Chat {}
       record Added() implements Chat {}
       List<Chat> SAMPLES = List.of(
-          new Box(1, Optional.of(new Part(1, "a")), List.of(new Part(1, "b")), Set.of(Mood.QUIET)),
+          new Box(1, Optional.of(new Part(1, "a")), List.of(new Part(1, "b")), Set.of(Mood.CALM)),
           new Box(2, Optional.of(new Part(9, "a")), List.of(new Part(5, ""), new Part(1, "b")),
-              Set.of(Mood.QUIET, Mood.LOUD)),
-          new Box(1, Optional.of(new Part(1, "z")), List.of(new Part(1, "b")), Set.of(Mood.QUIET)),
+              Set.of(Mood.LOUD)),
+          new Box(1, Optional.of(new Part(1, "z")), List.of(new Part(1, "b")), Set.of(Mood.CALM)),
           new Added(),
-          new Box(1, Optional.of(new Part(1, "")), List.of(new Part(1, "")), Set.of()));
+          new Box(1, Optional.of(new Part(1, "")), List.of(new Part(1, "")), Set.of()),
+          new Box(1, Optional.empty(), List.of(new Part(1, "")), Set.of(Mood.QUIET)));
       """;
 
   private static Version older;
@@ -50,10 +51,12 @@ class UnknownPartsTest {
     newer = EvolutionTest.compile(folder.resolve("new"), NEW);
   }
 
+  /** C727. */
   @Test
-  void anUnknownConstantReadsAsIfItWereNotThere() {
-    assertThat(older.codec().decodeStored(newer.write(0), Object.class))
-        .hasToString("Box[n=1, part=Optional[Part[id=1]], parts=[Part[id=1]], moods=[]]");
+  void aValueWithAnUnknownConstantIsNeitherReadNorReplaced() {
+    assertThatThrownBy(() -> older.codec().decodeStored(newer.write(5), Object.class))
+        .hasMessageContaining("Mood has no constant");
+    assertThatThrownBy(() -> replace(1, 5)).hasMessageContaining("Box.moods holds");
   }
 
   @Test

@@ -107,7 +107,7 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
     } catch (DecodeException noPlace) {
       throw problem(
           id,
-          "has parts that this save would erase, and is left as it is. To erase them, overwrite it",
+          "has parts that this save would erase, and is left as it is. To erase them, name removed fields in @RemovedFields, or overwrite it",
           noPlace);
     }
   }

@@ -4,7 +4,6 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.crdt.Row;
 import dev.troupe.state.read.Transition;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * The rows within one place, before and after a change. Unlike a {@link Transition}, it stays true
@@ -13,10 +12,5 @@ import java.util.function.UnaryOperator;
 record Difference(Bytes place, List<Row> before, List<Row> after) {
   static Difference at(Bytes place, Transition transition) {
     return new Difference(place, transition.before(place), transition.after(place));
-  }
-
-  /** The same with only some of its rows. */
-  Difference as(UnaryOperator<List<Row>> shown) {
-    return new Difference(place, shown.apply(before), shown.apply(after));
   }
 }

@@ -27,17 +27,17 @@ final class RegisterHandle<T> extends WholeHandle<Set<T>> implements SharedRegis
   @Override
   public Write set(T value) {
     // A string or a number has no parts, so there is no need to fetch the old value.
-    return replace(value, Shape.of(type) instanceof Scalar ? null : location.codec());
+    return replace(value, Shape.of(type) instanceof Scalar ? null : location.codec(), false);
   }
 
   @Override
   public Write overwrite(T value) {
-    return replace(value, null);
+    return replace(value, null, true);
   }
 
-  private Write replace(T value, @Nullable Codec codec) {
+  private Write replace(T value, @Nullable Codec codec, boolean mayErase) {
     Bytes encoded = location.encode(type.cast(value));
-    return location.replace(encoded, codec);
+    return location.replace(encoded, codec, mayErase);
   }
 
   @Override

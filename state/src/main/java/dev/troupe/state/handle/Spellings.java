@@ -13,6 +13,7 @@ import dev.troupe.state.crdt.Places;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.handle.SpellingIndex.Found;
 import dev.troupe.state.read.MirrorSubject;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -117,6 +118,17 @@ final class Spellings {
     return observe(place, stem)
         .thenApply(
             found -> Stream.concat(found.othersOf(place).stream(), late).distinct().toList());
+  }
+
+  /** Equal for two spellings of a place only if no version takes them for different places. */
+  List<Bytes> unknownIdentity(Bytes place, MirrorSubject stem) {
+    var segments = new ArrayList<Bytes>();
+    for (int end = stem.scope().length();
+        end < place.length();
+        end = Places.childLength(place, end)) {
+      segments.add(codec.unknownIdentity(Places.segment(place, end)));
+    }
+    return segments;
   }
 
   void onUsed(Kind<?, ?> kind, String type) {

@@ -145,14 +145,9 @@ final class StateSubscriber<C, M>
 
   private void sendChange(List<Row> arrived, List<Difference> differences) {
     var _ = handle.location.checked(arrived);
-    List<Difference> shown =
-        differences.stream()
-            .map(each -> each.as(handle.location::shown))
-            .filter(each -> !each.before().isEmpty() || !each.after().isEmpty())
-            .toList();
-    if (!shown.isEmpty()) {
+    if (!differences.isEmpty()) {
       handle
-          .change(children == null ? shown : children.inOneSpelling(shown))
+          .change(children == null ? differences : children.inOneSpelling(differences))
           .ifPresent(this::convertAndSend);
     }
   }

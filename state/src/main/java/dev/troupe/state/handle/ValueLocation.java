@@ -56,8 +56,6 @@ record ValueLocation(
     OmittedFields omitted,
     @Nullable Bytes stem,
     boolean isOfRecords) {
-  private static final int ROWS_PAST_HIDDEN = 1024;
-
   /** The location of a set's element or a map's entry. */
   ValueLocation child(Object segment) {
     Bytes below = Places.child(place, codec.encodeBriefly(segment));
@@ -81,40 +79,17 @@ record ValueLocation(
   }
 
   /**
-   * Those of some rows that this version {@linkplain #shown shows}. It throws if a field that an
-   * element or key above one has left out has another type.
+   * The same rows. It throws if a field that an element or key above one has left out would be read
+   * as another value.
    */
   List<Row> checked(List<Row> rows) {
-    List<Row> shown = shown(rows);
-    for (Row row : shown) {
+    for (Row row : rows) {
       OmittedFields left = Omissions.of(row);
       if (!left.equals(omitted)) {
         codec.check(left);
       }
     }
-    return shown;
-  }
-
-  /** Some rows without those under an element or key that has a constant of another version. */
-  List<Row> shown(List<Row> rows) {
-    for (Row row : rows) {
-      if (!shows(row)) {
-        return rows.stream().filter(this::shows).toList();
-      }
-    }
     return rows;
-  }
-
-  private boolean shows(Row row) {
-    Bytes below = row.place();
-    int leafLength = Row.isEphemeral(row.writer()) ? 0 : Omissions.leafLength(below);
-    for (int end = Places.rootLength(below); end < leafLength; ) {
-      if (codec.hasUnknownConstant(Places.segment(below, end))) {
-        return false;
-      }
-      end = Places.childLength(below, end);
-    }
-    return true;
   }
 
   MirrorSubject subject() {
@@ -207,15 +182,16 @@ record ValueLocation(
   }
 
   /** Sets the register that is here. See {@link Mutation.Replace}. */
-  Write replace(Bytes value, @Nullable Codec carrier) {
+  Write replace(Bytes value, @Nullable Codec carrier, boolean mayErase) {
     return write(
-        new Mutation.Replace(key, written(), value, carrier, searchSpellings(), isOfRecords));
+        new Mutation.Replace(
+            key, written(), value, carrier, searchSpellings(mayErase), isOfRecords));
   }
 
   Write remove(boolean isLeaf) {
     return write(
         new Mutation.Remove(
-            key, place, omitted, isLeaf, Bytes.EMPTY, searchSpellings(), isOfRecords));
+            key, place, omitted, isLeaf, Bytes.EMPTY, searchSpellings(false), isOfRecords));
   }
 
   private Write write(Mutation mutation, int placeBytes) {
@@ -224,12 +200,14 @@ record ValueLocation(
         : gateway.write(mutation);
   }
 
-  private @Nullable SpellingSearch searchSpellings() {
+  private @Nullable SpellingSearch searchSpellings(boolean mayErase) {
     if (stem == null) {
       return null;
     }
     var collection = new MirrorSubject(key, stem, null);
-    return new SpellingSearch(noted -> spellings.toReplace(place, collection, noted));
+    return new SpellingSearch(
+        noted -> spellings.toReplace(place, collection, noted),
+        spelling -> mayErase ? List.of() : spellings.unknownIdentity(spelling, collection));
   }
 
   /** Has a subscriber warned of other spellings of this place, until the result is run. */
@@ -369,44 +347,18 @@ record ValueLocation(
     Bytes from = after == null ? Bytes.EMPTY : Places.after(child(after).readable());
     var scan = new Scan(key, readable(), from, limit);
     return otherSpellings()
-        .thenCompose(this::someRowsAt)
+        .thenCompose(others -> readInOrder(others, 1))
         .thenCompose(
             others ->
                 others.isEmpty()
-                    ? readPage(type, scan, limit, after == null)
+                    ? gateway.read(scan, replica, slice -> page(type, slice, limit, after == null))
                     : CompletableFuture.failedFuture(hasOtherSpellings("read in pages")));
-  }
-
-  /** Empty only if no row is shown at any of some places. The first of each may be hidden. */
-  private CompletableFuture<List<Row>> someRowsAt(List<Bytes> places) {
-    return readInOrder(places, 1)
-        .thenCompose(
-            first ->
-                first.isEmpty() ? readInOrder(places, Integer.MAX_VALUE) : completedFuture(first));
-  }
-
-  /** A page ends with an item if there are more, so it reads on past rows that are not shown. */
-  private <T> CompletableFuture<Page<T>> readPage(
-      Class<T> type, Scan scan, int limit, boolean isFirst) {
-    return gateway
-        .read(
-            scan,
-            replica,
-            slice -> {
-              Slice shown = slice.withRows(checked(slice.rows()));
-              if (shown.rows().isEmpty() && shown.hasMore()) {
-                var rest = new Scan(key, place, shown.next(), Math.max(limit, ROWS_PAST_HIDDEN));
-                return readPage(type, rest, limit, isFirst);
-              }
-              return completedFuture(page(type, shown, limit, isFirst));
-            })
-        .thenCompose(page -> page);
   }
 
   /** The next page starts after this version's bytes, which says nothing about any others. */
   private <T> Page<T> page(Class<T> type, Slice slice, int limit, boolean isFirst) {
     List<Bytes> all =
-        slice.rows().stream()
+        checked(slice.rows()).stream()
             .map(row -> Places.childToward(row.place(), place.length()))
             .distinct()
             .toList();

@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * What a register's {@code set} stores: its value, and the fields and constants of the values it
- * replaces that only another version of the application knows. So no upgrade erases a new field.
+ * What a register's {@code set} stores: its value, and the fields of the values it replaces that
+ * only another version of the application knows. So no upgrade erases a new field.
  *
  * @param values one; or two, if an entity's last value and another writer's concurrent write differ
  *     in those parts. The entity's comes first
@@ -96,7 +96,7 @@ record CarriedValue(List<Bytes> values, List<Row> replaced, Bytes alone) {
   static WriteOutcome.Refused refusal(Mutation.Replace replace, DecodeException problem) {
     return new WriteOutcome.Refused(
         WriteOutcome.Why.UNKNOWN_PARTS,
-        "in '%s', %s, and this write would erase it. Write from a node of that version, give a class that has moved its @TypeName, or use overwrite"
+        "in '%s', %s, and this write would erase it. Write from a node of that version, name a removed field in @RemovedFields, give a class that has moved its @TypeName, or use overwrite"
             .formatted(replace.key(), problem.getMessage()));
   }
 }

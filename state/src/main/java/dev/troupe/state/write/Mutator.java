@@ -213,6 +213,8 @@ public final class Mutator {
             otherSpellings(replace, place -> Scan.all(replace.key(), place), Bytes.EMPTY, attempt)
                 .observe(
                     seen.caughtUp() ? replace.others() : null,
+                    Omissions.leafOf(replace.place()),
+                    seen,
                     others ->
                         notes.awaitRoom(
                             attempt,
@@ -349,6 +351,8 @@ public final class Mutator {
             otherSpellings(remove, place -> part(remove, place, Bytes.EMPTY), expected, attempt)
                 .observe(
                     remove.others(),
+                    remove.scope(),
+                    seen,
                     others ->
                         notes.awaitRoom(
                             attempt, () -> removeObserved(shard, remove, seen, others, attempt)));

@@ -41,15 +41,31 @@ record OtherSpellings(
    * Passes on what is at each place, unless the attempt is finished.
    *
    * @param search null if there are none, or if no home answers, so that they stay as concurrent
+   * @param seen what is at the write's own place
    */
-  void observe(@Nullable SpellingSearch search, Consumer<Map<Bytes, QueryAnswer>> then) {
+  void observe(
+      @Nullable SpellingSearch search,
+      Bytes place,
+      QueryAnswer seen,
+      Consumer<Map<Bytes, QueryAnswer>> then) {
     if (search == null) {
       then.accept(Map.of());
     } else {
+      Consumer<Map<Bytes, QueryAnswer>> ifOne =
+          others -> {
+            var all = new TreeMap<>(others);
+            all.put(place, seen);
+            if (!others.isEmpty() && search.areSeveral(inUse(all))) {
+              declineAsSeveral();
+            } else {
+              then.accept(others);
+            }
+          };
       var _ =
           search
               .places(attempt.noted.toRespell(dotAllocator))
-              .whenComplete((found, failure) -> steps.execute(() -> onFound(found, failure, then)));
+              .whenComplete(
+                  (found, failure) -> steps.execute(() -> onFound(found, failure, ifOne)));
     }
   }
 
@@ -115,6 +131,34 @@ record OtherSpellings(
             decline();
           }
         });
+  }
+
+  private List<Bytes> inUse(Map<Bytes, QueryAnswer> observed) {
+    var removed = new Dots();
+    for (QueryAnswer answer : observed.values()) {
+      removed.addAll(Dots.decode(answer.removed()));
+      answer.intents().forEach(intent -> removed.addAll(RemovalIntent.dots(intent)));
+    }
+    return observed.entrySet().stream()
+        .filter(
+            at ->
+                Stream.concat(
+                        at.getValue().slice().rows().stream(),
+                        attempt.noted.within(at.getKey()).stream())
+                    .anyMatch(
+                        row ->
+                            !removed.contains(row.writer(), row.counter())
+                                && !attempt.noted.removes(row)))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void declineAsSeveral() {
+    attempt.decline(
+        WriteOutcome.Why.UNKNOWN_PARTS,
+        ("'%s' has several elements or keys that this version reads as one, as they differ in a field that it lacks."
+                + " Write from a version that has it, or name it in @RemovedFields")
+            .formatted(key));
   }
 
   private void decline() {

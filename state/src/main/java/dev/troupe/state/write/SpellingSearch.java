@@ -3,6 +3,7 @@ package dev.troupe.state.write;
 import dev.troupe.process.Bytes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +19,22 @@ public final class SpellingSearch {
   }
 
   private final Finder finder;
+  private final Function<Bytes, List<Bytes>> identity;
   private @Nullable CompletableFuture<List<Bytes>> places;
 
-  /** It does not begin yet. */
-  public SpellingSearch(Finder finder) {
+  /**
+   * It does not begin yet.
+   *
+   * @param identity is equal for the places that the write may take for one
+   */
+  public SpellingSearch(Finder finder, Function<Bytes, List<Bytes>> identity) {
     this.finder = finder;
+    this.identity = identity;
+  }
+
+  /** Whether some of its places may be different elements or entries to another version. */
+  boolean areSeveral(List<Bytes> found) {
+    return found.stream().map(identity).distinct().count() > 1;
   }
 
   /** What it finds. A search that has failed is begun again. */

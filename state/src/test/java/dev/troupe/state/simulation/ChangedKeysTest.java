@@ -291,7 +291,7 @@ class ChangedKeysTest {
     for (int round = 0; round < 5; round++) {
       var ofOld = old.set("old " + round);
       await(title.set("new " + round));
-      await(ofOld);
+      assertThat(await(ofOld.outcome())).matches(ChangedRecords::isDoneOrAmbiguous);
       simulation.runFor(Duration.ofSeconds(1));
 
       assertThat(await(title.read())).isNotEmpty().isSubsetOf("old " + round, "new " + round);

@@ -3,6 +3,8 @@ package dev.troupe.state.simulation;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import dev.troupe.process.RemovedFields;
+import dev.troupe.state.WriteOutcome;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -73,6 +75,7 @@ public final class ChangedRecords {
   public static final class Version2 implements Supplier<Object>, IntFunction<Object> {
     record UserId(long number) {}
 
+    @RemovedFields("nick")
     record Member(int number) {}
 
     record Seat(String row) {}
@@ -157,6 +160,13 @@ public final class ChangedRecords {
           .findFirst()
           .orElseThrow();
     }
+  }
+
+  /** An old version may be refused while it sees its own spelling beside a new one. */
+  static boolean isDoneOrAmbiguous(WriteOutcome outcome) {
+    return outcome instanceof WriteOutcome.Acknowledged
+        || (outcome instanceof WriteOutcome.Refused refused
+            && refused.detail().contains("reads as one"));
   }
 
   static List<?> upgradedAtDefaults() throws ReflectiveOperationException {

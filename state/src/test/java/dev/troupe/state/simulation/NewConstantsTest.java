@@ -3,11 +3,11 @@ package dev.troupe.state.simulation;
 import static dev.troupe.state.simulation.ChangedRecords.Maker.NEW;
 import static dev.troupe.state.simulation.ChangedRecords.Maker.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.state.Kind;
-import dev.troupe.state.Page;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
@@ -18,11 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** S42. Only the new version has the role {@code ADMIN}. */
+/** S42 and C727. Only the new version has the role {@code ADMIN}. */
 class NewConstantsTest {
   private final Simulation simulation = new Simulation(1);
   private final TimedCluster cluster =
@@ -39,67 +38,45 @@ class NewConstantsTest {
   }
 
   @Test
-  void anOlderVersionReadsAndChangesASetWithoutThoseElements() {
+  void anOlderVersionCannotReadSuchASetButChangesItsOwnElements() {
     Object admin = grant(NEW, "ada", "ADMIN");
     await(grants(NEW).addAll(List.of(admin, grant(NEW, "ada", "HOST"))));
 
-    assertThat(await(grants(OLD).read())).containsOnly(grant(OLD, "ada", "HOST"));
-    assertThat(await(grants(OLD).readAgreed()).value()).containsOnly(grant(OLD, "ada", "HOST"));
+    assertUnreadable(grants(OLD).read());
+    assertUnreadable(grants(OLD).readAgreed());
+    assertUnreadable(grants(OLD).page(2));
+    assertUnreadable(grants(OLD).excerpt(1));
+    assertThat(await(grants(OLD).contains(grant(OLD, "ada", "HOST")))).isTrue();
     await(grants(OLD).remove(grant(OLD, "ada", "HOST")));
 
-    assertThat(await(grants(OLD).read())).isEmpty();
     assertThat(await(grants(NEW).read())).containsOnly(admin);
   }
 
   @Test
-  void itsPagesGoOnPastThem() {
-    await(
-        grants(NEW)
-            .addAll(
-                IntStream.range(1_000, 4_000)
-                    .mapToObj(n -> grant(NEW, "user" + n, n % 1_500 < 3 ? "HOST" : "ADMIN"))
-                    .toList()));
-
-    var listed = new ArrayList<Object>();
-    Page<Object> page = await(grants(OLD).page(2));
-    for (; page.more(); page = await(grants(OLD).page(listed.getLast(), 2))) {
-      assertThat(page.items()).hasSizeBetween(1, 2);
-      listed.addAll(page.items());
-    }
-    listed.addAll(page.items());
-
-    assertThat(listed).hasSize(6).containsExactlyInAnyOrderElementsOf(await(grants(OLD).read()));
-  }
-
-  @Test
-  void itsSubscriberHearsOnlyOfTheOtherKeys() {
+  void itsSubscriptionEnds() {
     var counts = state(NEW).map("counts", NEW.type("Role"), Kind.counter());
-    await(counts.at(NEW.role("ADMIN")).increment());
     var told = new ArrayList<SharedMap.Change<Object, Long>>();
-    state(OLD).map("counts", OLD.type("Role"), Kind.counter()).subscribe(told::add);
+    var subscription =
+        state(OLD).map("counts", OLD.type("Role"), Kind.counter()).subscribe(told::add);
     simulation.runFor(Duration.ofSeconds(1));
 
     await(counts.at(NEW.role("ADMIN")).increment());
-    await(counts.remove(NEW.role("ADMIN")));
-    await(counts.at(NEW.role("HOST")).increment());
-    simulation.runFor(Duration.ofSeconds(1));
 
-    assertThat(told)
-        .containsExactly(
-            new SharedMap.Change<>(true, Map.of(), Set.of()),
-            new SharedMap.Change<>(false, Map.of(OLD.role("HOST"), 1L), Set.of()));
+    assertUnreadable(subscription.ended());
+    assertThat(told).containsExactly(new SharedMap.Change<>(true, Map.of(), Set.of()));
   }
 
   @Test
-  void anEntryThatHoldsNothingElseIsAbsent() {
+  void onlyTheEntriesThatHoldNoneAreRead() {
     var roles = state(NEW).map("roles", String.class, Kind.set(NEW.type("Role")));
     await(roles.at("ada").add(NEW.role("ADMIN")));
-    await(roles.at("bob").addAll(List.of(NEW.role("ADMIN"), NEW.role("HOST"))));
+    await(roles.at("bob").add(NEW.role("HOST")));
     var old = state(OLD).map("roles", String.class, Kind.set(OLD.type("Role")));
 
-    assertThat(await(old.read())).isEqualTo(Map.of("bob", Set.of(OLD.role("HOST"))));
-    assertThat(await(old.keys(10)).items()).containsExactly("bob");
-    assertThat(await(old.at("ada").read())).isEmpty();
+    assertUnreadable(old.read());
+    assertUnreadable(old.at("ada").read());
+    assertThat(await(old.keys(10)).items()).containsExactly("ada", "bob");
+    assertThat(await(old.at("bob").read())).containsOnly(OLD.role("HOST"));
   }
 
   /** S46. Which element sorts first depends on its user, so there is a desk for each of some. */
@@ -117,6 +94,10 @@ class NewConstantsTest {
       assertThat(page).isCompletedExceptionally();
       assertThat(page.exceptionNow()).hasMessageContaining("Read it whole");
     }
+  }
+
+  private void assertUnreadable(CompletableFuture<?> read) {
+    assertThatThrownBy(() -> await(read)).hasMessageContaining("Role has no constant");
   }
 
   private static Object grant(Maker version, String user, String role) {

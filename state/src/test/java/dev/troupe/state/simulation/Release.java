@@ -41,17 +41,13 @@ public interface Release {
 
   /** The application before the upgrade. */
   final class Release1 implements Release {
-    enum Mode {
-      ON
-    }
-
     record Sensor(int reading) {}
 
-    record Twin(int count, Mode mode, Sensor main, List<Sensor> spares, Map<String, Sensor> named)
+    record Twin(int count, Sensor main, List<Sensor> spares, Map<String, Sensor> named)
         implements Device {
       @Override
       public Device withCount(int next) {
-        return new Twin(next, mode, new Sensor(next), spares, Map.of("roof", new Sensor(next)));
+        return new Twin(next, new Sensor(next), spares, Map.of("roof", new Sensor(next)));
       }
 
       @Override
@@ -63,11 +59,11 @@ public interface Release {
     @Override
     public Device create() {
       var sensor = new Sensor(0);
-      return new Twin(0, Mode.ON, sensor, List.of(sensor), Map.of("roof", sensor));
+      return new Twin(0, sensor, List.of(new Sensor(1)), Map.of("roof", sensor));
     }
   }
 
-  /** It adds a field to each record, and a constant. */
+  /** It adds a field to each record, and an enum. */
   final class Release2 implements Release {
     enum Mode {
       ON,

@@ -10,6 +10,7 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.state.Kind;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedRegister;
+import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.crdt.Fence;
 import dev.troupe.state.simulation.ChangedRecords.Maker;
@@ -102,11 +103,11 @@ class SparedValuesTest {
   @Test
   void aNewConstantInASetIsKept() {
     setBeyondACut(NEW.make("Profile", "second", Set.of(NEW.role("ADMIN")), "bob"));
-    await(on(3).set(OLD.make("Profile", "third", Set.of(OLD.role("HOST")))));
+    assertRefused(on(3).set(OLD.make("Profile", "third", Set.of(OLD.role("HOST")))));
 
     heal.run();
 
-    assertHolds(NEW.make("Profile", "third", Set.of(NEW.role("HOST"), NEW.role("ADMIN")), "bob"));
+    assertHolds(NEW.make("Profile", "second", Set.of(NEW.role("ADMIN")), "bob"));
   }
 
   @Test
@@ -119,11 +120,11 @@ class SparedValuesTest {
     type = "Badge";
     await(on(0).set(NEW.make(type, Set.of())));
     setBeyondACut(NEW.make(type, Set.of(NEW.role("ADMIN"))));
-    await(on(3).set(OLD.make(type, Set.of(OLD.role("HOST")))));
+    assertRefused(on(3).set(OLD.make(type, Set.of(OLD.role("HOST")))));
 
     heal.run();
 
-    assertHolds(NEW.make(type, Set.of(NEW.role("HOST"), NEW.role("ADMIN"))));
+    assertHolds(NEW.make(type, Set.of(NEW.role("ADMIN"))));
   }
 
   @Test
@@ -199,6 +200,29 @@ class SparedValuesTest {
     assertThat(await(desk.set(titled("both")).outcome())).isInstanceOf(WriteOutcome.Refused.class);
   }
 
+  /** S726. */
+  @Test
+  void aKeyThatStandsForTwoEntriesIsNeitherSetNorRemoved() {
+    var both =
+        Map.of(
+            NEW.make("Desk", 7, "left"),
+            Set.of(owned("left", "")),
+            NEW.make("Desk", 7, "right"),
+            Set.of(owned("right", "")));
+    for (String side : List.of("left", "right")) {
+      await(desks(0).at(NEW.make("Desk", 7, side)).set(owned(side, "")));
+    }
+    cluster.author = null;
+
+    assertRefused(desks(1).at(OLD.make("Desk", 7)).set(titled("both")));
+    assertRefused(desks(1).remove(OLD.make("Desk", 7)));
+    assertThat(await(desks(0).readAgreed()).value()).isEqualTo(both);
+
+    await(desks(0).remove(NEW.make("Desk", 7, "left")));
+    await(desks(1).remove(OLD.make("Desk", 7)));
+    assertThat(await(desks(0).readAgreed()).value()).isEmpty();
+  }
+
   /** S44. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -225,18 +249,20 @@ class SparedValuesTest {
     await(on(anotherWriterPutItIn ? 4 : 0).set(first));
     cluster.author = new User(1);
     setBeyondACut(owned("second", ""));
-    await(on(3).set(titled("third")));
+    Write third = on(3).set(titled("third"));
+    await(third.outcome());
 
     heal.run();
 
     if (anotherWriterPutItIn) {
-      assertHolds(owned("third", ""), NEW.make("Profile", "third", Set.of(NEW.role("ADMIN")), ""));
+      assertRefused(third);
+      assertHolds(owned("second", ""), first);
     } else {
       assertHolds(owned("third", ""));
     }
   }
 
-  /** S45. The role is a field that the last run knows and has emptied, just as without a cut. */
+  /** S45. */
   @Test
   void aNewConstantThatWasReplacedStaysOutAndWhatIsUnderOneStands() {
     Object admin = NEW.role("ADMIN");
@@ -244,11 +270,11 @@ class SparedValuesTest {
     type = "Limits";
     await(on(0).set(NEW.make(type, "first", admin, Map.of(admin, 1))));
     setBeyondACut(NEW.make(type, "second", NEW.role("HOST"), Map.of(admin, 2)));
-    await(on(3).set(OLD.make(type, "third", null, Map.of())));
+    assertRefused(on(3).set(OLD.make(type, "third", null, Map.of())));
 
     heal.run();
 
-    assertHolds(NEW.make(type, "third", null, Map.of(admin, 2)));
+    assertHolds(NEW.make(type, "second", NEW.role("HOST"), Map.of(admin, 2)));
   }
 
   @Test
@@ -324,11 +350,12 @@ class SparedValuesTest {
     cluster.author = null;
     await(on(4).set(NEW.make(type, "revoked", null, Map.of())));
     cluster.author = new User(2);
-    await(on(3).set(OLD.make(type, "third", null, Map.of())));
+    assertRefused(on(3).set(OLD.make(type, "third", null, Map.of())));
 
     heal.run();
 
-    assertHolds(NEW.make(type, "third", null, Map.of()), NEW.make(type, "third", admin, Map.of()));
+    assertHolds(
+        NEW.make(type, "revoked", null, Map.of()), NEW.make(type, "second", admin, Map.of()));
   }
 
   @Test
@@ -477,6 +504,13 @@ class SparedValuesTest {
     await(on(0).clear());
     cluster.author = new User(2);
     return home.index() == 3 ? 5 : 3;
+  }
+
+  private void assertRefused(Write write) {
+    assertThat(await(write.outcome()))
+        .isInstanceOfSatisfying(
+            WriteOutcome.Refused.class,
+            refused -> assertThat(refused.why()).isEqualTo(WriteOutcome.Why.UNKNOWN_PARTS));
   }
 
   private void assertHolds(Object... profiles) {

@@ -237,8 +237,9 @@ class SpellingsTest {
 
     for (int round = 0; round < 10; round++) {
       List.of(old.add(oldRoom), rooms.add(newRoom)).forEach(this::await);
-      List.of(old.remove(oldRoom), old.add(oldRoom), rooms.remove(newRoom), rooms.add(newRoom))
-          .forEach(this::await);
+      var removal = old.remove(oldRoom);
+      List.of(old.add(oldRoom), rooms.remove(newRoom), rooms.add(newRoom)).forEach(this::await);
+      assertThat(await(removal.outcome())).matches(ChangedRecords::isDoneOrAmbiguous);
 
       assertThat(await(rooms.readAgreed()).value()).containsOnly(newRoom);
     }

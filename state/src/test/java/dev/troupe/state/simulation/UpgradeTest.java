@@ -65,19 +65,19 @@ class UpgradeTest {
   @Test
   void aSaveThatHasNoPlaceForThemIsRefusedUnlessItOverwrites() {
     await(on(0).set(Release.NEW.create()));
-    Device withAnotherMode = Release.OLD.create();
+    Device withAnotherSpare = Release.OLD.create();
 
-    assertThat(await(on(1).set(withAnotherMode).outcome()))
+    assertThat(await(on(1).set(withAnotherSpare).outcome()))
         .isInstanceOfSatisfying(
             WriteOutcome.Refused.class,
             refused -> {
               assertThat(refused.why()).isEqualTo(WriteOutcome.Why.UNKNOWN_PARTS);
-              assertThat(refused.detail()).contains("Twin.mode");
+              assertThat(refused.detail()).contains("Twin.spares");
             });
     assertThat(read(0)).isEqualTo(Release.NEW.create());
 
-    await(on(1).overwrite(withAnotherMode));
-    assertThat(read(0).novelties()).containsExactly("", "ON", "", "", "");
+    await(on(1).overwrite(withAnotherSpare));
+    assertThat(read(0).novelties()).containsExactly("", "null", "", "", "");
   }
 
   @Test

@@ -76,7 +76,7 @@ class UpgradedEntitiesTest {
 
   /**
    * The homes answer, but the earlier run's last value is only on stand-ins beyond the cut. The
-   * mode there is a new constant, for which the later value has no place.
+   * spare there has a new field, for which the later value has no place.
    */
   @Test
   void fieldsThatOnlyStandInsHaveAreKeptToo() {
