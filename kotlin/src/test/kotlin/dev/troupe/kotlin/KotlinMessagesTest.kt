@@ -6,6 +6,8 @@ import dev.troupe.process.Behavior
 import dev.troupe.process.Bytes
 import dev.troupe.process.TypeName
 import dev.troupe.process.message.Messages
+import dev.troupe.state.Agreed
+import java.util.Optional
 import java.util.concurrent.LinkedBlockingQueue
 import java.util.concurrent.TimeUnit
 import org.assertj.core.api.Assertions.assertThat
@@ -188,7 +190,7 @@ class KotlinMessagesTest {
     refusalOf(Bag(arrayListOf("a"))).hasMessage("Bag.items is a java.util.ArrayList; use List.copyOf")
     refusalOf("a" to setOf("b", null)).hasMessageContaining("with a null in it")
     refusalOf("a" to listOf(StringBuilder(), "b")).hasMessageStartingWith("Pair.second[0] is a java.lang.StringBuilder")
-    refusalOf(listOf("a", "b")).hasMessageEndingWith("use List.copyOf")
+    refusalOf(Agreed(listOf("a", "b"), true)).hasMessageEndingWith("use List.copyOf")
   }
 
   /** C720. */
@@ -199,5 +201,15 @@ class KotlinMessagesTest {
       assertThat(codec.decode(codec.encode(message), Any::class.java)).isEqualTo(message)
     }
     assertThat(codec.decode(older.register(OldFee::class.java).encode(OldFee("a")), Any::class.java)).isEqualTo(Fee("a"))
+  }
+
+  /** C735. `Agreed` is a record of Java's. */
+  @Test
+  fun aCollectionIsCopiedAsAWholeMessageAndWithinAJavaRecord() {
+    val signed = Signed(UserId("a"), listOf(UserId("b"), UserId("c")))
+    for (message in listOf(listOf("a", "b"), mapOf(1 to setOf(1, 2), 2 to setOf()), Optional.of(signed), Agreed(signed, true))) {
+      assertThat(Messages.weigh(Messages.frozen(message))).isPositive()
+      assertThat(Messages.frozen(message)).isEqualTo(message)
+    }
   }
 }

@@ -3,6 +3,9 @@ package dev.troupe.cluster.codec;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.message.Flaw;
+import dev.troupe.process.message.Scalar;
+import dev.troupe.process.message.Shape;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -103,11 +106,7 @@ public final class Codec {
     }
   }
 
-  /**
-   * The bytes of a value without the fields that hold their default. That is for keys, which a new
-   * field must not change. A field that was left out reads as the default of whatever type it has
-   * by then, so if that may change, keep {@link #omittedFrom} beside the bytes.
-   */
+  /** The bytes of a value without the fields that hold their default. */
   public byte[] encodeBriefly(Object value) {
     Output out = new Output();
     encodeBriefly(value, out);
@@ -124,9 +123,70 @@ public final class Codec {
     }
   }
 
-  /** What the {@linkplain #encodeBriefly(Object) brief form} of a value leaves out. */
+  /**
+   * The brief form of an element or a key, which a new field must not change. A field that was left
+   * out reads as the default of whatever type it has by then, so keep {@link #omittedFrom} beside
+   * the bytes.
+   */
+  public byte[] encodeKey(Object value) {
+    return encodeKey(value, true);
+  }
+
+  private byte[] encodeKey(Object value, boolean isBrief) {
+    Output out = new Output();
+    out.isKey = true;
+    out.isBrief = isBrief;
+    encode(value, out);
+    return out.toArray();
+  }
+
+  /** The way back from {@link #encodeKey(Object)}. */
+  public <T> T decodeKey(byte[] bytes, Class<T> type) {
+    Input in = new Input().wrap(bytes, 0, bytes.length);
+    in.isStored = true;
+    in.isKey = true;
+    return decodeAll(in, type);
+  }
+
+  /**
+   * Like {@link #encodeKey(Object)}, once the bytes have been seen to give that value again.
+   *
+   * @throws InvalidMessageException naming the field that cannot be encoded or read back
+   */
+  public byte[] encodeStoredKey(Object value) {
+    byte[] bytes = encodeKey(value);
+    if (!(Shape.of(value.getClass()) instanceof Scalar)) {
+      ReadBack.check(value, () -> decodeKey(bytes, Object.class));
+    }
+    return bytes;
+  }
+
+  /** What the bytes of a {@linkplain #encodeKey(Object) key} leave out. */
   public OmittedFields omittedFrom(Object value) {
-    return OmittedFields.in(ValueTree.parse(encode(value)));
+    return OmittedFields.in(ValueTree.parse(encodeKey(value, false)));
+  }
+
+  /** Whether a registered class has any, so that keys need {@link #checkDefaultArguments}. */
+  public boolean hasDefaultArguments() {
+    return registry.hasDefaultArguments;
+  }
+
+  /**
+   * Makes sure that a key reads by its bytes alone as it would with the fields that it left out. It
+   * does not if a zero is taken for a missing property with a default argument, or the reverse.
+   *
+   * @throws DecodeException if it does not
+   */
+  public void checkDefaultArguments(byte[] key, OmittedFields omitted) {
+    ValueTree brief = ValueTree.parse(key);
+    if (unknownParts.mayNeedDefaultArgument(brief)) {
+      Object right = decodeStored(omitted.restoreIn(brief).encode().toArray(), Object.class);
+      if (!Arrays.equals(encode(right), encode(decodeKey(key, Object.class)))) {
+        throw new DecodeException(
+            "A stored %s lacks a property whose default argument is not zero or empty, which an element or key may not"
+                .formatted(right.getClass().getName()));
+      }
+    }
   }
 
   /**

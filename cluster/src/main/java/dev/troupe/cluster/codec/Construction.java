@@ -40,8 +40,7 @@ record Construction(MethodHandle handle, int masks) {
       var withMasks = new ArrayList<>(fields);
       withMasks.addAll(Collections.nCopies(masks, int.class));
       for (Constructor<?> each : type.getDeclaredConstructors()) {
-        // A @JvmRecord is stored as any record is, with its zeros left out.
-        if (!type.isRecord() && takesMarkerAfter(withMasks, each) && callsPrimary(each, fields)) {
+        if (takesMarkerAfter(withMasks, each) && callsPrimary(each, fields)) {
           return new Construction(
               MethodHandles.insertArguments(handleOf(each), withMasks.size(), new Object[1]),
               masks);

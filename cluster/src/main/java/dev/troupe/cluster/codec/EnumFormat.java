@@ -37,7 +37,7 @@ final class EnumFormat extends NamedFormat {
   }
 
   @Override
-  Object read(int kind, Input in, Codec codec, int depth) {
+  Object read(int kind, Input in, Expected expected, Codec codec, int depth) {
     checkKind(kind, ValueKind.ENUM);
     int hash = in.readInt();
     for (int ordinal = 0; ordinal < hashes.length; ordinal++) {

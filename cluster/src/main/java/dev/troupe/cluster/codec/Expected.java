@@ -6,6 +6,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
 import java.lang.reflect.WildcardType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * of a {@code List<String>}, where it would fail later and far from its cause.
  *
  * @param field the name of the field in whose type this is, for errors
+ * @param variable which of its record's type parameters this is the bound of, or -1
  */
-record Expected(Class<?> type, List<Expected> arguments, String field) {
+record Expected(Class<?> type, List<Expected> arguments, String field, int variable) {
   static final Expected ANYTHING = new Expected(Object.class, List.of(), "the value");
 
   /** A box has the default of its primitive, so that a field may change from one to the other. */
@@ -40,6 +42,10 @@ record Expected(Class<?> type, List<Expected> arguments, String field) {
           Map.entry(Set.class, Set.of()),
           Map.entry(Map.class, Map.of()));
 
+  Expected(Class<?> type, List<Expected> arguments, String field) {
+    this(type, arguments, field, -1);
+  }
+
   static Expected of(Type type, String field) {
     return switch (type) {
       case Class<?> plain -> new Expected(plain, List.of(), field);
@@ -50,10 +56,17 @@ record Expected(Class<?> type, List<Expected> arguments, String field) {
               field);
       case WildcardType wildcard -> of(wildcard.getUpperBounds()[0], field);
       // A bound may mention its own variable, so its arguments are left alone.
-      case TypeVariable<?> variable ->
-          variable.getBounds()[0] instanceof ParameterizedType bound
-              ? of(bound.getRawType(), field)
-              : of(variable.getBounds()[0], field);
+      case TypeVariable<?> variable -> {
+        Type bound = variable.getBounds()[0];
+        yield new Expected(
+            of(bound instanceof ParameterizedType generic ? generic.getRawType() : bound, field)
+                .type,
+            List.of(),
+            field,
+            variable.getGenericDeclaration() instanceof Class<?> owner
+                ? List.of(owner.getTypeParameters()).indexOf(variable)
+                : -1);
+      }
       default -> ANYTHING;
     };
   }
@@ -98,7 +111,52 @@ record Expected(Class<?> type, List<Expected> arguments, String field) {
     } else if (type == Byte.class && value == (byte) value) {
       return (byte) value;
     }
-    throw new DecodeException("Expected a %s but found %d".formatted(type.getName(), value));
+    throw new DecodeException(
+        "Expected a %s but found %d in %s".formatted(type.getName(), value, field));
+  }
+
+  boolean isWhole() {
+    return type == Long.class || type == Integer.class || type == Short.class || type == Byte.class;
+  }
+
+  boolean hasVariable() {
+    return variable >= 0 || arguments.stream().anyMatch(Expected::hasVariable);
+  }
+
+  /** This type of a field, in a record that is declared as {@code owner}. */
+  Expected within(Expected owner) {
+    if (variable >= 0) {
+      Expected actual = owner.argument(variable);
+      return type.isAssignableFrom(actual.type) ? actual : this;
+    }
+    return arguments.isEmpty()
+        ? this
+        : new Expected(type, arguments.stream().map(each -> each.within(owner)).toList(), field);
+  }
+
+  /** What this says of a generic subtype: a {@code Result<Long>} is an {@code Ok<Long>}. */
+  Expected as(Class<?> subtype) {
+    if (subtype == type || arguments.isEmpty()) {
+      return this;
+    }
+    var parents = new ArrayList<Type>(List.of(subtype.getGenericInterfaces()));
+    Optional.ofNullable(subtype.getGenericSuperclass()).ifPresent(parents::add);
+    for (Type parent : parents) {
+      if (parent instanceof ParameterizedType generic
+          && generic.getRawType() instanceof Class<?> raw
+          && type.isAssignableFrom(raw)) {
+        Expected known = as(raw);
+        List<Type> passed = List.of(generic.getActualTypeArguments());
+        return new Expected(
+            subtype,
+            Arrays.stream(subtype.getTypeParameters())
+                .map(passed::indexOf)
+                .map(index -> index < 0 ? ANYTHING : known.argument(index))
+                .toList(),
+            field);
+      }
+    }
+    return ANYTHING;
   }
 
   Expected argument(int index) {

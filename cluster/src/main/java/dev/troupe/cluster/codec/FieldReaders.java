@@ -6,6 +6,7 @@ import dev.troupe.process.message.Component;
 import dev.troupe.process.message.Shape;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,12 @@ final class FieldReaders {
 
   /** A record, so that the JIT takes its fields for constants. */
   private record Field(
-      int tag, String name, Expected expected, @Nullable Object absent, int kindOfDefault) {
+      int tag,
+      String name,
+      Expected expected,
+      @Nullable Object absent,
+      int kindOfDefault,
+      boolean isGeneric) {
     /**
      * Passes over unknown fields. Returns the kind of this field's value, which comes next, or
      * {@link #ABSENT} if it is to have its default.
@@ -48,7 +54,7 @@ final class FieldReaders {
       if (in.readByte() != kindOfDefault) {
         throw changed();
       }
-      return ABSENT;
+      return kindOfDefault == ValueKind.NULL ? ValueKind.NULL : ABSENT;
     }
 
     DecodeException changed() {
@@ -61,13 +67,15 @@ final class FieldReaders {
   static MethodHandle of(Shape.Composite owner, Component component) {
     Class<?> type = component.type();
     String fullName = owner.type().getSimpleName() + "." + component.name();
+    Expected expected = Expected.of(component.genericType(), fullName);
     Field field =
         new Field(
             ValueKind.tag(component.name()),
             fullName,
-            Expected.of(component.genericType(), fullName),
+            expected,
             Expected.absent(type),
-            Expected.kindOfDefault(type));
+            Expected.kindOfDefault(type),
+            expected.hasVariable());
     Class<?> read = type.isPrimitive() ? type : Object.class;
     String name = read.getSimpleName().toLowerCase(Locale.ROOT) + "Field";
     return find(name, read, field).asType(methodType(type, PARAMETERS));
@@ -81,7 +89,7 @@ final class FieldReaders {
             .limit(Integer.SIZE)
             .mapToInt(each -> ValueKind.tag(each.name()))
             .toArray();
-    return find("unwritten", int.class, tags);
+    return find(owner.type().isRecord() ? "unwrittenInRecord" : "unwritten", int.class, tags);
   }
 
   private static MethodHandle find(String name, Class<?> result, Object first) {
@@ -95,6 +103,10 @@ final class FieldReaders {
     } catch (ReflectiveOperationException missing) {
       throw new LinkageError(name, missing);
     }
+  }
+
+  private static int unwrittenInRecord(int[] tags, Input in, Codec codec, int depth) {
+    return in.isKey ? 0 : unwritten(tags, in, codec, depth);
   }
 
   private static int unwritten(int[] tags, Input in, Codec codec, int depth) {
@@ -113,7 +125,11 @@ final class FieldReaders {
   private static @Nullable Object objectField(Field field, Input in, Codec codec, int depth) {
     int kind = field.seek(in, depth);
     if (kind == ABSENT) {
-      return field.absent;
+      // A Collection's stored default is null, so that is what a key has left out.
+      return field.expected.type() == Collection.class && !in.isKey ? List.of() : field.absent;
+    }
+    if (field.isGeneric) {
+      return ValueReaders.readChecked(kind, in, field.expected.within(in.owner), codec, depth);
     }
     Object value =
         kind == ValueKind.UTF8

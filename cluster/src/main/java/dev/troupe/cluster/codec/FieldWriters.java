@@ -4,6 +4,7 @@ import static java.lang.invoke.MethodType.methodType;
 
 import dev.troupe.process.message.Component;
 import dev.troupe.process.message.Flaw;
+import dev.troupe.process.message.Shape;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -33,15 +34,28 @@ final class FieldWriters {
   private static final Set<Class<?>> DECODED_COLLECTIONS =
       Set.of(Collection.class, List.class, Set.class, Map.class);
 
-  /** A record, so that the JIT takes its fields for constants. */
+  /**
+   * A record, so that the JIT takes its fields for constants.
+   *
+   * @param spellsOutZero whether a zero or an empty value is written like any other. A default may
+   *     be left out on its way, and a Kotlin class would then read its default argument, and a null
+   *     {@code Collection} be empty
+   * @param isOfRecord if so it is not spelled out in a key, which has the same bytes in either
+   *     language
+   */
   private record Field(
-      int tag, String step, @Nullable Object absent, int kindOfDefault, boolean spellsOutZero) {
+      int tag,
+      String step,
+      @Nullable Object absent,
+      int kindOfDefault,
+      boolean spellsOutZero,
+      boolean isOfRecord) {
     void writeTag(Output out) {
       out.writeInt(tag << Byte.SIZE).resize(out.size() - 1);
     }
 
     void writeDefault(Output out) {
-      if (spellsOutZero) {
+      if (spellsOutZero && !(isOfRecord && out.isKey)) {
         out.writeInt(tag << Byte.SIZE | kindOfDefault);
         switch (kindOfDefault) {
           case ValueKind.NULL, ValueKind.FALSE -> {}
@@ -57,11 +71,7 @@ final class FieldWriters {
 
   private FieldWriters() {}
 
-  /**
-   * @param spellsOutZero whether a zero or an empty value is written like any other. A default may
-   *     be left out on its way, and a Kotlin class would then read its default argument
-   */
-  static MethodHandle of(Component component, boolean spellsOutZero) {
+  static MethodHandle of(Shape.Composite owner, Component component) {
     Class<?> type = component.type();
     Field field =
         new Field(
@@ -69,7 +79,8 @@ final class FieldWriters {
             "." + component.name(),
             Expected.absent(type),
             Expected.kindOfDefault(type),
-            spellsOutZero);
+            owner.isKotlins() || type == Collection.class,
+            owner.type().isRecord());
     MethodHandle write = writerFor(type, field);
     MethodHandle getter =
         component.getter().asType(methodType(write.type().parameterType(1), Object.class));

@@ -15,6 +15,12 @@ public final class Input {
   /** While set, {@link SpecialCollections} are read too. */
   boolean isStored;
 
+  /** The declared type of the innermost generic record that is being read. */
+  Expected owner = Expected.ANYTHING;
+
+  /** While set, a record's missing field holds a zero, and not its default argument. */
+  boolean isKey;
+
   private byte[] bytes = NOTHING;
   private int position;
   private int end;

@@ -35,7 +35,7 @@ abstract sealed class NamedFormat implements ValueWriter permits EnumFormat, Rec
   }
 
   /** Reads what follows the kind and the id. */
-  abstract Object read(int kind, Input in, Codec codec, int depth);
+  abstract Object read(int kind, Input in, Expected expected, Codec codec, int depth);
 
   final void checkKind(int found, int expected) {
     if (found != expected) {

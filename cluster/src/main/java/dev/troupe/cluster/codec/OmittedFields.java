@@ -2,6 +2,7 @@ package dev.troupe.cluster.codec;
 
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -49,6 +50,28 @@ public record OmittedFields(Bytes encoded) {
                 format.checkDefault((int) field >>> Byte.SIZE, (int) field & 0xFF);
               }
             });
+  }
+
+  /** A value in its brief form, with these fields put back. */
+  ValueTree restoreIn(ValueTree value) {
+    return switch (value) {
+      case ValueTree.Fields(int type, var written) -> {
+        var all = new TreeMap<>(written);
+        all.replaceAll((_, field) -> restoreIn(field));
+        fields()
+            .filter(field -> (int) (field >> Integer.SIZE) == type)
+            .forEach(
+                field ->
+                    all.putIfAbsent(
+                        (int) field >>> Byte.SIZE, new ValueTree.Default((int) field & 0xFF)));
+        yield new ValueTree.Fields(type, all);
+      }
+      case ValueTree.Items(int kind, var items) ->
+          new ValueTree.Items(kind, items.stream().map(this::restoreIn).toList());
+      case ValueTree.Entry(ValueTree key, ValueTree held) ->
+          new ValueTree.Entry(restoreIn(key), restoreIn(held));
+      case ValueTree.Leaf _, ValueTree.Default _, ValueTree.Constant _ -> value;
+    };
   }
 
   private LongStream fields() {

@@ -26,6 +26,9 @@ public final class Output {
   /** While this is set, fields that hold their default are left out. */
   boolean isBrief;
 
+  /** Set while an element or a key of shared state is written. */
+  boolean isKey;
+
   /**
    * Set by a part that the application's code reads, and by a collection, whose elements need not
    * be of their declared type. A value without such parts needs no {@link ReadBack}.

@@ -28,6 +28,9 @@ final class RecordFormat extends NamedFormat {
 
   private final boolean plain;
   private final boolean mayReadOtherwise;
+  private final boolean isGeneric;
+  private final boolean hasDefaultArguments;
+  private final ValueClassMarks marks;
   private final MethodHandle writeFields;
   private final MethodHandle readFields;
   private final Map<Integer, Component> components = new HashMap<>();
@@ -46,9 +49,11 @@ final class RecordFormat extends NamedFormat {
       List.of(declared.value()).forEach(this::addRemoved);
     }
     plain = type.isRecord() && RecordCode.of(type).isPlain() && initialize(type);
-    mayReadOtherwise =
-        !plain || !RecordCode.of(type).keepsArguments() || type.getTypeParameters().length > 0;
-    writeFields = writer(byTag, !type.isRecord());
+    isGeneric = type.getTypeParameters().length > 0;
+    hasDefaultArguments = construction.masks() > 0;
+    marks = new ValueClassMarks(shape);
+    mayReadOtherwise = !plain || !RecordCode.of(type).keepsArguments() || isGeneric;
+    writeFields = writer(shape, byTag);
     readFields = reader(shape, byTag, construction);
   }
 
@@ -64,14 +69,21 @@ final class RecordFormat extends NamedFormat {
     } catch (Throwable impossible) {
       throw new AssertionError(impossible);
     }
+    if (marks.encoded.length() > 0 && !out.isBrief) {
+      out.write(marks.encoded);
+    }
     out.writeByte(ValueKind.END);
   }
 
   @Override
-  Object read(int kind, Input in, Codec codec, int depth) {
+  Object read(int kind, Input in, Expected expected, Codec codec, int depth) {
     checkKind(kind, ValueKind.RECORD);
     if (!plain && in.onlyPlain) {
       throw NOT_PLAIN;
+    }
+    Expected outer = in.owner;
+    if (isGeneric) {
+      in.owner = expected.as(type);
     }
     Object record;
     try {
@@ -80,8 +92,10 @@ final class RecordFormat extends NamedFormat {
       throw passed;
     } catch (Throwable refusal) {
       throw new DecodeException("The constructor of " + type.getName() + " refused", refusal);
+    } finally {
+      in.owner = outer;
     }
-    Skipper.skipFields(in, depth);
+    marks.readRest(in, depth);
     return record;
   }
 
@@ -119,6 +133,10 @@ final class RecordFormat extends NamedFormat {
     return components.containsKey(tag);
   }
 
+  boolean hasDefaultArguments() {
+    return hasDefaultArguments;
+  }
+
   IntStream tags() {
     return components.keySet().stream().mapToInt(tag -> tag);
   }
@@ -133,6 +151,7 @@ final class RecordFormat extends NamedFormat {
 
   /** Throws if it has a field with this tag, whose default is of another kind. */
   void checkDefault(int tag, int kind) {
+    marks.check(tag, kind);
     if (components.get(tag) instanceof Component field
         && Expected.kindOfDefault(field.type()) != kind) {
       throw new DecodeException(
@@ -142,6 +161,7 @@ final class RecordFormat extends NamedFormat {
 
   /** Gives each field that is not among these its default. */
   void addDefaultsTo(Map<Integer, ValueTree> fields) {
+    marks.addTo(fields);
     components.forEach(
         (tag, field) ->
             fields.putIfAbsent(tag, new ValueTree.Default(Expected.kindOfDefault(field.type()))));
@@ -151,10 +171,10 @@ final class RecordFormat extends NamedFormat {
     return ValueKind.tag(component.name());
   }
 
-  private static MethodHandle writer(List<Component> byTag, boolean spellsOutZeros) {
+  private static MethodHandle writer(Shape.Composite shape, List<Component> byTag) {
     MethodHandle all = MethodHandles.empty(FieldWriters.TYPE);
     for (Component component : byTag) {
-      all = MethodHandles.foldArguments(FieldWriters.of(component, spellsOutZeros), all);
+      all = MethodHandles.foldArguments(FieldWriters.of(shape, component), all);
     }
     return all;
   }

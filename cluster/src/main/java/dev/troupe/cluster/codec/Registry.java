@@ -30,6 +30,9 @@ final class Registry {
   /** The same, by open addressing on the id, so that a look-up takes no lock and boxes nothing. */
   private volatile @Nullable NamedFormat[] table = new NamedFormat[1];
 
+  /** Whether one of its classes has default arguments. */
+  volatile boolean hasDefaultArguments;
+
   synchronized void add(Class<?> root) {
     if (roots.contains(root)) {
       return;
@@ -39,6 +42,9 @@ final class Registry {
     gather(root, root, new HashSet<>(), grown);
     if (grown.size() > admitted.size()) {
       admitted.putAll(grown);
+      hasDefaultArguments =
+          grown.values().stream()
+              .anyMatch(it -> it instanceof RecordFormat record && record.hasDefaultArguments());
       table = tabulate();
     }
     roots.add(root);

@@ -95,6 +95,17 @@ final class UnknownParts {
                 || (part instanceof Fields record && registry.find(record.type()) == null));
   }
 
+  /** Whether such a part lacks a field, and is of a class with default arguments. */
+  boolean mayNeedDefaultArgument(ValueTree value) {
+    return anyPartRead(
+        value,
+        part ->
+            part instanceof Fields(int type, var fields)
+                && registry.find(type) instanceof RecordFormat format
+                && format.hasDefaultArguments()
+                && !format.tags().allMatch(fields::containsKey));
+  }
+
   private boolean anyPartRead(ValueTree value, Predicate<ValueTree> test) {
     return test.test(value)
         || switch (value) {

@@ -9,7 +9,13 @@ final class ValueReaders {
 
   /** Reads a value of the expected type, or null. */
   static @Nullable Object read(Input in, Expected expected, Codec codec, int depth) {
-    Object value = read(in.readByte(), in, expected, codec, depth);
+    return readChecked(in.readByte(), in, expected, codec, depth);
+  }
+
+  /** The same for what follows a kind. */
+  static @Nullable Object readChecked(
+      int kind, Input in, Expected expected, Codec codec, int depth) {
+    Object value = read(kind, in, expected, codec, depth);
     return value == null || expected.type().isInstance(value)
         ? value
         : expected.check(in.isStored ? SpecialCollections.as(expected.type(), value) : value);
@@ -20,13 +26,15 @@ final class ValueReaders {
     return switch (kind) {
       case ValueKind.NULL -> null;
       case ValueKind.RECORD, ValueKind.ENUM ->
-          codec.registry.get(in.readInt()).read(kind, in, codec, depth);
+          codec.registry.get(in.readInt()).read(kind, in, expected, codec, depth);
       case ValueKind.PID, ValueKind.REPLY_PID -> codec.pids.read(kind, in);
       case ValueKind.OPTIONAL -> Containers.readOptional(in, expected, codec, deeper(depth));
       case ValueKind.LIST -> Containers.readList(in, expected, codec, deeper(depth));
       case ValueKind.SET -> Containers.readSet(in, expected, codec, deeper(depth));
       case ValueKind.MAP -> Containers.readMap(in, expected, codec, deeper(depth));
       case ValueKind.WHOLE -> expected.whole(in.readSigned());
+      case ValueKind.BYTE, ValueKind.SHORT, ValueKind.INTEGER, ValueKind.LONG ->
+          expected.isWhole() ? expected.whole(in.readSigned()) : Scalars.read(kind, in);
       default -> Scalars.read(kind, in);
     };
   }

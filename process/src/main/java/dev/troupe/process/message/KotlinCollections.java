@@ -2,8 +2,11 @@ package dev.troupe.process.message;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,19 +16,31 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the collections within a message of a Kotlin class. Kotlin's lists, sets and maps are only
- * read-only views, which are immutable or not by their length, so its users cannot be asked to send
- * immutable ones. What cannot be copied stays as it is, for the check to refuse.
+ * Copies the collections that a message has within a Kotlin class, or within no class. Kotlin's
+ * lists, sets and maps are only read-only views, which are immutable or not by their length, so its
+ * users cannot be asked to send immutable ones. What cannot be copied stays as it is, for the check
+ * to refuse.
  */
 final class KotlinCollections {
   static final boolean IS_KOTLIN_IN_USE =
       KotlinCollections.class.getClassLoader().getResource("kotlin/Metadata.class") != null;
+
+  private static final Set<Type> CONTAINERS =
+      Set.of(Optional.class, List.class, Set.class, Map.class);
 
   private static final ClassValue<Boolean> IS_KOTLINS =
       new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
           return KotlinClasses.has(type, "kotlin.Metadata");
+        }
+      };
+
+  private static final ClassValue<Boolean> MAY_NEED_COPY =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return mayHoldKotlins(type, new HashSet<>());
         }
       };
 
@@ -52,20 +67,26 @@ final class KotlinCollections {
 
   @SuppressWarnings("unchecked") // A record's copy is of its own class.
   static <M> M freeze(M message) {
-    if (message == null
-        || !IS_KOTLINS.get(message.getClass())
-        || !(Shape.of(message.getClass()) instanceof Shape.Composite)) {
+    if (message == null || !MAY_NEED_COPY.get(message.getClass())) {
       return message;
     }
     try {
-      return (M) new KotlinCollections().frozen(message, 0);
+      return (M) new KotlinCollections().frozen(message, 0, true);
     } catch (Flaw flaw) {
       throw flaw.in(message);
     }
   }
 
-  private Object frozen(Object value, int depth) {
+  /**
+   * @param mayCopy false within a record of Java's, whose own collections must be immutable
+   */
+  private Object frozen(Object value, int depth, boolean mayCopy) {
     Shape shape = Shape.of(value.getClass());
+    if (!MAY_NEED_COPY.get(value.getClass()) || (shape instanceof Shape.Refused && !mayCopy)) {
+      return value;
+    }
+    boolean mayCopyParts =
+        shape instanceof Shape.Composite ? IS_KOTLINS.get(value.getClass()) : mayCopy;
     if (copies != null && copies.get(value) instanceof Object copy) {
       return copy;
     }
@@ -79,7 +100,7 @@ final class KotlinCollections {
     boolean needsCopy = shape instanceof Shape.Refused;
     for (int i = 0; i < held.length; i++) {
       if (held[i] instanceof Object part && !(part instanceof String)) {
-        held[i] = frozen(part, depth + 1);
+        held[i] = frozen(part, depth + 1, mayCopyParts);
         needsCopy |= held[i] != part;
       }
     }
@@ -89,6 +110,27 @@ final class KotlinCollections {
       copies.put(value, result);
     }
     return result;
+  }
+
+  /** Whether a value of a declared type may be or hold one of a Kotlin class. */
+  private static boolean mayHoldKotlins(Type declared, Set<Type> seen) {
+    if (declared instanceof ParameterizedType generic) {
+      return CONTAINERS.contains(generic.getRawType())
+          ? Arrays.stream(generic.getActualTypeArguments()).anyMatch(it -> mayHoldKotlins(it, seen))
+          : mayHoldKotlins(generic.getRawType(), seen);
+    }
+    if (!(declared instanceof Class<?> type)) {
+      return true;
+    }
+    return !type.isPrimitive()
+        && seen.add(type)
+        && switch (Shape.of(type)) {
+          case Scalar _, Shape.Handle _, Shape.Constants _, Shape.Coded _ -> false;
+          case Shape.Composite(_, List<Component> fields) ->
+              IS_KOTLINS.get(type)
+                  || fields.stream().anyMatch(field -> mayHoldKotlins(field.genericType(), seen));
+          case Shape.Container _, Shape.Refused _ -> true;
+        };
   }
 
   /** Null for anything but a record or a collection. A map's keys and values take turns. */
@@ -104,6 +146,7 @@ final class KotlinCollections {
       return null;
     }
     return switch (value) {
+      case Optional<?> optional -> optional.stream().toArray();
       case List<?> list -> new ArrayList<>(list).toArray();
       case Set<?> set -> new ArrayList<>(set).toArray();
       case Map<?, ?> map -> {
@@ -122,6 +165,9 @@ final class KotlinCollections {
   private static Object copy(Object value, Shape shape, @Nullable Object[] held) {
     if (shape instanceof Shape.Composite) {
       return construct(value, held);
+    }
+    if (value instanceof Optional) {
+      return Optional.ofNullable(held[0]);
     }
     if (value instanceof List) {
       return Arrays.stream(held).toList();

@@ -11,8 +11,8 @@ public final class Messages {
   private Messages() {}
 
   /**
-   * What to check and send in place of a message. That is the message itself, unless it is of a
-   * Kotlin class and holds collections that could change.
+   * What to check and send in place of a message. That is the message itself, unless Kotlin is in
+   * use and it has collections that {@link KotlinCollections} copies.
    */
   public static <M> M frozen(M message) {
     return KotlinCollections.IS_KOTLIN_IN_USE ? KotlinCollections.freeze(message) : message;

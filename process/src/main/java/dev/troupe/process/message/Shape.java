@@ -39,7 +39,12 @@ public sealed interface Shape
   /**
    * A record or a like class of Kotlin's, with its components in the order of their declaration.
    */
-  record Composite(Class<?> type, List<Component> components) implements Shape {}
+  record Composite(Class<?> type, List<Component> components) implements Shape {
+    /** Whether it is written in Kotlin, be it a record or not. */
+    public boolean isKotlins() {
+      return KotlinClasses.has(type, "kotlin.Metadata");
+    }
+  }
 
   /** A class for which a codec of the application's vouches. */
   record Coded(MessageCodec<Object> codec) implements Shape {}

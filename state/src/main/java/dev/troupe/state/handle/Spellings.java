@@ -158,8 +158,8 @@ final class Spellings {
     Bytes own = Bytes.copyOf(place.toArray(), 0, stemLength);
     for (int end = stemLength; end < place.length(); ) {
       try {
-        Object value = codec.decode(Places.segment(place, end), Object.class);
-        own = Places.child(own, codec.encodeBriefly(value));
+        Object value = codec.decodeKey(Places.segment(place, end), Object.class);
+        own = Places.child(own, codec.encodeKey(value));
       } catch (DecodeException unreadable) {
         if (unreadable.unregisteredType().isPresent()) {
           throw WrongTypeException.unregisteredIn(stem.key());

@@ -58,7 +58,7 @@ record ValueLocation(
     boolean isOfRecords) {
   /** The location of a set's element or a map's entry. */
   ValueLocation child(Object segment) {
-    Bytes below = Places.child(place, codec.encodeBriefly(segment));
+    Bytes below = Places.child(place, codec.encodeStoredKey(segment));
     return Spellings.mayDiffer(segment.getClass())
         ? new ValueLocation(
             gateway,
@@ -88,8 +88,23 @@ record ValueLocation(
       if (!left.equals(omitted)) {
         codec.check(left);
       }
+      if (codec.hasDefaultArguments() && !Row.isEphemeral(row.writer())) {
+        checkDefaultArguments(Omissions.leafOf(row.asWritten().place()), left);
+      }
     }
     return rows;
+  }
+
+  private void checkDefaultArguments(Bytes leaf, OmittedFields left) {
+    try {
+      for (int end = Places.rootLength(leaf);
+          end < leaf.length();
+          end = Places.childLength(leaf, end)) {
+        codec.checkDefaultArguments(Places.segment(leaf, end), left);
+      }
+    } catch (DecodeException unreadable) {
+      throw explained(unreadable);
+    }
   }
 
   MirrorSubject subject() {
@@ -114,7 +129,7 @@ record ValueLocation(
   /** The element or map key that a place below this one lies under. */
   <T> T segment(Bytes below, Class<T> type) {
     try {
-      return codec.decode(Places.segment(below, place.length()), type);
+      return codec.decodeKey(Places.segment(below, place.length()), type);
     } catch (DecodeException unreadable) {
       throw explained(unreadable);
     }

@@ -298,20 +298,21 @@ class ChangedKeysTest {
     }
   }
 
-  /** S24. The value is a {@code Member}, whose nick only the first version knows. */
+  /** S24. The value is a {@code Mentor}, whose nick only the first version knows. */
   @Test
-  void aSetKeepsTheUnknownFieldsOfAValueUnderAnotherSpelling() throws Exception {
-    Object before = OLD_MEMBERS.apply(7);
-    IntFunction<?> after = upgradedMembers();
+  void aSetKeepsTheUnknownFieldsOfAValueUnderAnotherSpelling() {
+    IntFunction<?> before = number -> ChangedRecords.Maker.OLD.make("Mentor", number, "ada");
+    IntFunction<?> after = number -> ChangedRecords.Maker.NEW.make("Mentor", number);
     start();
-    var old = otherState().map("mentors", typeOf(before), Kind.register(typeOf(before)));
+    var oldType = typeOf(before.apply(0));
+    var old = otherState().map("mentors", oldType, Kind.register(oldType));
     var type = typeOf(after.apply(0));
-    await(old.at(before).set(OLD_MEMBERS.apply(1)));
+    await(old.at(before.apply(7)).set(before.apply(1)));
     simulation.runFor(Duration.ofSeconds(1));
 
     await(state().map("mentors", type, Kind.register(type)).at(after.apply(7)).set(after.apply(2)));
 
-    assertThat(await(old.read()).values()).containsExactly(Set.of(OLD_MEMBERS.apply(2)));
+    assertThat(await(old.read()).values()).containsExactly(Set.of(before.apply(2)));
   }
 
   /** S25. */

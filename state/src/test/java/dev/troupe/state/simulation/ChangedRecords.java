@@ -28,6 +28,8 @@ public final class ChangedRecords {
 
     record Member(int number, String nick) {}
 
+    record Mentor(int number, String nick) {}
+
     record Seat(int row) {}
 
     record Desk(int number) {}
@@ -77,6 +79,8 @@ public final class ChangedRecords {
 
     @RemovedFields("nick")
     record Member(int number) {}
+
+    record Mentor(int number) {}
 
     record Seat(String row) {}
 

@@ -1,0 +1,77 @@
+package dev.troupe.cluster.codec;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.process.message.KotlinValueClasses;
+import dev.troupe.process.message.Shape;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Says of each property of a Kotlin class which value class it has, or that it has none. Its bytes
+ * are only those of the wrapped value, so 5,000 milliseconds would pass for a {@code Duration}.
+ *
+ * <p>A mark has the form of a field at its {@linkplain ValueKind#DEFAULT default}, with a tag above
+ * those of all true fields, and a byte of the class's id in place of the kind. So it is skipped
+ * where its property is, needs no place in another version's write, and is among the {@link
+ * OmittedFields} of a key. A value without marks is not checked.
+ */
+final class ValueClassMarks {
+  private static final int FIRST_TAG = 0x80_0000;
+
+  private record Mark(int content, String property) {}
+
+  private final SortedMap<Integer, Mark> byTag = new TreeMap<>();
+
+  /** What follows the fields of each value. Java's records read marks, but write none. */
+  final Bytes encoded;
+
+  ValueClassMarks(Shape.Composite shape) {
+    Map<Integer, Class<?>> classes =
+        shape.isKotlins() ? KotlinValueClasses.in(shape.type()) : Map.of();
+    for (int index = 0; index < shape.components().size(); index++) {
+      String name = shape.components().get(index).name();
+      // The first byte is zero only for a property without one, which needs no further mark.
+      int id =
+          classes.get(index) instanceof Class<?> type
+              ? ValueKind.hash(TypeNames.of(type).getFirst()) | 1
+              : 0;
+      for (int part = 0; part < (id == 0 ? 1 : Integer.BYTES); part++) {
+        byTag.merge(
+            FIRST_TAG | ValueKind.tag(name + " " + part) >> 1,
+            new Mark(id >>> part * Byte.SIZE & 0xFF, shape.type().getSimpleName() + "." + name),
+            (_, _) -> null);
+      }
+    }
+    var out = new Output();
+    byTag.forEach(
+        (tag, mark) -> out.writeInt(tag << Byte.SIZE | ValueKind.DEFAULT).writeByte(mark.content));
+    encoded = shape.isKotlins() ? Bytes.copyOf(out.toArray()) : Bytes.EMPTY;
+  }
+
+  /** Passes over the rest of a record, and checks the marks there. */
+  void readRest(Input in, int depth) {
+    while (in.peekByte() != ValueKind.END) {
+      int header = in.readInt();
+      if ((header & 0xFF) == ValueKind.DEFAULT) {
+        check(header >>> Byte.SIZE, in.readByte());
+      } else {
+        Skipper.skip(header & 0xFF, in, ValueReaders.deeper(depth));
+      }
+    }
+    in.readByte();
+  }
+
+  void check(int tag, int content) {
+    if (byTag.get(tag) instanceof Mark own && own.content != content) {
+      throw new DecodeException(
+          own.property + " has changed its type to, from or between value classes");
+    }
+  }
+
+  void addTo(Map<Integer, ValueTree> fields) {
+    if (encoded.length() > 0) {
+      byTag.forEach((tag, mark) -> fields.put(tag, new ValueTree.Default(mark.content)));
+    }
+  }
+}

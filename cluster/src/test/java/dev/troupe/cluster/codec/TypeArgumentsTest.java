@@ -1,0 +1,64 @@
+package dev.troupe.cluster.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troupe.process.TypeName;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What a field's type says of the things within it. Records of one name are versions of a type. */
+class TypeArgumentsTest {
+  sealed interface Result<E, T> {}
+
+  record Ok<T, E>(T first, List<T> more, E note) implements Result<E, T> {}
+
+  @TypeName("test.Stock")
+  record Narrow(Map<String, Integer> counts, Result<String, Integer> last) {}
+
+  @TypeName("test.Stock")
+  record Wide(Map<String, Long> counts, Result<String, Long> last) {}
+
+  @TypeName("test.Stock")
+  record Untagged() {}
+
+  @TypeName("test.Stock")
+  record Tagged(@Nullable Collection<String> tags) {}
+
+  /** C733. */
+  @Test
+  void anElementMayBeWidened() {
+    var narrow = new Narrow(Map.of("a", 5), new Ok<>(1, List.of(2), "n"));
+    var wide = new Wide(Map.of("a", 5L), new Ok<>(1L, List.of(2L), "n"));
+
+    assertThat(read(narrow, Wide.class)).isEqualTo(wide);
+    assertThat(read(wide, Narrow.class)).isEqualTo(narrow);
+  }
+
+  /** C728. */
+  @Test
+  void aNumberThatDoesNotFitIsUnreadable() {
+    for (var last :
+        List.of(new Ok<>(1L << 40, List.of(), ""), new Ok<>(1L, List.of(1L << 40), ""))) {
+      assertThatThrownBy(() -> read(new Wide(Map.of(), last), Narrow.class))
+          .isInstanceOf(DecodeException.class)
+          .hasMessageContaining("Narrow.last");
+    }
+  }
+
+  /** C734. */
+  @Test
+  void aNewCollectionIsEmptyAndANullStaysOne() {
+    assertThat(read(new Untagged(), Tagged.class)).isEqualTo(new Tagged(List.of()));
+    assertThat(read(new Tagged(null), Tagged.class)).isEqualTo(new Tagged(null));
+  }
+
+  private static <T> T read(Object value, Class<T> type) {
+    return new Codec()
+        .register(type)
+        .decode(new Codec().register(value.getClass()).encode(value), type);
+  }
+}

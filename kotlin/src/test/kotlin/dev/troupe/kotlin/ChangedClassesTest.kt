@@ -1,0 +1,118 @@
+package dev.troupe.kotlin
+
+import dev.troupe.cluster.codec.Codec
+import dev.troupe.knownbugs.KnownBug
+import dev.troupe.node.Node
+import dev.troupe.process.Bytes
+import dev.troupe.process.TypeName
+import dev.troupe.state.SharedSet
+import java.nio.file.Path
+import java.util.concurrent.CompletionException
+import kotlin.time.Duration
+import kotlin.time.Duration.Companion.seconds
+import org.assertj.core.api.Assertions.assertThat
+import org.assertj.core.api.Assertions.assertThatThrownBy
+import org.junit.jupiter.api.Test
+import org.junit.jupiter.api.io.TempDir
+
+/** Classes of one name are versions of one type. */
+class ChangedClassesTest {
+  @TypeName("test.Plan") @JvmRecord data class OldPlan(val name: String)
+  @TypeName("test.Plan") @JvmRecord data class Plan(val name: String, val limit: Int = 100)
+  @TypeName("test.Plan") data class PlanClass(val name: String, val limit: Int = 100)
+  @TypeName("test.Plan") data class PlanFromZero(val name: String, val limit: Int = 0)
+
+  @JvmInline value class Id(val text: String)
+  @TypeName("test.Id", formerly = ["dev.troupe.kotlin.ChangedClassesTest\$Id"]) @JvmInline value class MovedId(val text: String)
+
+  @TypeName("test.Job") data class OfLong(val it: Long)
+  @TypeName("test.Job") data class OfDuration(val it: Duration)
+  @TypeName("test.Job") data class OfUInt(val it: UInt)
+  @TypeName("test.Job") data class OfULong(val it: ULong)
+  @TypeName("test.Job") data class OfText(val it: String)
+  @TypeName("test.Job") data class OfId(val it: Id)
+  @TypeName("test.Job") data class OfPrivateId(private val it: Id)
+  @TypeName("test.Job") data class OfMovedId(internal val it: MovedId?)
+  @TypeName("test.Job") data class OfNarrowPair(val it: Pair<String, Int>)
+  @TypeName("test.Job") data class OfWidePair(val it: Pair<String, Long>)
+
+  @TempDir lateinit var folder: Path
+
+  /** C728. */
+  @Test
+  fun aTypeArgumentIsChecked() {
+    assertThat(read<OfWidePair>(OfNarrowPair("a" to 5))).isEqualTo(OfWidePair("a" to 5))
+    assertThatThrownBy { read<OfNarrowPair>(OfWidePair("a" to 5_000_000_000)) }.hasMessageContaining("OfNarrowPair.it")
+  }
+
+  /** C729. */
+  @Test
+  fun aChangeOfValueClassIsUnreadable() {
+    assertThatThrownBy { read<OfDuration>(OfLong(5000)) }.hasMessageContaining("OfDuration.it")
+    assertThatThrownBy { read<OfLong>(OfDuration(5.seconds)) }.hasMessageContaining("OfLong.it")
+    assertThatThrownBy { read<OfULong>(OfUInt(3_000_000_000u)) }.hasMessageContaining("OfULong.it")
+    assertThatThrownBy { read<OfText>(OfId(Id("a"))) }.hasMessageContaining("OfText.it")
+  }
+
+  @Test
+  fun soIsItInAnElement() {
+    withSet<OfLong> { it.add(OfLong(5000)).join() }
+
+    assertThatThrownBy { withSet<OfDuration> { it.read().join() } }.hasMessageContaining("OfDuration.it")
+  }
+
+  @Test
+  fun aValueClassMayMoveAndItsPropertyChangeOtherwise() {
+    assertThat(read<OfMovedId>(OfId(Id("a")))).isEqualTo(OfMovedId(MovedId("a")))
+    assertThat(read<OfPrivateId>(OfId(Id("a")))).isEqualTo(OfPrivateId(Id("a")))
+  }
+
+  /** The brief form has no marks, like a value of format 7 or of a Java record. */
+  @Test
+  @KnownBug("C729")
+  fun aChangeOfValueClassIsUnreadableInAValueWithoutMarks() {
+    val stored = codecOf(OfLong::class.java).encodeBriefly(OfLong(5000))
+
+    assertThatThrownBy { codecOf(OfDuration::class.java).decode(stored, Any::class.java) }.hasMessageContaining("OfDuration.it")
+  }
+
+  /** C730. */
+  @Test
+  fun aRecordsNewPropertyHasItsDefaultArgumentAndAZeroStays() {
+    assertThat(read<Plan>(OldPlan("gold"))).isEqualTo(Plan("gold", 100))
+
+    val (older, newer) = codecOf(OldPlan::class.java) to codecOf(Plan::class.java)
+    val saved = older.withUnknownPartsOf(listOf(Bytes.copyOf(newer.encode(Plan("a", 0)))), Bytes.copyOf(older.encode(OldPlan("b"))))
+    assertThat(newer.decode(saved.toArray(), Any::class.java)).isEqualTo(Plan("b", 0))
+  }
+
+  /** C731. */
+  @Test
+  fun aZeroInAnElementIsNeverTakenForADefaultArgument() {
+    withSet<Plan> {
+      it.add(Plan("a", 0)).join()
+      assertThat(it.read().join()).containsOnly(Plan("a", 0))
+    }
+
+    withSet<PlanFromZero> { assertThat(it.read().join()).containsOnly(PlanFromZero("a", 0)) }
+    assertThatThrownBy { withSet<PlanClass> { it.read().join() } }.hasMessageContaining("default argument")
+  }
+
+  @Test
+  @KnownBug("C731", failsWith = CompletionException::class)
+  fun aRecordThatIsAnElementGetsTheDefaultArgumentOfANewProperty() {
+    withSet<OldPlan> { it.add(OldPlan("a")).join() }
+
+    withSet<Plan> { assertThat(it.read().join()).containsOnly(Plan("a", 100)) }
+  }
+
+  private fun codecOf(type: Class<*>) = Codec().register(type)
+
+  private inline fun <reified T : Any> read(value: Any): T =
+    codecOf(T::class.java).decode(codecOf(value.javaClass).encode(value), T::class.java)
+
+  private inline fun <reified T : Any> withSet(use: (SharedSet<T>) -> Unit) =
+    Node.builder().dataFolder(folder).unsafeSingleCopy().start().use {
+      use(it.awaitReady(java.time.Duration.ofMinutes(1)).state().set("set", T::class.java))
+    }
+}
