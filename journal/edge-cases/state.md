@@ -161,6 +161,8 @@ Each id is stored on the five seats of its name, normally on the first three. A 
 | A seat that has restarted, or lost its store, counts again once it has compared itself with | three that count, or else all | the other two |
 | After a power cut of all | it waits for all | it waits for all |
 
+A cluster that had five seats and has lost nodes keeps four or three, and needs three of them for everything.
+
 So a restart beside two absent seats stops that shard's saved state, and the moving of its seats, until one returns or you give them up with `bin/troupe down`.
 `status` names them, and `down` warns if saved state may be lost. A node is ready once its seats count, or wait only for nodes that are away.
 Beyond those limits a process starts from an older value, or the initial one, but only once the view records the loss. `status` then warns until you run `bin/troupe accept-loss`. Until then a former seat keeps what it has of those shards.

@@ -29,7 +29,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Upgrade implements AutoCloseable {
   /** Raise this with any change after which an earlier build would misread a folder. */
-  static final int FORMAT = 7;
+  static final int FORMAT = 8;
+
+  /** The last format that came with a conversion of the store. */
+  private static final int STORE_FORMAT = 7;
 
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final String FILE = "format";
@@ -38,9 +41,9 @@ final class Upgrade implements AutoCloseable {
 
   // These lie within the store's folder, which may be a disk of its own. They are named by their
   // format, so that no build takes up the unfinished copy of a later one.
-  private static final String CONVERTED = "converted-" + FORMAT;
-  private static final String ARRIVING = "arriving-" + FORMAT;
-  private static final String FORMER = "before-format-" + FORMAT;
+  private static final String CONVERTED = "converted-" + STORE_FORMAT;
+  private static final String ARRIVING = "arriving-" + STORE_FORMAT;
+  private static final String FORMER = "before-format-" + STORE_FORMAT;
 
   private final Disk disk;
   private final Path store;
@@ -64,15 +67,26 @@ final class Upgrade implements AutoCloseable {
     String found =
         disk.read(FILE).map(it -> new String(it, StandardCharsets.UTF_8)).orElse(UNMARKED);
     int format = found.matches("\\d{1,9}") ? Integer.parseInt(found) : 0;
-    if (format == FORMAT) {
-      swapStores();
-      return;
-    } else if (format < OLDEST_FORMAT || format > FORMAT) {
+    if (format < OLDEST_FORMAT || format > FORMAT) {
       throw new IOException(
           "the data folder %s is in format %s, and this Troupe reads only %d to %d; run the version that wrote it"
               .formatted(store.getParent(), found, OLDEST_FORMAT, FORMAT));
     }
-    isPending = true;
+    isPending = format < FORMAT;
+    if (format >= STORE_FORMAT) {
+      isMarked = true;
+      swapStores();
+    } else {
+      convert(format, codec, writtenBy);
+    }
+    if (isPending) {
+      LOG.info(
+          "The data folder is in format {}, and stays so until its cluster runs on this version",
+          format);
+    }
+  }
+
+  private void convert(int format, Codec codec, Optional<Encoding> writtenBy) throws IOException {
     discardCopy();
     try {
       new StoreConversion(store, format, codec).writeTo(store.resolve(CONVERTED), writtenBy);
@@ -82,9 +96,6 @@ final class Upgrade implements AutoCloseable {
               .formatted(store.getParent(), format, failure.getMessage()),
           failure);
     }
-    LOG.info(
-        "The data folder is in format {}, and stays so until its cluster runs on this version",
-        format);
   }
 
   /** Whether the folder has the current format, so that its store may be opened. */

@@ -30,13 +30,14 @@ import java.util.stream.IntStream;
  * the whole agreement, so one format serves the log, the network and the disk.
  */
 public record Change(Bytes bytes) {
-  private static final byte FORMAT = 5;
+  private static final byte FORMAT = 6;
 
   // A disk may still have a view in any earlier format. These are the first to have each part.
   private static final byte WITH_LOCATIONS = 2;
   private static final byte WITH_REMOVED = 3;
   private static final byte WITH_LINEAGES = 4;
   private static final byte WITH_HORIZON = 5;
+  private static final byte WITH_THREE_DISKS = 6;
 
   private interface Writer<T> {
     void write(T element) throws IOException;
@@ -127,7 +128,7 @@ public record Change(Bytes bytes) {
                 admitted,
                 readHorizon(in),
                 readLoss(in),
-                readLogs(in, base.view().logs()));
+                readLogs(in, base.view().logs(), format));
       }
       return new Agreement(cluster, epoch, voters, outgoing, view, locations, removed);
     } catch (IOException e) {
@@ -225,14 +226,16 @@ public record Change(Bytes bytes) {
     writeShards(out, before.lostIn(), after.lostIn());
     out.writeLong(after.acceptedThrough());
     writeAll(out, after.topicKinds(), out::writeUTF);
+    out.writeBoolean(after.needThreeDisks());
   }
 
-  private static Logs readLogs(DataInputStream in, Logs before) throws IOException {
+  private static Logs readLogs(DataInputStream in, Logs before, byte format) throws IOException {
     return new Logs(
         in.readLong(),
         readShards(in, before.lostIn()),
         in.readLong(),
-        Set.copyOf(readAll(in, in::readUTF)));
+        Set.copyOf(readAll(in, in::readUTF)),
+        format >= WITH_THREE_DISKS && in.readBoolean());
   }
 
   /** Writes the entries that are new or changed. */
@@ -311,6 +314,7 @@ public record Change(Bytes bytes) {
               seat -> out.writeShort(Collections.binarySearch(names, seat)));
           writeAll(out, after.group(shard).taken(), out::writeLong);
           out.writeByte(after.group(shard).formerSize());
+          out.writeBoolean(after.group(shard).dismissesLast());
         });
   }
 
@@ -324,7 +328,12 @@ public record Change(Bytes bytes) {
       Group group =
           format < WITH_HORIZON
               ? new Group(seats, since)
-              : new Group(seats, since, readAll(in, in::readLong), in.readByte());
+              : new Group(
+                  seats,
+                  since,
+                  readAll(in, in::readLong),
+                  in.readByte(),
+                  format >= WITH_THREE_DISKS && in.readBoolean());
       if (shard == groups.size()) {
         groups.add(group);
       } else {

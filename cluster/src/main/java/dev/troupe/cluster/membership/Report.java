@@ -114,7 +114,8 @@ public record Report(
           logs && before.since() == 0 ? view : before.since(),
           lostIn,
           lostIn.isEmpty() ? 0 : Math.max(before.acceptedThrough(), acceptLossThrough),
-          kinds);
+          kinds,
+          before.needThreeDisks());
     }
   }
 }

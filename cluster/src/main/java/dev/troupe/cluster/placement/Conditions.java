@@ -97,4 +97,12 @@ public record Conditions(
     }
     return staying >= Group.SEATS ? Group.SEATS : Math.min(3, undeclared);
   }
+
+  /** How many seats a group should have. Where a commit needs three, a fourth lets one fail. */
+  int groupSize(View view) {
+    long staying = view.members().keySet().stream().filter(name -> isStaying(view, name)).count();
+    return view.logs().needThreeDisks()
+        ? Math.clamp(staying, Group.HOMES, Group.SEATS)
+        : teamSize(view);
+  }
 }

@@ -14,9 +14,14 @@ final class GroupSeats {
   private final int shard;
   private final int wanted;
   private final List<Seatholder> seats;
+  private final boolean needsThreeDisks;
+  private final Group before;
   private boolean changed;
+  private boolean dismissesLast;
 
-  GroupSeats(int shard, int wanted, List<Seatholder> seats) {
+  GroupSeats(int shard, int wanted, boolean needsThreeDisks, Group before, List<Seatholder> seats) {
+    this.needsThreeDisks = needsThreeDisks;
+    this.before = before;
     this.shard = shard;
     this.wanted = wanted;
     this.seats = new ArrayList<>(seats);
@@ -35,8 +40,13 @@ final class GroupSeats {
     return changed;
   }
 
-  List<String> names() {
-    return seats.stream().map(node -> node.name).toList();
+  /** The group in the view of that number. */
+  Group next(long number) {
+    if (!changed) {
+      return before;
+    }
+    Group next = before.step(seats.stream().map(node -> node.name).toList(), number);
+    return dismissesLast ? next.dismissingLast() : next;
   }
 
   /** The best of {@code nodes} to take a position, be it occupied or the first free one. */
@@ -83,15 +93,31 @@ final class GroupSeats {
         worst = position;
       }
     }
-    int position = worst;
+    letGo(worst, worst < Group.HOMES ? bestFor(worst, List.copyOf(seats)) : null);
+  }
+
+  /**
+   * Among five seats or fewer, any may be one of a commit's three disks. So it is first dismissed:
+   * it takes no more commits, and the homes merge what it had before it is dropped.
+   */
+  private void letGo(int position, @Nullable Seatholder heir) {
     Seatholder leaver = seats.get(position);
-    Seatholder heir = position < Group.HOMES ? bestFor(position, List.copyOf(seats)) : null;
+    boolean isDismissed = before.dismissesLast() && position == seats.size() - 1;
+    boolean mayBeThirdDisk = needsThreeDisks && seats.size() <= Group.SEATS && !isDismissed;
     if (heir != null) {
       give(position, heir);
     }
-    if (heir == null || leaver.declared) {
+    if (leaver.declared || (heir == null && !mayBeThirdDisk)) {
       change(() -> seats.remove(leaver));
+    } else if (mayBeThirdDisk) {
+      give(seats.size() - 1, leaver);
+      dismissesLast = true;
     }
+  }
+
+  /** A dismissed seat that is wanted after all counts again. Any other step has that effect too. */
+  void endIdleDismissal() {
+    changed |= before.dismissesLast();
   }
 
   /**
@@ -107,9 +133,9 @@ final class GroupSeats {
       return false;
     }
     if (seats.indexOf(gone) < Group.HOMES) {
-      give(seats.indexOf(gone), live.getLast());
+      letGo(seats.indexOf(gone), live.getLast());
     } else {
-      change(() -> seats.remove(gone));
+      letGo(seats.indexOf(seats.getLast().gone ? seats.getLast() : gone), null);
     }
     return true;
   }

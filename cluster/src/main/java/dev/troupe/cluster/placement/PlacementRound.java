@@ -31,7 +31,7 @@ final class PlacementRound {
     this.view = view;
     this.conditions = conditions;
     this.number = number;
-    this.wanted = conditions.teamSize(view);
+    this.wanted = conditions.groupSize(view);
     Map<String, Integer> zones = new HashMap<>();
     Map<String, Seatholder> nodes = new HashMap<>();
     for (Member member : view.members().values()) {
@@ -45,8 +45,8 @@ final class PlacementRound {
       }
     }
     for (Group group : view.groups()) {
-      groups.add(
-          new GroupSeats(groups.size(), wanted, group.seats().stream().map(nodes::get).toList()));
+      List<Seatholder> seats = group.seats().stream().map(nodes::get).toList();
+      groups.add(new GroupSeats(groups.size(), wanted, view.logs().needThreeDisks(), group, seats));
     }
   }
 
@@ -61,6 +61,7 @@ final class PlacementRound {
       boolean settled = isSettled(view.group(shard));
       if (settled) {
         repair(group);
+        group.endIdleDismissal();
       } else if (hasReplacedLastSeat(view.group(shard), lastHeard)) {
         group.dropLast();
       }
@@ -72,12 +73,7 @@ final class PlacementRound {
         balance(Group.HOMES, wanted);
       }
     }
-    List<Group> next = new ArrayList<>();
-    for (GroupSeats group : groups) {
-      Group last = view.group(next.size());
-      next.add(group.isChanged() ? last.step(group.names(), number) : last);
-    }
-    return next;
+    return groups.stream().map(group -> group.next(number)).toList();
   }
 
   private boolean isSettled(Group group) {

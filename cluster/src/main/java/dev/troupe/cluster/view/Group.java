@@ -9,13 +9,17 @@ import java.util.List;
  * <p>From one view to the next a group gains one seat or loses one, never both, so any majority of
  * it overlaps any majority of its successor. At most one home is new.
  *
- * @param seats 5 names; 3 in a cluster of 3 or 4; fewer only while the cluster is smaller than 3;
- *     one more while a seat changes hands. Each is a member of the view
+ * @param seats 5 names; 3 in a cluster of 3 or 4, but 4 where 4 are left of a larger one; fewer
+ *     only while the cluster is smaller than 3; one more while a seat changes hands. Each is a
+ *     member of the view
  * @param since the number of the view that last changed the seats or their order
  * @param taken for each seat, the number of the view that gave it to that name
- * @param formerSize how many seats it had before its last step
+ * @param formerSize how many seats it had before its last step, less one that it had dismissed
+ * @param dismissesLast whether its last seat is about to be dropped, and so counts for no commit of
+ *     a log
  */
-public record Group(List<String> seats, long since, List<Long> taken, int formerSize) {
+public record Group(
+    List<String> seats, long since, List<Long> taken, int formerSize, boolean dismissesLast) {
   /** How many nodes keep a copy of a shard's state. */
   public static final int HOMES = 3;
 
@@ -30,14 +34,20 @@ public record Group(List<String> seats, long since, List<Long> taken, int former
 
   /** A group whose seats were all given in one view. */
   public Group(List<String> seats, long since) {
-    this(seats, since, Collections.nCopies(seats.size(), since), seats.size());
+    this(seats, since, Collections.nCopies(seats.size(), since), seats.size(), false);
   }
 
   /** The group once the view of that number has given it these seats. */
   public Group step(List<String> next, long number) {
     List<Long> given =
         next.stream().map(seats::indexOf).map(at -> at < 0 ? number : taken.get(at)).toList();
-    return new Group(next, number, given, seats.size());
+    boolean dropsDismissed = dismissesLast && next.equals(seats.subList(0, seats.size() - 1));
+    return new Group(next, number, given, dropsDismissed ? next.size() : seats.size(), false);
+  }
+
+  /** A copy whose last seat is about to be dropped. */
+  public Group dismissingLast() {
+    return new Group(seats, since, taken, formerSize, true);
   }
 
   /** The seats that store the shard's state. */

@@ -15,16 +15,27 @@ import java.util.TreeSet;
  *     with the number of the view that last recorded that
  * @param acceptedThrough an operator has accepted the losses up to the view of this number
  * @param topicKinds the kinds whose topics are durable, for good
+ * @param needThreeDisks whether every commit needs three disks, however few seats its group has
+ *     left. That holds from when all groups have five seats until an operator scales the cluster
+ *     down
  */
 public record Logs(
-    long since, Map<Integer, Long> lostIn, long acceptedThrough, Set<String> topicKinds) {
+    long since,
+    Map<Integer, Long> lostIn,
+    long acceptedThrough,
+    Set<String> topicKinds,
+    boolean needThreeDisks) {
   /** They are not in use. */
-  public static final Logs NONE = new Logs(0, Map.of(), 0, Set.of());
+  public static final Logs NONE = new Logs(0, Map.of(), 0, Set.of(), false);
 
   /** Makes the collections immutable, in an order that is the same on every node. */
   public Logs {
     lostIn = Collections.unmodifiableMap(new TreeMap<>(lostIn));
     topicKinds = Collections.unmodifiableSet(new TreeSet<>(topicKinds));
+  }
+
+  Logs needingThreeDisks(boolean need) {
+    return new Logs(since, lostIn, acceptedThrough, topicKinds, need);
   }
 
   /** The number of the view that last recorded a loss of the shard, or 0. */

@@ -13,8 +13,11 @@ import java.util.Optional;
  *     same order
  * @param formerSize how many seats the group had before its last step
  * @param lostIn see {@link Logs#lostIn(int)}
+ * @param leastDisks see {@link Logs#needThreeDisks}
+ * @param counted so many of the seats, from the first, count towards a {@link #quorum}
  */
-public record Roster(long number, List<Seat> seats, int formerSize, long lostIn) {
+public record Roster(
+    long number, List<Seat> seats, int formerSize, long lostIn, int leastDisks, int counted) {
   /**
    * One seat.
    *
@@ -39,14 +42,21 @@ public record Roster(long number, List<Seat> seats, int formerSize, long lostIn)
     return seats.size() / 2 + 1;
   }
 
+  /** So many seats must agree to anything that is done to a log. */
+  public int quorum() {
+    return Math.max(majority(), leastDisks);
+  }
+
   /** So many seats overlap every majority, from before the group's last step or after it. */
   public int mergeQuorum() {
     return (Math.max(seats.size(), formerSize) + 1) / 2;
   }
 
-  /** Whether so many seats can be all that is left of a majority, before the last step or after. */
+  /** Whether so many seats can be all that is left of a quorum, before the last step or after. */
   public boolean mayBeAllCopies(int count) {
-    return count > Math.min(seats.size() - mergeQuorum(), formerSize / 2);
+    int dropped = Math.max(0, formerSize - seats.size());
+    return count >= Math.min(quorum(), Math.max(formerSize / 2 + 1, leastDisks) - dropped)
+        || count == seats.size();
   }
 
   /** The seat of this very start of a node. */

@@ -73,7 +73,7 @@ public record View(
         members.keySet().stream().collect(Collectors.toMap(name -> name, _ -> number)),
         Horizon.NONE,
         Loss.NONE,
-        Logs.NONE);
+        Logs.NONE.needingThreeDisks(hasFullGroups(members.size() - leaving.size(), groups)));
   }
 
   /** A view in which nobody is declared gone or unconfirmed. */
@@ -92,9 +92,30 @@ public record View(
     var since = new HashMap<String, Long>();
     members.forEach(
         (name, member) -> since.put(name, holds(member.id()) ? admittedIn(name) : next));
+    int kept = members.size() - leaving.size();
+    boolean isScaledDown =
+        (kept < Group.SEATS && !this.leaving.containsAll(leaving))
+            || members.size() - declared.size() < Group.HOMES;
+    Logs nextLogs =
+        logs.needingThreeDisks(
+            !isScaledDown && (logs.needThreeDisks() || hasFullGroups(kept, groups)));
     return new View(
-            next, members, leaving, declared, unconfirmed, groups, admitted, horizon, loss, logs)
+            next,
+            members,
+            leaving,
+            declared,
+            unconfirmed,
+            groups,
+            admitted,
+            horizon,
+            loss,
+            nextLogs)
         .admitting(since);
+  }
+
+  private static boolean hasFullGroups(int keptMembers, List<Group> groups) {
+    return keptMembers >= Group.SEATS
+        && groups.stream().allMatch(group -> group.seats().size() >= Group.SEATS);
   }
 
   /** The same, with nobody declared gone or unconfirmed. */
@@ -153,7 +174,13 @@ public record View(
           new Roster.Seat(node, since, declared.contains(name), unconfirmed.containsKey(name)));
       newest = Math.max(newest, since);
     }
-    return new Roster(newest, seats, group.formerSize(), logs.lostIn(shard));
+    return new Roster(
+        newest,
+        seats,
+        group.formerSize(),
+        logs.lostIn(shard),
+        logs.needThreeDisks() ? Group.HOMES : 1,
+        seats.size() - (group.dismissesLast() ? 1 : 0));
   }
 
   private long admittedIn(String name) {

@@ -49,12 +49,12 @@ class SavedViewTest {
   @Test
   void everyPartIsKeptInAWholeAgreementAndInAChange() {
     var joiner = new Member(new NodeId("b", 2), new Address("i", 81), "y");
-    List<Group> groups = List.of(VIEW.group(0).step(List.of("b", "a"), 8));
+    List<Group> groups = List.of(VIEW.group(0).step(List.of("b", "a"), 8).dismissingLast());
     View next =
         VIEW.followedBy(8, Map.of("a", MEMBER, "b", joiner), Set.of("a"), groups)
             .with(new Horizon(4, 2, 8, true, List.of(new NodeId("c", 3))))
             .with(new Loss(Map.of(0, 8L), Set.of("a")))
-            .with(new Logs(3, Map.of(0, 8L), 5, Set.of("room")));
+            .with(new Logs(3, Map.of(0, 8L), 5, Set.of("room"), true));
     Agreement before = agreement(VIEW, Map.of(NODE, LOCATION));
     Agreement after = agreement(next, Map.of(NODE, LOCATION.with(77)));
 

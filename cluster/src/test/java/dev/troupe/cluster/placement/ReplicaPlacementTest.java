@@ -121,6 +121,23 @@ class ReplicaPlacementTest {
     assertThat(rest(demoted, Set.of("n0")).group(0).seats()).doesNotContain("n0");
   }
 
+  /** D601. A commit may be on that seat and two others, whose disks are then lost. */
+  @Test
+  void aSilentSpareOfFiveIsDroppedOnlyOnceTheHomesHaveMergedWhatItTook() {
+    View view = withGroup(cluster(5), "n0", "n1", "n2", "n3", "n4");
+    Conditions before = Conditions.allSettled(view, Set.of("n3"));
+
+    View dismissed = after(view, before);
+    assertThat(dismissed.group(0).seats()).containsExactly("n0", "n1", "n2", "n4", "n3");
+    assertThat(dismissed.roster(0).counted()).isEqualTo(4);
+    assertThat(ReplicaPlacement.next(dismissed, before)).isEqualTo(dismissed.groups());
+
+    View dropped = after(dismissed, Conditions.allSettled(dismissed, Set.of("n3")));
+    assertThat(dropped.group(0).seats()).containsExactly("n0", "n1", "n2", "n4");
+    View back = after(dismissed, Conditions.allSettled(dismissed, Set.of()));
+    assertThat(back.roster(0).counted()).as("if it comes back").isEqualTo(5);
+  }
+
   @Test
   void aFormerHomeKeepsASeatWhenItsHeirFallsSilentToo() {
     View view = withGroup(cluster(8), "n5", "n1", "n2", "n3", "n4", "n0");
@@ -195,14 +212,14 @@ class ReplicaPlacementTest {
         assertThat(added(before.homes(), after.homes())).hasSizeLessThan(2);
         homesMoved += added(before.homes(), after.homes()).size();
       }
-      view = new View(view.number() + 1, view.members(), view.leaving(), groups);
+      view = view.followedBy(view.number() + 1, view.members(), view.leaving(), groups);
     }
     throw new AssertionError("placement does not come to rest");
   }
 
   private static View after(View view, Conditions conditions) {
     List<Group> groups = ReplicaPlacement.next(view, conditions);
-    return new View(view.number() + 1, view.members(), view.leaving(), groups);
+    return view.followedBy(view.number() + 1, view.members(), view.leaving(), groups);
   }
 
   private static boolean isMajority(Set<String> nodes, Group group) {

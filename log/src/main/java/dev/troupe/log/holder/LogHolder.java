@@ -26,6 +26,7 @@ public final class LogHolder {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(5);
 
   final SeatLinks links;
+  final MissingCopies missingCopies;
   final Openings openings;
   final CommitEncoder encoder = new CommitEncoder();
   final int copies;
@@ -56,6 +57,7 @@ public final class LogHolder {
     groupCommit = new GroupCommit(host);
     openings = new Openings(host);
     links = new SeatLinks(host, groupCommit);
+    missingCopies = new MissingCopies(host, seats);
     proposer = host.random().nextLong() | 1;
   }
 

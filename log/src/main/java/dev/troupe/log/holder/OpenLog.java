@@ -55,6 +55,7 @@ public final class OpenLog {
   private final Bytes key;
   private final LogHolder holder;
   private final Owner owner;
+  private final boolean isBeside;
   private Version version = Version.NONE;
   private Head head = Head.NONE;
   private @Nullable QuorumRound round;
@@ -92,6 +93,7 @@ public final class OpenLog {
     this.holder = holder;
     this.name = name;
     this.owner = owner;
+    this.isBeside = isBeside;
   }
 
   public String name() {
@@ -148,7 +150,7 @@ public final class OpenLog {
   /** The same for all of a head but its version. Unless it {@code saves}, two disks may do. */
   public void commit(Head next, boolean saves) {
     deadline = holder.now() + LogTiming.COMMIT.toNanos();
-    disks = holdsNotes ? 1 : saves ? holder.copies : holder.copiesOfRecords();
+    disks = isBeside ? 1 : saves && !holdsNotes ? holder.copies : holder.copiesOfRecords();
     if (isOpen) {
       version = version.next();
       propose(next, disks);

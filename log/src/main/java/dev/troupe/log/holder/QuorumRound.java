@@ -12,7 +12,7 @@ import dev.troupe.log.wire.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has one operation agreed to by a majority of a name's seats. It asks as few as will do, the homes
+ * Has one operation agreed to by a quorum of a name's seats. It asks as few as will do, the homes
  * first, and the others only if one of those refuses or is late.
  *
  * <p><b>Invariant:</b> it counts the answers under one roster only, and begins anew under another.
@@ -42,6 +42,9 @@ final class QuorumRound {
   private boolean hasRival;
   private boolean asksAll;
   private boolean isOver;
+
+  /** Whether it is a commit that has ended on fewer than three disks. */
+  private boolean lacksCopy;
 
   /** It needs at least so many {@code disks}, even where fewer are a majority. */
   QuorumRound(LogHolder holder, OpenLog log, LogOperation operation, int disks) {
@@ -104,6 +107,9 @@ final class QuorumRound {
 
   void onVerdict(Ticket ticket, Verdict verdict) {
     if (roster == null || !wants(ticket)) {
+      if (!(verdict instanceof Verdict.Stored)) {
+        onDropped(ticket);
+      }
       return;
     }
     int seat = 1 << ticket.position();
@@ -122,11 +128,11 @@ final class QuorumRound {
       case Verdict.NotNow _ -> declined |= seat;
     }
     // A few seats may have promised an opening that failed. That need not depose a holder.
-    int spare =
-        operation instanceof LogOperation.Commit ? roster.seats().size() - needed(roster) : 0;
+    int spare = operation instanceof LogOperation.Commit ? roster.counted() - needed(roster) : 0;
     if (Integer.bitCount(agreed) >= needed(roster)) {
       isOver = true;
       holder.onAgreed(this);
+      noteMissingCopy(roster);
       log.onAgreed(operation, highest, headsDiffer);
     } else if (Integer.bitCount(outbid) > Math.max(0, spare) || (outbid != 0 && !hasRival)) {
       isOver = true;
@@ -136,18 +142,35 @@ final class QuorumRound {
     }
   }
 
+  /** A request that is not wanted any more has not been stored. */
+  void onDropped(Ticket ticket) {
+    if (lacksCopy && roster != null && roster.number() == ticket.roster()) {
+      holder.missingCopies.add(roster.seats().get(ticket.position()).node(), shard());
+    }
+  }
+
+  private void noteMissingCopy(Roster under) {
+    lacksCopy = operation instanceof LogOperation.Commit && Integer.bitCount(agreed) < Group.HOMES;
+    int mayStore = agreed | (asked & ~declined & ~outbid);
+    for (int position = 0; lacksCopy && position < under.counted(); position++) {
+      if ((mayStore >> position & 1) == 0) {
+        holder.missingCopies.add(under.seats().get(position).node(), shard());
+      }
+    }
+  }
+
   void giveUpIfOverdue(long now) {
     log.giveUpIfOverdue(now);
   }
 
   private int needed(Roster under) {
-    return Math.max(under.majority(), disks);
+    return Math.max(under.quorum(), disks);
   }
 
   /** Returns how many are still missing. */
   private int ask(Roster under, int wanted, boolean evenIfLate) {
     int missing = wanted;
-    for (int position = 0; position < under.seats().size() && missing > 0; position++) {
+    for (int position = 0; position < under.counted() && missing > 0; position++) {
       if ((asked >> position & 1) == 0
           && holder.links.to(under.seats().get(position).node()) instanceof Link link
           && (evenIfLate || !link.isLate())) {

@@ -131,6 +131,8 @@ final class SeatLinks {
           tickets.add(ticket);
           unansweredBytes += round.weight;
           batch.add(new Request(round.shard(), ticket.roster(), round.operation));
+        } else {
+          round.onDropped(ticket);
         }
         unsent.remove();
       }

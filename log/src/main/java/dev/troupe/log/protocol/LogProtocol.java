@@ -22,6 +22,7 @@ import dev.troupe.log.seat.LogSeats;
 import dev.troupe.log.seat.LossMark;
 import dev.troupe.log.seat.Merges;
 import dev.troupe.log.seat.Sweeps;
+import dev.troupe.log.seat.ThirdCopies;
 import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wake.ReminderScheduler;
 import dev.troupe.log.wire.LogMessage;
@@ -31,6 +32,7 @@ import dev.troupe.log.wire.LogMessage.Compare;
 import dev.troupe.log.wire.LogMessage.Compared;
 import dev.troupe.log.wire.LogMessage.Declined;
 import dev.troupe.log.wire.LogMessage.Keeps;
+import dev.troupe.log.wire.LogMessage.Missed;
 import dev.troupe.log.wire.LogMessage.Replied;
 import dev.troupe.log.wire.LogMessage.Requests;
 import dev.troupe.log.wire.LogMessage.Space;
@@ -40,6 +42,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.state.disk.Storage;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -57,7 +60,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
    * How this node's seats are.
    *
    * @param withoutVote how many have yet to merge before they count
-   * @param fetching how many others have yet to fetch their blocks
+   * @param fetching how many others have yet to fetch blocks, or commits that they may have missed
    * @param awaited the nodes without which some merge cannot go on
    */
   public record Condition(int withoutVote, int fetching, List<String> awaited) {}
@@ -81,8 +84,10 @@ public final class LogProtocol implements Protocol<LogMessage> {
   private final FullDisks fullDisks;
   private final RetentionSweeper retentionSweeper;
   private final Sweeps sweeps;
+  private final ThirdCopies thirdCopies;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private Map<Integer, Long> lost = Map.of();
+  private Set<String> memberNames = Set.of();
   private boolean hasView;
   private volatile long settledView;
   private volatile int members;
@@ -124,6 +129,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
         new Merges(
             host, seats, store, lossMark, wallMillis, settings.abandonedAfter(), this::onProgress);
     sweeps = new Sweeps(host, merges, settings.betweenSweeps());
+    thirdCopies = new ThirdCopies(host, merges, this::onProgress);
     formerSeats = new FormerSeats(host, seats, store);
     holder = new LogHolder(host, seats, settings.copies(), settings.cluster(), wallMillis);
   }
@@ -186,6 +192,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
       case Compare request -> merges.onCompare(from, request);
       case Compared answer -> merges.onCompared(answer);
       case Declined answer -> merges.onDeclined(answer);
+      case Missed missed -> thirdCopies.doubt(missed.shards());
       case Asked asked -> readServer.onAsked(from, asked);
       case Replied replied -> questions.onReplied(replied);
       case Space space -> fullDisks.onSpace(from, space);
@@ -199,6 +206,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
   public void onPeerUp(Member peer) {
     retention.onPeerUp(peer.id()); // So a seat has told its time before it answers a holder.
     holder.onPeerUp(peer.id());
+    thirdCopies.doubtAll();
     questions.onPeerUp(peer.id());
     fullDisks.onPeerUp(peer.id());
   }
@@ -224,6 +232,11 @@ public final class LogProtocol implements Protocol<LogMessage> {
     }
     members = view.members().size();
     seats.onView(view);
+    // Until this node has heard that logs are in use, it heeds no word of a missed commit.
+    if (shards == 0 || !view.members().keySet().containsAll(memberNames)) {
+      thirdCopies.doubtAll();
+    }
+    memberNames = view.members().keySet();
     shards = seats.shards();
     if (shards > 0) {
       retentionSweeper.ensureStarted();

@@ -114,7 +114,7 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
 
   void checkSavable(String id, Bytes state) {
     int members = logContext.protocol.members();
-    if (members < logContext.copies && !holdsNotes) {
+    if (members < logContext.copies) {
       throw problem(
           id,
           "needs %d nodes, and the cluster has %d. Add nodes or, for development, set unsafe-single-copy"

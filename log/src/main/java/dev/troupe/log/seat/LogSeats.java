@@ -38,6 +38,12 @@ public final class LogSeats {
   /** The shards that it has merged, and whose blocks it may still lack. */
   private final BitSet lacking = new BitSet();
 
+  /** The shards of which it may have missed a commit since their last merge began. */
+  private final BitSet doubted = new BitSet();
+
+  /** The shards that it is to merge for that reason. */
+  private final BitSet owed = new BitSet();
+
   private IntConsumer fetchBlocks = _ -> {};
 
   /** Seats that were taken in this view or earlier were those of a store that is lost. */
@@ -62,6 +68,7 @@ public final class LogSeats {
       taken[shard] = rosters.get(shard).seatOf(self).map(Roster.Seat::since).orElse(0L);
       merged[shard] = Math.max(merged[shard], next.logs().since());
       lacking.set(shard, lacking.get(shard) && sitsIn(shard));
+      doubted.set(shard, doubted.get(shard) && sitsIn(shard));
       homes.set(shard, rosters.get(shard).homes().stream().anyMatch(it -> it.node().equals(self)));
     }
   }
@@ -77,9 +84,29 @@ public final class LogSeats {
     return lacking.isEmpty();
   }
 
-  /** How many of its seats vote, and are homes that still lack blocks. */
+  /** How many of its seats vote, and are homes that may still lack commits or blocks. */
   public int fetching() {
-    return (int) lacking.stream().filter(shard -> votes(shard) && isHome(shard)).count();
+    var behind = (BitSet) lacking.clone();
+    behind.or(doubted);
+    behind.or(owed);
+    return (int) behind.stream().filter(shard -> votes(shard) && isHome(shard)).count();
+  }
+
+  void doubt(int shard) {
+    doubted.set(shard);
+  }
+
+  IntStream doubted() {
+    return doubted.stream();
+  }
+
+  void oweMerge(int shard) {
+    owed.set(shard);
+  }
+
+  void onMergeBegun(int shard) {
+    owed.set(shard, owed.get(shard) || doubted.get(shard));
+    doubted.clear(shard);
   }
 
   public boolean isHome(int shard) {
@@ -118,9 +145,11 @@ public final class LogSeats {
     return taken[shard] > lostIn && merged[shard] >= taken[shard];
   }
 
-  /** Whether it has yet to merge, for its own vote or after a step of the group. */
+  /**
+   * Whether it has yet to merge, for its own vote, after a step of the group, or for a third copy.
+   */
   boolean owesMerge(int shard) {
-    return sitsIn(shard) && (!votes(shard) || merged[shard] < lastStep(shard));
+    return sitsIn(shard) && (!votes(shard) || merged[shard] < lastStep(shard) || owed.get(shard));
   }
 
   void onMerged(int shard, long roster) {
@@ -128,6 +157,7 @@ public final class LogSeats {
       lacking.set(shard);
     }
     merged[shard] = Math.max(merged[shard], roster);
+    owed.clear(shard);
     fetchBlocks.accept(shard);
   }
 

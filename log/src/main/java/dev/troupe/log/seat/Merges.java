@@ -111,6 +111,13 @@ public final class Merges {
     review();
   }
 
+  /** Returns whether it has begun them all. A merge that is running may have passed the commit. */
+  boolean mergeDoubted() {
+    seats.doubted().filter(shard -> !running.containsKey(shard)).forEach(seats::oweMerge);
+    review();
+    return seats.doubted().findAny().isEmpty();
+  }
+
   void sweep(int shard, Ballot ballot) {
     Roster roster = seats.roster(shard);
     if (seats.serves(shard, roster.number())
@@ -141,6 +148,7 @@ public final class Merges {
         if (merge == null || (!merge.hasChosen() && !merge.roster.equals(roster))) {
           merge = new Merge(this, shard, roster, Ballot.NONE);
           running.put(shard, merge);
+          seats.onMergeBegun(shard);
         }
         merge.survey();
       }

@@ -22,6 +22,9 @@ public final class LogTiming {
   /** So long an opening or a commit may take. */
   public static final Duration COMMIT = Duration.ofSeconds(5);
 
+  /** So often a holder tells a seat of the commits that it has missed. */
+  public static final Duration TELL_OF_MISSED = Duration.ofMillis(250);
+
   /** A read passes over a seat that has not answered after so long. */
   public static final Duration READ_HEDGE = Duration.ofMillis(250);
 

@@ -59,6 +59,9 @@ public sealed interface LogMessage {
    */
   record Standing(boolean votes, boolean hasForgotten) {}
 
+  /** The sender has made commits in these shards on only two disks, and the receiver lacks them. */
+  record Missed(List<Integer> shards) implements LogMessage {}
+
   /** A {@link Compare} is refused, for now. */
   record Declined(long id) implements LogMessage {}
 

@@ -21,7 +21,8 @@ import java.util.function.Function;
 
 /**
  * Makes the logs' disks fill up, fail to sync and rot, and bounds how many are lost before the logs
- * are repaired: two while every group has five seats, and otherwise one.
+ * are repaired: two from when every group has five seats until an operator scales down, and
+ * otherwise one.
  */
 public final class DiskFaults {
   private final Simulation simulation;
@@ -38,7 +39,6 @@ public final class DiskFaults {
   private boolean healed;
   private boolean hasFalseAlarm;
   private boolean hasHadTwoSeats;
-  private boolean isBeyondThePromise;
 
   /** For whole nodes that {@link SavingNode} has given logs. */
   public DiskFaults(Simulation simulation) {
@@ -50,7 +50,7 @@ public final class DiskFaults {
     this.protocols = protocols;
   }
 
-  /** For a scenario whose checks can never be void. */
+  /** Only one disk is lost before the logs are repaired. */
   public DiskFaults losingOneAtATime() {
     mostLost = 1;
     return this;
@@ -92,9 +92,9 @@ public final class DiskFaults {
 
   /** If so, it counts as lost. */
   public boolean mayLose(Machine machine) {
-    boolean bearsTwo =
-        simulation.machines().size() >= Group.SEATS && newestView().isPresent() && allHaveFive();
-    boolean bearable = lost.contains(machine.name()) || lost.size() < (bearsTwo ? mostLost : 1);
+    boolean bearsTwo = newestView().filter(view -> view.logs().needThreeDisks()).isPresent();
+    int others = lost.size() - (lost.contains(machine.name()) ? 1 : 0);
+    boolean bearable = others < (bearsTwo ? mostLost : 1);
     if (bearable) {
       lost.add(machine.name());
       losses++;
@@ -102,37 +102,8 @@ public final class DiskFaults {
     return bearable;
   }
 
-  /**
-   * Runs checks of what is kept. They are void once two disks are lost and, before the repair, a
-   * group has shrunk below five.
-   */
-  public void check(Runnable checks) {
-    if (isWithinThePromise()) {
-      simulation.guard(checks);
-    }
-  }
-
-  /** Whether those checks still count. */
-  public boolean isWithinThePromise() {
-    review();
-    return !isBeyondThePromise;
-  }
-
-  private void review() {
-    if (!isBeyondThePromise && lost.size() >= 2 && !allHaveFive()) {
-      isBeyondThePromise = true;
-      simulation.count("runs beyond the promise");
-    }
-  }
-
-  private boolean allHaveFive() {
-    return newestView().stream()
-        .flatMap(view -> view.groups().stream())
-        .allMatch(group -> group.seats().size() >= Group.SEATS);
-  }
-
   private void look() {
-    check(() -> newestView().ifPresent(this::checkNoLossIsRecorded));
+    simulation.guard(() -> newestView().ifPresent(this::checkNoLossIsRecorded));
     if (newestView().filter(this::isWhole).isPresent()) {
       lost.clear();
     }

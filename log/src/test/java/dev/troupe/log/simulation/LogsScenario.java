@@ -11,8 +11,6 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.simulation.membership.MembershipScenario;
 import dev.troupe.cluster.simulation.membership.Tenants;
 import dev.troupe.cluster.view.Group;
-import dev.troupe.cluster.view.Shards;
-import dev.troupe.cluster.view.View;
 import dev.troupe.log.holder.OpenLog;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.protocol.LogSettings;
@@ -58,7 +56,7 @@ public final class LogsScenario implements Scenario {
   private long lastValue = Lineage.NOTHING;
   private long lastAuthor;
   private boolean healed;
-  private boolean hasPostedSinceSettled;
+
   private long healedAt = Long.MAX_VALUE;
 
   /** For one simulation. */
@@ -87,7 +85,7 @@ public final class LogsScenario implements Scenario {
       lineages.add(new Lineage(simulation, "log " + name));
       writers.add(new ArrayList<>());
     }
-    readers = new Readers(simulation, disks, transcripts, PREFIX, SHARDS);
+    readers = new Readers(simulation, transcripts, PREFIX, SHARDS);
   }
 
   /**
@@ -184,8 +182,8 @@ public final class LogsScenario implements Scenario {
       simulation.count("openings");
       value = state.length() == 0 ? Lineage.NOTHING : state.asBuffer().getLong();
       tenure = new Tenure(node.toString(), began, simulation.now(), value);
-      disks.check(() -> lineage.onOpened(node.toString(), began, value));
-      disks.check(this::confirmRecords);
+      simulation.guard(() -> lineage.onOpened(node.toString(), began, value));
+      simulation.guard(this::confirmRecords);
       isBusy = false;
       if (healed || simulation.random().nextBoolean()) {
         commit();
@@ -195,7 +193,7 @@ public final class LogsScenario implements Scenario {
     @Override
     public void onCommitted() {
       simulation.count("commits");
-      disks.check(
+      simulation.guard(
           () -> {
             lineage.onAcknowledged(Objects.requireNonNull(tenure), value, began);
             confirmRecords();
@@ -320,31 +318,15 @@ public final class LogsScenario implements Scenario {
           node,
           protocol.condition());
     }
-    if (hasRecords() && disks.isWithinThePromise()) {
-      postOnceMoreUnlessSwept();
+    if (hasRecords()) {
+
       readers.checkProgress();
     }
-  }
-
-  /** The third home of three may have missed a post. It gets it with the next, or with a sweep. */
-  private void postOnceMoreUnlessSwept() {
-    if (!hasPostedSinceSettled && settings.betweenSweeps().compareTo(patience()) > 0) {
-      hasPostedSinceSettled = true;
-      View view = simulation.nodes().getFirst().view().orElseThrow();
-      for (int name = 0; name < NAMES; name++) {
-        if (view.group(Shards.of(PREFIX + name, SHARDS)).seats().size() == Group.HOMES) {
-          unproven.set(name);
-          writers.get(name).clear();
-        }
-      }
-    }
-    check(unproven.isEmpty(), "the logs %s are owed a post", unproven);
   }
 
   @Override
   public void onCrash(SimulatedNode node) {
 
-    disks.check(() -> {});
     membership.onCrash(node);
   }
 

@@ -3,11 +3,13 @@ package dev.troupe.log.simulation;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.View;
 import dev.troupe.log.Saved;
+import dev.troupe.log.SavedStateException;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
@@ -16,6 +18,7 @@ import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.process.Behavior;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +85,29 @@ class NotesStoriesTest {
     LogService logs = cluster.machine(1).node().part(LogService.class);
     assertThat(cluster.await(logs.hasNoNotes(KIND, ids.get(0)))).isTrue();
     assertThat(cluster.await(logs.hasNoNotes(KIND, ids.get(1)))).isFalse();
+  }
+
+  /** D602. */
+  @Test
+  void aNodeThatIsAloneRefusesToSaveThem() {
+    var alone = new Simulation(1);
+    List<Throwable> thrown = new ArrayList<>();
+    Function<Saved<Long>, Behavior<String>> clerk =
+        saved -> (_, _) -> thrown.add(catchThrowable(() -> saved.save(1L).isDone()));
+    var one =
+        new SimulatedCluster(
+            alone,
+            ofMinutes(10),
+            node ->
+                SavingNode.install(alone, node)
+                    .keepWithNotes(KIND, Long.class, 0L, clerk, KeepAliveOptions.DEFAULT));
+    alone.start(one, 1);
+    one.awaitReady();
+
+    one.machine(0).node().execute(() -> one.node(0).kept(KIND, "ada").send("save"));
+    alone.runFor(ofSeconds(5));
+
+    assertThat(thrown).singleElement().isInstanceOf(SavedStateException.class);
   }
 
   private void tell(String id, String... orders) {

@@ -26,20 +26,16 @@ import java.util.concurrent.CompletableFuture;
 /** Reads and lists records from any node, and in the end looks for them on the disks. */
 final class Readers {
   private final Simulation simulation;
-  private final DiskFaults disks;
+
   private final List<Transcript> transcripts;
   private final String prefix;
   private final int shards;
   private final Set<Transcript> readSinceHealed = new LinkedHashSet<>();
 
-  Readers(
-      Simulation simulation,
-      DiskFaults disks,
-      List<Transcript> transcripts,
-      String prefix,
-      int shards) {
+  Readers(Simulation simulation, List<Transcript> transcripts, String prefix, int shards) {
+
     this.simulation = simulation;
-    this.disks = disks;
+
     this.transcripts = transcripts;
     this.prefix = prefix;
     this.shards = shards;
@@ -90,7 +86,7 @@ final class Readers {
         result.thenAccept(
             found -> {
               simulation.count("reads of records");
-              disks.check(() -> transcript.onRead(fetch, found));
+              simulation.guard(() -> transcript.onRead(fetch, found));
               then.run();
             });
     node.execute(() -> node.protocol.reads.fetch(transcript.name, fetch, result));
@@ -102,7 +98,7 @@ final class Readers {
         transcripts.stream().filter(it -> shardOf(it) == shard && !it.isEmpty()).toList();
     List<Long> lasts = owed.stream().map(Transcript::last).toList();
     var result = new CompletableFuture<List<Reads.Listed>>();
-    var _ = result.thenAccept(all -> disks.check(() -> onListed(owed, lasts, all)));
+    var _ = result.thenAccept(all -> simulation.guard(() -> onListed(owed, lasts, all)));
     node.execute(
         () -> node.protocol.reads.list(shard, Bytes.copyOf(prefix.getBytes(UTF_8)), result));
   }

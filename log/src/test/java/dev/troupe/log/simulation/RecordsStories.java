@@ -32,7 +32,7 @@ abstract class RecordsStories {
   static final long START = 1000;
 
   final Simulation simulation = new Simulation(1);
-  final SimulatedCluster cluster = new SimulatedCluster(simulation, ofMinutes(10), this::declare);
+  SimulatedCluster cluster = new SimulatedCluster(simulation, ofMinutes(10), this::declare);
   String clusterName = "first";
   long budgetBytes = Long.MAX_VALUE;
   Duration keptFor = ofDays(1);
@@ -51,7 +51,7 @@ abstract class RecordsStories {
     cluster.awaitReady();
   }
 
-  private void declare(WholeNode node) {
+  void declare(WholeNode node) {
     var settings =
         new LogSettings(Group.HOMES, budgetBytes, clusterName, betweenSweeps, abandonedAfter);
     node.simulated()

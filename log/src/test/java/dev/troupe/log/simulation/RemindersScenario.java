@@ -231,7 +231,7 @@ public final class RemindersScenario implements Scenario {
         check(seat.isEmpty(), "%s still has %s", node, due);
       }
     }
-    if (!owed.isEmpty() && disks.isWithinThePromise()) {
+    if (!owed.isEmpty()) {
       // A handler may have died between its save and the confirmation, so the diaries decide.
       isOver = true;
       SimulatedNode node = simulation.nodes().getFirst();
@@ -250,7 +250,6 @@ public final class RemindersScenario implements Scenario {
 
   @Override
   public void onCrash(SimulatedNode node) {
-    disks.check(() -> {});
     cluster.onCrash(node);
   }
 

@@ -117,7 +117,7 @@ public final class SavedScenario implements Scenario {
       long now = simulation.now();
       ifEmpty = lineage.ofEmptyState();
       tenure = new Tenure(node.toString(), now, now, value());
-      disks.check(() -> lineage.onOpened(node.toString(), now, value()));
+      simulation.guard(() -> lineage.onOpened(node.toString(), now, value()));
       simulation.count("states loaded");
     }
 
@@ -169,17 +169,17 @@ public final class SavedScenario implements Scenario {
       long now = simulation.now();
       CompletableFuture<Long> done;
       if (holdsNotes && replaced != ifEmpty && simulation.random().nextInt(4) > 0) {
-        disks.check(() -> lineage.onProposedAsEmpty(tenure, replaced, value));
+        simulation.guard(() -> lineage.onProposedAsEmpty(tenure, replaced, value));
         done = saved.clear().thenApply(_ -> value);
         ifEmpty = value;
       } else {
-        disks.check(() -> lineage.onProposed(tenure, replaced, value));
+        simulation.guard(() -> lineage.onProposed(tenure, replaced, value));
         done = saved.save(value);
       }
       done.thenRun(
           () -> {
             simulation.count("saves");
-            disks.check(() -> lineage.onAcknowledged(tenure, value, now));
+            simulation.guard(() -> lineage.onAcknowledged(tenure, value, now));
           });
       return done;
     }
@@ -218,7 +218,7 @@ public final class SavedScenario implements Scenario {
           simulation.count(isEmpty ? "peeks that found no notes" : "peeks that were not sure");
           if (isEmpty) { // A future would swallow the violation.
             simulation.after(
-                Duration.ZERO, () -> disks.check(() -> lineages.get(id).onPeekedEmpty(began)));
+                Duration.ZERO, () -> simulation.guard(() -> lineages.get(id).onPeekedEmpty(began)));
           }
         };
     node.execute(() -> node.part(LogService.class).hasNoNotes(KIND, "" + id).thenAccept(judge));
@@ -233,7 +233,7 @@ public final class SavedScenario implements Scenario {
           try {
             long value = entity.<Long>call(reply -> new Order(deed, reply), TIMEOUT);
             simulation.count("replies");
-            disks.check(() -> lineages.get(id).onRead(began, value));
+            simulation.guard(() -> lineages.get(id).onRead(began, value));
             then.accept(true);
           } catch (CallFailedException _) {
             then.accept(false);
@@ -273,7 +273,6 @@ public final class SavedScenario implements Scenario {
 
   @Override
   public void onCrash(SimulatedNode node) {
-    disks.check(() -> {});
     cluster.onCrash(node);
   }
 

@@ -244,7 +244,7 @@ public final class VersionsScenario implements Scenario {
             simulation.after(
                 Duration.ZERO,
                 () -> {
-                  disks.check(it);
+                  simulation.guard(it);
                   checked.add(key);
                 }));
   }
@@ -291,7 +291,6 @@ public final class VersionsScenario implements Scenario {
 
   @Override
   public void onCrash(SimulatedNode node) {
-    disks.check(() -> {});
     cluster.onCrash(node);
   }
 

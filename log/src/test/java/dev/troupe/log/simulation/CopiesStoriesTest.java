@@ -1,0 +1,127 @@
+package dev.troupe.log.simulation;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.membership.Membership;
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.View;
+import dev.troupe.log.protocol.LogSettings;
+import dev.troupe.log.runtime.DurableKind;
+import dev.troupe.log.runtime.HeldLog;
+import dev.troupe.log.runtime.Listed;
+import dev.troupe.log.runtime.LogRecord;
+import dev.troupe.log.runtime.LogService;
+import dev.troupe.log.runtime.Records;
+import dev.troupe.log.runtime.Tip;
+import dev.troupe.log.store.Entries;
+import dev.troupe.names.resource.Ownership;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.names.simulation.node.WholeNode;
+import dev.troupe.state.disk.MemoryStorage.Condition;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How many disks a record needs, and how it gets to the third. */
+class CopiesStoriesTest extends RecordsStories {
+  /** D601. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 3})
+  void whatIsLeftOfFiveNodesTakesNoRecordOnTwoDisks(int left) {
+    startFiveAndLoseAllBut(left);
+    List<Machine> two = seats().subList(0, 2);
+    HeldLog log = open(two.getFirst(), ID);
+    post(log, 1, 1);
+    long last = log.tip().last();
+
+    var others = simulation.machines().stream().filter(it -> !two.contains(it)).toList();
+    var _ = simulation.network().cut(List.of(two, others));
+    log.append(2, new byte[1], 0, 1);
+    log.release();
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(log.tip().last()).isEqualTo(last);
+  }
+
+  @Test
+  void fourThatAreLeftOfFiveTakeRecordsBesideASecondDeath() {
+    startFiveAndLoseAllBut(4);
+    seats().get(1).crash();
+
+    post(open(seats().getFirst(), ID), 3, 1);
+  }
+
+  @Test
+  void twoDisksDoOnceAnOperatorHasScaledDown() {
+    start(5);
+    Machine leaver = cluster.machine(4);
+    cluster.await(leaver.node().part(Membership.class).leave());
+    leaver.retire();
+    simulation.runFor(ofSeconds(20));
+    assertThat(seats()).hasSize(3);
+    seats().getLast().crash();
+
+    post(open(seats().getFirst(), ID), 3, 1);
+  }
+
+  /** D491. */
+  @Test
+  void aThirdSeatThatWasOnlyCutOffFetchesWhatItHasMissedAndSaysSoUntilThen() {
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    LogService third = cluster.machine(2).node().part(LogService.class);
+    var cut = simulation.network().isolate(cluster.machine(2));
+    simulation.runFor(ofSeconds(6));
+    post(log, 20, 2);
+
+    cut.heal();
+    simulation.runUntil(ofSeconds(10), () -> third.status().seatsMerging() > 0);
+    simulation.runUntil(ofSeconds(10), () -> third.status().seatsMerging() == 0);
+    cluster.machine(0).crash();
+    cluster.machine(1).crash();
+
+    assertThat(read(cluster.machine(2), log.tip())).isEqualTo(numbers(1, 40));
+  }
+
+  /** D491. No stream ends. */
+  @Test
+  void soDoesOneWhoseDiskHasRefusedThem() {
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    simulation.runFor(ofSeconds(5));
+    LogDisk.of(cluster.machine(2)).become(Condition.FULL);
+    post(log, 20, 2);
+    simulation.runFor(ofSeconds(3));
+
+    LogDisk.of(cluster.machine(2)).become(Condition.SOUND);
+    simulation.runFor(ofSeconds(10));
+    cluster.machine(0).crash();
+    cluster.machine(1).crash();
+
+    assertThat(read(cluster.machine(2), log.tip())).isEqualTo(numbers(1, 40));
+  }
+
+  private void startFiveAndLoseAllBut(int left) {
+    cluster = new SimulatedCluster(simulation, ofSeconds(10), this::declare);
+    start(5);
+    List.copyOf(simulation.machines().subList(left, 5)).forEach(Machine::retire);
+    simulation.runUntil(
+        ofMinutes(1),
+        () -> cluster.machine(0).node().view().orElseThrow().members().size() == left);
+    simulation.runFor(ofSeconds(20));
+  }
+
+}
