@@ -38,6 +38,7 @@ open module dev.troupe.cluster {
       dev.troupe.names,
       dev.troupe.node;
   exports dev.troupe.cluster.host to
+      dev.troupe.state,
       dev.troupe.node;
   exports dev.troupe.cluster.security to
       dev.troupe.node;

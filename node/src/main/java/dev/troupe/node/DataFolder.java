@@ -114,6 +114,7 @@ final class DataFolder implements AutoCloseable {
 
   /** Lets another owner claim it, with all that it holds. */
   void passTo(String owner) throws IOException {
+    FolderPulse.forgetOthers(new FileDisk(path.resolve("membership")));
     write(OWNER, owner);
   }
 

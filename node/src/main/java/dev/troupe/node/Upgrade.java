@@ -1,6 +1,6 @@
 package dev.troupe.node;
 
-import static java.nio.file.StandardOpenOption.READ;
+import static dev.troupe.cluster.host.Folders.sync;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.membership.FolderPulse;
@@ -9,7 +9,6 @@ import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.state.upgrade.Encoding;
 import dev.troupe.state.upgrade.StoreConversion;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -207,12 +206,6 @@ final class Upgrade implements AutoCloseable {
   private static List<Path> filesIn(Path folder) throws IOException {
     try (var all = Files.list(folder)) {
       return all.filter(Files::isRegularFile).toList();
-    }
-  }
-
-  private static void sync(Path folder) throws IOException {
-    try (var channel = FileChannel.open(folder, READ)) {
-      channel.force(true);
     }
   }
 }

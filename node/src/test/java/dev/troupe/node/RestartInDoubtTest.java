@@ -144,7 +144,7 @@ class RestartInDoubtTest {
             () ->
                 assertThat(ask(1, "status", Status.class).problems())
                     .as("S414")
-                    .anyMatch(it -> it.contains(earlier) && it.contains("'down'")));
+                    .anyMatch(it -> it.contains("'bin/troupe down " + earlier + "'")));
 
     assertThat(leaver.declareDown(earlier)).succeedsWithin(PATIENCE);
     await().atMost(PATIENCE).until(() -> isSure(flag));

@@ -1,8 +1,9 @@
 package dev.troupe.cluster.host;
 
+import static dev.troupe.cluster.host.Folders.createDurably;
+import static dev.troupe.cluster.host.Folders.sync;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -96,20 +97,5 @@ public final class FileDisk implements Disk {
     var checksum = new CRC32C();
     checksum.update(content);
     return (int) checksum.getValue();
-  }
-
-  private static void createDurably(Path folder) throws IOException {
-    Path parent = folder.getParent();
-    if (parent != null && !Files.isDirectory(folder)) {
-      createDurably(parent);
-      Files.createDirectories(folder);
-      sync(parent);
-    }
-  }
-
-  private static void sync(Path folder) throws IOException {
-    try (var channel = FileChannel.open(folder, READ)) {
-      channel.force(true);
-    }
   }
 }

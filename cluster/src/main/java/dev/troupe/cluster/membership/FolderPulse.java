@@ -2,7 +2,7 @@ package dev.troupe.cluster.membership;
 
 import dev.troupe.cluster.protocol.Disk;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * How far a data folder has come. See {@link RollbackDetector}.
@@ -16,16 +16,22 @@ public record FolderPulse(long lineage, long beats) {
 
   static final FolderPulse NONE = new FolderPulse(0, 0);
 
-  static FolderPulse readFrom(Disk disk) throws IOException {
-    return disk.read(FILE)
-        .map(ByteBuffer::wrap)
-        .map(in -> new FolderPulse(in.getLong(), in.getLong()))
-        .orElse(NONE);
+  /**
+   * For a restored folder: the copies of one backup differ in age, and none of them is a rollback.
+   */
+  public static void forgetOthers(Disk disk) throws IOException {
+    PulseFile found;
+    try {
+      found = PulseFile.readFrom(disk);
+    } catch (IOException _) {
+      return; // Its node will not read them either.
+    }
+    found.own().writeTo(disk);
   }
 
   /** Returns once it is synced to the disk of membership. */
   public void writeTo(Disk disk) throws IOException {
-    disk.write(FILE, ByteBuffer.allocate(2 * Long.BYTES).putLong(lineage).putLong(beats).array());
+    new PulseFile(this, List.of()).writeTo(disk);
   }
 
   boolean isBehind(FolderPulse other) {

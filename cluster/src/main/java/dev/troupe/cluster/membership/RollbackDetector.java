@@ -5,6 +5,7 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,6 +13,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells a data folder that was rolled back in place from one that a crash has left. By itself the
  * folder cannot show that. So each member counts up in a file, and the others remember the count.
+ * They save it with their own next beat, so it outlives a crash of all.
  *
  * <p><b>Invariant:</b> a count is reported only once it is synced, so no crash takes a folder
  * behind what was heard of it. A folder that is behind begins a new lineage, and from then on
@@ -22,11 +24,9 @@ final class RollbackDetector {
   private static final long BETWEEN_BEATS = Duration.ofSeconds(5).toNanos();
   private static final int MOST_NAMES = 4096;
 
-  private record Heard(NodeId node, NodeLocation location, FolderPulse pulse) {}
-
   private final Host<?> host;
   private final Disk disk;
-  private final LinkedHashMap<String, Heard> heard = new LinkedHashMap<>();
+  private final LinkedHashMap<String, HeardPulse> heard = new LinkedHashMap<>();
   private final WriteWatch writes = new WriteWatch();
   private FolderPulse own = FolderPulse.NONE;
   private long beatAt;
@@ -40,9 +40,10 @@ final class RollbackDetector {
   /** A file that cannot be read may say that this is another disk, so it begins a new lineage. */
   void load(Runnable loaded) {
     host.offload(
-        () -> FolderPulse.readFrom(disk),
+        () -> PulseFile.readFrom(disk),
         found -> {
-          own = found;
+          own = found.own();
+          found.heard().forEach(other -> heard.put(other.node().name(), other));
           loaded.run();
         },
         failure -> {
@@ -75,16 +76,16 @@ final class RollbackDetector {
   /** Notes a report. Returns whether it is of a new start that is behind an earlier one. */
   boolean showsRollback(Report report) {
     NodeId node = report.member().id();
-    Heard last = heard.get(node.name());
+    HeardPulse last = heard.get(node.name());
     NodeLocation location = report.evidence().location();
     // A copy on another machine counts on by itself, and may get ahead of the original.
     if (last != null
-        && location.hasFolderOf(last.location)
-        && report.pulse().isBehind(last.pulse)) {
-      return report.stage() == Stage.JOINING && !node.equals(last.node);
+        && location.hasFolderOf(last.location())
+        && report.pulse().isBehind(last.pulse())) {
+      return report.stage() == Stage.JOINING && !node.equals(last.node());
     }
     if (report.stage() != Stage.JOINING) {
-      heard.putLast(node.name(), new Heard(node, location, report.pulse()));
+      heard.putLast(node.name(), new HeardPulse(node, location, report.pulse()));
       if (heard.size() > MOST_NAMES) {
         heard.pollFirstEntry();
       }
@@ -103,9 +104,10 @@ final class RollbackDetector {
 
   private void save(FolderPulse next, Consumer<FolderPulse> failed) {
     writes.onBegun();
+    var file = new PulseFile(next, List.copyOf(heard.values()));
     host.offload(
         () -> {
-          next.writeTo(disk);
+          file.writeTo(disk);
           return next;
         },
         saved -> {

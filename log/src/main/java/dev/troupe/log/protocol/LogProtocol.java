@@ -206,6 +206,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
   public void onPeerUp(Member peer) {
     retention.onPeerUp(peer.id()); // So a seat has told its time before it answers a holder.
     holder.onPeerUp(peer.id());
+    merges.onPeerUp(peer.id());
     thirdCopies.doubtAll();
     questions.onPeerUp(peer.id());
     fullDisks.onPeerUp(peer.id());

@@ -120,7 +120,6 @@ final class Merge {
       return;
     }
     answered.add(node);
-
     if (standing.votes()) {
       voters.add(node);
     }
@@ -129,7 +128,6 @@ final class Merge {
     } else {
       intact.add(node);
     }
-
     if (voters.size() >= roster.mergeQuorum()) {
       choose(voters);
     } else if (awaited().findAny().isEmpty()) {

@@ -18,6 +18,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -65,6 +66,7 @@ public final class Merges {
   /** Each merge has at most one question open to each seat. */
   private final Map<Addressee, Question> openTo = new HashMap<>();
 
+  private final Set<NodeId> inReach = new HashSet<>();
   private boolean hasWaited;
   private long lastId;
   private long pauseMillis;
@@ -87,6 +89,7 @@ public final class Merges {
     this.store = store;
     this.onProgress = onProgress;
     self = host.self().id();
+    inReach.add(self);
   }
 
   /** This start has its first view. */
@@ -173,11 +176,12 @@ public final class Merges {
         .allMatch(shard -> !(running.get(shard) instanceof Merge it && it.hasChosen()));
   }
 
-  /** The names of the nodes without which some merge cannot go on. */
+  /** The names of the absent nodes without which some merge cannot go on. */
   public List<String> awaited() {
     return running.values().stream()
         .filter(merge -> !merge.hasChosen())
         .flatMap(Merge::awaited)
+        .filter(node -> !inReach.contains(node))
         .map(NodeId::name)
         .distinct()
         .sorted()
@@ -223,7 +227,12 @@ public final class Merges {
     }
   }
 
+  public void onPeerUp(NodeId peer) {
+    inReach.add(peer);
+  }
+
   public void onPeerDown(NodeId peer) {
+    inReach.remove(peer);
     giveUp(question -> question.to().equals(peer));
   }
 

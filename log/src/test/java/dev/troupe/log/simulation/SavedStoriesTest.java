@@ -145,6 +145,23 @@ class SavedStoriesTest {
     assertThat(add(asker, id, 0)).isEqualTo(new Outcome.Replied<>(7L));
   }
 
+  /** D606. The operator would be told to give them up. */
+  @Test
+  void aSeatWhoseMergeFailsOnADiskDoesNotNameRunningNodesAsMissing() {
+    start(3);
+    add(0, "ada", 1);
+    cluster.machine(2).kill();
+    LogDisk.of(cluster.machine(2)).become(Condition.NOT_SYNCING);
+    cluster.machine(1).hangDisk(ofSeconds(15));
+    cluster.machine(2).start();
+    simulation.runUntil(ofSeconds(30), () -> status(cluster.machine(2)).seatsMerging() > 0);
+
+    for (int look = 0; look < 50; look++) {
+      simulation.runFor(ofMillis(100));
+      assertThat(status(cluster.machine(2)).awaited()).isEmpty();
+    }
+  }
+
   @Test
   void storesThatRotWhileTheirNodesRunVoteOnlyOnceTheyHaveMerged() {
     start(7);

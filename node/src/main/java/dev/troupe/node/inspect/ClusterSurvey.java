@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -227,8 +228,8 @@ public final class ClusterSurvey {
     if (listed > 0 && listed < Group.HOMES && listed + disksInDoubt().size() >= Group.HOMES) {
       problems.add(
           ("Agreed reads are not byAllHomes, since %s cannot vouch for their disks while %s are"
-                  + " missing. Start those on their disks, or give them up with 'down'")
-              .formatted(disksInDoubt(), membership.removed()));
+                  + " missing. %s")
+              .formatted(disksInDoubt(), membership.removed(), adviseDown(membership.removed())));
     }
     return problems;
   }
@@ -277,15 +278,12 @@ public final class ClusterSurvey {
     }
     if (!vitals.awaited().isEmpty()) {
       ailments.add(
-          " answers no reads of %d shards until %s are back, or declared down"
-              .formatted(vitals.catchingUp(), vitals.awaited()));
+          " answers no reads of " + vitals.catchingUp() + " shards" + until(vitals.awaited()));
     } else if (vitals.catchingUp() > 0) {
       ailments.add(" is catching up on " + vitals.catchingUp() + " shards");
     }
     if (!vitals.savedAwaited().isEmpty()) {
-      ailments.add(
-          " cannot catch up with saved state until %s are back, or declared down"
-              .formatted(vitals.savedAwaited()));
+      ailments.add(" cannot catch up with saved state" + until(vitals.savedAwaited()));
     } else if (vitals.savedMerging() > 0) {
       ailments.add(" is catching up on the saved state of " + vitals.savedMerging() + " shards");
     }
@@ -294,6 +292,16 @@ public final class ClusterSurvey {
           " is still fetching what it has missed of " + vitals.lagging().size() + " shards");
     }
     return ailments;
+  }
+
+  private static String until(List<String> absent) {
+    return " until %s are back, which may have the only copy of a write. %s"
+        .formatted(absent, adviseDown(absent));
+  }
+
+  private static String adviseDown(List<?> absent) {
+    return "Start them on their disks, or run 'bin/troupe down %s' if those are gone for good"
+        .formatted(absent.stream().map(Object::toString).collect(Collectors.joining(" ")));
   }
 
   private List<String> warnings() {

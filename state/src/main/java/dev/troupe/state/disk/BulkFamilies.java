@@ -1,5 +1,7 @@
 package dev.troupe.state.disk;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,6 +83,19 @@ final class BulkFamilies {
               new ColumnFamilyDescriptor(new byte[] {shortLived}, brief));
       handles.clear();
       return RocksDB.open(whole, directory, families, handles);
+    }
+  }
+
+  /** RocksDB opens without one, and reports each read of it as a failure of the disk. */
+  static boolean lacksBlobFile(RocksDB database, Path directory) throws RocksDBException {
+    database.disableFileDeletions();
+    try {
+      return database.getLiveFiles(false).files.stream()
+          .anyMatch(
+              name ->
+                  name.endsWith(".blob") && Files.notExists(Path.of(directory.toString(), name)));
+    } finally {
+      database.enableFileDeletions();
     }
   }
 

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 
+import dev.troupe.cluster.host.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryIteratorException;
@@ -48,6 +49,9 @@ public final class RocksStorage implements Storage, Table {
 
   private static final String STALE = "stale-";
   private static final String DAMAGED = "damaged-";
+
+  /** Beside a store for bulk. A clean-up of all that is named like the store leaves this file. */
+  private static final String HAS_BULK = "has-bulk-store";
 
   private final Path directory;
   private final @Nullable Path outsideMark;
@@ -131,7 +135,9 @@ public final class RocksStorage implements Storage, Table {
     try {
       // Each new store counts its commits from the beginning, so another's count says nothing.
       boolean isAnother =
-          !Files.notExists(note) && !identityOf(directory).equals(readIdentity(note));
+          Files.notExists(note)
+              ? Files.exists(directory.resolveSibling(HAS_BULK)) && !hasMark(directory)
+              : !identityOf(directory).equals(readIdentity(note));
       return isAnother || progressOf(directory) < Watermark.readIfPresent(outsideMarkOf(directory));
     } catch (IOException _) {
       return true;
@@ -168,7 +174,16 @@ public final class RocksStorage implements Storage, Table {
     Path note = notedIdentityOf(directory);
     if (!lastIdentity.equals(readIdentity(note))) {
       Files.writeString(note, lastIdentity, CREATE, TRUNCATE_EXISTING, SYNC);
+      Folders.sync(parent());
     }
+    if (bulk != null && Files.notExists(directory.resolveSibling(HAS_BULK))) {
+      Files.createFile(directory.resolveSibling(HAS_BULK));
+      Folders.sync(parent());
+    }
+  }
+
+  private Path parent() {
+    return requireNonNull(directory.toAbsolutePath().getParent());
   }
 
   @Override
@@ -178,7 +193,7 @@ public final class RocksStorage implements Storage, Table {
       throw new StorageException(directory + " is closed", false, null);
     }
     try {
-      Files.createDirectories(directory);
+      Folders.createDurably(directory);
       RocksLibrary.load();
       synced =
           bulk == null
@@ -189,6 +204,10 @@ public final class RocksStorage implements Storage, Table {
         throw replaced();
       }
       database = openDatabase(synced.get());
+      if (bulk != null && BulkFamilies.lacksBlobFile(database, directory)) {
+        release();
+        throw damaged("one of its blob files is missing");
+      }
       // The file may have been missing or unreadable before. RocksDB has restored it by now.
       String identity = identityOf(directory);
       if (!lastIdentity.isEmpty() && !identity.equals(lastIdentity)) {
@@ -384,7 +403,7 @@ public final class RocksStorage implements Storage, Table {
   private Optional<Path> newestAside(String reasons) {
     String name = "(" + reasons + ")\\d+";
     String beside = Pattern.quote(directory.getFileName() + ".") + name;
-    try (var siblings = Files.list(directory.toAbsolutePath().getParent());
+    try (var siblings = Files.list(parent());
         var children = Files.list(directory)) {
       return Stream.concat(
               siblings.filter(it -> it.getFileName().toString().matches(beside)),
@@ -414,6 +433,7 @@ public final class RocksStorage implements Storage, Table {
       }
       lastSynced = 0;
       lastIdentity = "";
+      Folders.sync(parent());
     } catch (IOException failure) {
       throw failed("set aside", failure);
     }
@@ -439,6 +459,8 @@ public final class RocksStorage implements Storage, Table {
     for (Path file : files) {
       Files.move(file, aside.resolve(file.getFileName()));
     }
+    Folders.sync(aside);
+    Folders.sync(directory);
   }
 
   @Override

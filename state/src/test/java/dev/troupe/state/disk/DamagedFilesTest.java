@@ -2,6 +2,7 @@ package dev.troupe.state.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.suite.Cores;
 import java.io.IOException;
@@ -11,12 +12,17 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.TreeMap;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A damaged store opens with all that was synced, or else says that it is damaged. */
 @Cores(2)
@@ -66,6 +72,79 @@ class DamagedFilesTest {
     // Finding the damage has destroyed nothing.
     Files.write(log, whole);
     assertThat(entriesIn(crashed)).isEqualTo(COMMITS);
+  }
+
+  /** D605. It was taken for a disk that fails too. */
+  @ParameterizedTest
+  @CsvSource({"*.blob, true", "*.blob, false", "*.sst, true", "*.sst, false"})
+  void soIsAFileOfValuesThatWasDeletedOrCut(String pattern, boolean isDeleted) throws IOException {
+    Path directory = folder.resolve("logs");
+    var storage = RocksStorage.forBulk(directory, (byte) 's');
+    var entries = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
+    entries.put("lasting".getBytes(UTF_8), new byte[10_000]);
+    entries.put("short".getBytes(UTF_8), new byte[10_000]);
+    storage.open().commit(entries);
+    var _ = storage.open(); // This moves them from the log to files of their own.
+    storage.close();
+
+    try (var files = Files.newDirectoryStream(directory, pattern)) {
+      List<Path> all = new ArrayList<>();
+      files.forEach(file -> all.add(file.getFileName()));
+      assertThat(all).hasSize(2);
+      for (Path name : all) {
+        Path copy = copy(directory, "without " + name);
+        Files.write(copy.resolve(name), new byte[0]);
+        if (isDeleted) {
+          Files.delete(copy.resolve(name));
+        }
+        var harmed = RocksStorage.forBulk(copy, (byte) 's');
+        assertThatThrownBy(() -> entries.keySet().forEach(harmed.open()::get))
+            .isInstanceOfSatisfying(
+                StorageException.class,
+                it -> assertThat(it.isDamaged()).as(it.getMessage()).isTrue());
+        harmed.close();
+      }
+    }
+  }
+
+  /** D607. Otherwise a power cut could take a new store away, or bring a damaged one back. */
+  @Test
+  void theFolderAboveIsSyncedWhenAStoreIsMadeOrSetAside() throws IOException {
+    var storage = new RocksStorage(folder.resolve("state"));
+
+    assertThat(syncedBy(storage::open)).contains(folder.toString());
+    assertThat(syncedBy(storage::setAside)).contains(folder.toString());
+  }
+
+  private List<String> syncedBy(Runnable work) throws IOException {
+    Path events = folder.resolve("events.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      work.run();
+      recording.dump(events);
+    }
+    return RecordingFile.readAllEvents(events).stream().map(it -> it.getString("path")).toList();
+  }
+
+  /** D603. */
+  @Test
+  void aStoreThatWasDeletedWithAllThatBeginsWithItsNameIsBehindItsMark() throws IOException {
+    Path directory = folder.resolve("logs");
+    assertThat(RocksStorage.isBehindItsMark(directory)).isFalse();
+    var storage = RocksStorage.forBulk(directory, (byte) 's');
+    var _ = storage.open();
+    storage.close();
+    assertThat(RocksStorage.isBehindItsMark(directory)).isFalse();
+
+    try (var files = Files.newDirectoryStream(folder, "*log*")) {
+      Path bin = Files.createDirectory(folder.resolve("bin"));
+      for (Path file : files) {
+        Files.move(file, bin.resolve(file.getFileName()));
+      }
+    }
+
+    assertThat(RocksStorage.isBehindItsMark(directory)).isTrue();
   }
 
   /** S29. It was taken for a disk that fails, and so was never set aside. */

@@ -190,6 +190,24 @@ class FormerMembersTest {
     assertThat(simulation.nodes()).allMatch(it -> it.view().orElseThrow().loss().equals(Loss.NONE));
   }
 
+  /** D604. Those who had heard of the newer folders have crashed too. */
+  @Test
+  void itIsRecordedAlsoAfterACrashOfAll() {
+    start();
+    List<Machine> homes = homes();
+    homes.forEach(Machine::backUpDisk);
+    await(rooms(homes.getFirst()).add("hall"));
+    simulation.runFor(ofSeconds(12));
+
+    simulation.machines().forEach(Machine::crash);
+    homes.forEach(Machine::restoreOldDisk);
+    simulation.machines().forEach(Machine::start);
+    simulation.runFor(ofSeconds(60));
+
+    View view = homes.getFirst().node().view().orElseThrow();
+    assertThat(view.loss().shards()).containsKey(view.shardOf(KEY));
+  }
+
   /** D5. Nobody has anything newer, so their stale stores are better than nothing. */
   @Test
   void threeHomesFromBeforeTheHorizonKeepWhatTheyHadAndTheLossIsRecorded() {
