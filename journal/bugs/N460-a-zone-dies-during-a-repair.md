@@ -6,6 +6,9 @@
 
 **Fix.** Voters remember what a silent member had last settled. A lost sixth seat is dropped once the homes and a majority have settled, by those reports too. That is a step which late reports could always have caused. A spare that becomes a home is also replaced in the same step, and blocks are copied for 512 names at once, not 64.
 
-**What is left.** Such a group is stopped until the copy ends. It still waits for an operator if the zone dies before the new seat has merged and votes, a few seconds into the repair, or takes the heir with it.
+**The zone takes the heir with it.** Then three old seats of six were left, and waited for an operator. Three of six meet every majority of the six, and three old ones every majority of the five before. So the group goes on once they have settled and the other three are gone.
+`LostZoneStoriesTest#theyDoAlsoIfItIsTheHeirsOwnZoneThatDies` failed before. `ViewHistory` demanded a majority for every step. It also allows this one, if those three keep their seats. The model has it in `five-six-five`.
+
+**What is left.** Such a group is stopped until the copy ends, or until the zone has been silent for `repair-after-s`. It waits for an operator if the heir is one of the three that are left, and has not merged yet. Only that is safe: the three dead seats may have had a commit among themselves.
 
 **Test.** `ReplicaPlacementTest`, and `LostZoneStoriesTest` on whole simulated nodes.

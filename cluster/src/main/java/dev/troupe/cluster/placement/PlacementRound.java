@@ -87,7 +87,25 @@ final class PlacementRound {
         group.homes().stream().anyMatch(home -> conditions.hasSettled(home, group.since()))
             || conditions.declared().containsAll(group.homes());
     return group.seats().isEmpty()
-        || (conditions.majorityHasSettled(view, group, group.since()) && stateIsAccountedFor);
+        || (stateIsAccountedFor
+            && (conditions.majorityHasSettled(view, group, group.since())
+                || survivingHalfHasSettled(group)));
+  }
+
+  /**
+   * Three of six seats meet every majority of the six. If none of them is new, they also meet every
+   * majority from before the last step. The others are gone, so the next step keeps these three.
+   */
+  private boolean survivingHalfHasSettled(Group group) {
+    List<String> left = group.seats().stream().filter(seat -> !conditions.isGone(seat)).toList();
+    return group.seats().size() == Group.SEATS + 1
+        && 2 * left.size() == group.seats().size()
+        && left.stream()
+            .allMatch(
+                seat ->
+                    conditions.hasSettled(seat, group.since())
+                        && !view.unconfirmed().containsKey(seat)
+                        && group.taken().get(group.seats().indexOf(seat)) < group.since());
   }
 
   /**

@@ -17,7 +17,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Of nine nodes in three zones, one dies, and then another zone. */
+/** Of nine nodes in three zones, one dies, and then a whole zone. */
 class LostZoneStoriesTest {
   private static final int COUNTERS = 32;
 
@@ -53,6 +53,26 @@ class LostZoneStoriesTest {
 
     simulation.runUntil(ofMinutes(2), () -> view(cluster).members().size() == 5);
     countAll(cluster, 2);
+  }
+
+  /** N460. Three of six seats are left, which is no majority. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void theyDoAlsoIfItIsTheHeirsOwnZoneThatDies(long seed) {
+    var simulation = new Simulation(seed);
+    var cluster =
+        new SimulatedCluster(simulation, ofSeconds(20), node -> declare(simulation, node));
+    simulation.start(cluster, 9);
+    cluster.awaitReady();
+    countAll(cluster, 0);
+
+    cluster.machine(8).retire();
+    simulation.runUntil(
+        ofMinutes(1), () -> view(cluster).groups().stream().anyMatch(it -> it.seats().size() == 6));
+    List.of(2, 5).forEach(node -> cluster.machine(node).retire());
+
+    simulation.runUntil(ofMinutes(2), () -> view(cluster).members().size() == 6);
+    countAll(cluster, 1);
   }
 
   private void countAll(SimulatedCluster cluster, int saved) {
