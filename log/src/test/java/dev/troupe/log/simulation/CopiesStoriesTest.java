@@ -1,36 +1,16 @@
 package dev.troupe.log.simulation;
 
-import static java.time.Duration.ofDays;
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
-import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.cluster.view.Group;
-import dev.troupe.cluster.view.View;
-import dev.troupe.log.protocol.LogSettings;
-import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
-import dev.troupe.log.runtime.Listed;
-import dev.troupe.log.runtime.LogRecord;
 import dev.troupe.log.runtime.LogService;
-import dev.troupe.log.runtime.Records;
-import dev.troupe.log.runtime.Tip;
-import dev.troupe.log.store.Entries;
-import dev.troupe.names.resource.Ownership;
 import dev.troupe.names.simulation.node.SimulatedCluster;
-import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.state.disk.MemoryStorage.Condition;
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -123,5 +103,4 @@ class CopiesStoriesTest extends RecordsStories {
         () -> cluster.machine(0).node().view().orElseThrow().members().size() == left);
     simulation.runFor(ofSeconds(20));
   }
-
 }
