@@ -6,7 +6,7 @@
 
 **Cause.** `RocksStorage` made and renamed folders, and wrote the note of their identity, without syncing the folder above.
 
-**Fix.** It syncs that each time, through `Folders`, which the small files and the upgrade share.
+**Fix.** It syncs that each time, through `FolderSync`, which the small files and the upgrade share.
 
 **Test.** `DamagedFilesTest#theFolderAboveIsSyncedWhenAStoreIsMadeOrSetAside` failed before. It watches the calls; no power was cut.
 

@@ -1,6 +1,6 @@
 package dev.troupe.node;
 
-import static dev.troupe.cluster.host.Folders.sync;
+import static dev.troupe.cluster.host.FolderSync.sync;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.membership.FolderPulse;

@@ -1,7 +1,7 @@
 package dev.troupe.cluster.host;
 
-import static dev.troupe.cluster.host.Folders.createDurably;
-import static dev.troupe.cluster.host.Folders.sync;
+import static dev.troupe.cluster.host.FolderSync.createDurably;
+import static dev.troupe.cluster.host.FolderSync.sync;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;

@@ -7,7 +7,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 
-import dev.troupe.cluster.host.Folders;
+import dev.troupe.cluster.host.FolderSync;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryIteratorException;
@@ -174,11 +174,11 @@ public final class RocksStorage implements Storage, Table {
     Path note = notedIdentityOf(directory);
     if (!lastIdentity.equals(readIdentity(note))) {
       Files.writeString(note, lastIdentity, CREATE, TRUNCATE_EXISTING, SYNC);
-      Folders.sync(parent());
+      FolderSync.sync(parent());
     }
     if (bulk != null && Files.notExists(directory.resolveSibling(HAS_BULK))) {
       Files.createFile(directory.resolveSibling(HAS_BULK));
-      Folders.sync(parent());
+      FolderSync.sync(parent());
     }
   }
 
@@ -193,7 +193,7 @@ public final class RocksStorage implements Storage, Table {
       throw new StorageException(directory + " is closed", false, null);
     }
     try {
-      Folders.createDurably(directory);
+      FolderSync.createDurably(directory);
       RocksLibrary.load();
       synced =
           bulk == null
@@ -433,7 +433,7 @@ public final class RocksStorage implements Storage, Table {
       }
       lastSynced = 0;
       lastIdentity = "";
-      Folders.sync(parent());
+      FolderSync.sync(parent());
     } catch (IOException failure) {
       throw failed("set aside", failure);
     }
@@ -459,8 +459,8 @@ public final class RocksStorage implements Storage, Table {
     for (Path file : files) {
       Files.move(file, aside.resolve(file.getFileName()));
     }
-    Folders.sync(aside);
-    Folders.sync(directory);
+    FolderSync.sync(aside);
+    FolderSync.sync(directory);
   }
 
   @Override

@@ -8,8 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A file's name outlives a power cut only once its folder has been synced. */
-public final class Folders {
-  private Folders() {}
+public final class FolderSync {
+  private FolderSync() {}
 
   /** Makes a folder and those above it, if they are missing. */
   public static void createDurably(Path folder) throws IOException {
