@@ -60,8 +60,9 @@ final class HandshakeGuard {
   /** Puts TLS on a new connection. */
   void secure(Channel channel, boolean dialed, ByteBufAllocator allocator) {
     var handshake = new Handshake(channel, dialed);
-    SslHandler handler = tls.get().newHandler(dialed, allocator, handshake::submit);
-    channel.pipeline().addLast(handshake, handler);
+    Tls current = tls.get();
+    SslHandler handler = current.newHandler(dialed, allocator, handshake::submit);
+    channel.pipeline().addLast(handshake, handler, new DateCheck(current, handler.engine()));
     handler
         .handshakeFuture()
         .addListener(

@@ -16,6 +16,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
@@ -39,6 +40,7 @@ final class Tls {
   /** When other nodes cease to accept the certificate. */
   final Instant expiry;
 
+  private final List<X509Certificate> trusted;
   private final SslContext server;
   private final SslContext client;
 
@@ -49,10 +51,11 @@ final class Tls {
 
   /** Throws, with advice, unless two nodes with these files would accept each other. */
   Tls(Security.MutualTls files) throws IOException {
-    var trusted = Pem.readCertificates(files.authority());
+    trusted = Pem.readCertificates(files.authority());
     var chain = Pem.readCertificates(files.certificate());
     var key = Pem.readKey(files.key());
-    expiry = Chains.expiry(chain, trusted);
+    Instant ownEnd = Chains.expiry(chain, trusted);
+    expiry = Chains.endOfAuthority(chain, trusted).filter(ownEnd::isAfter).orElse(ownEnd);
     var issuer = chain.getLast().getIssuerX500Principal();
     ownHint =
         hintOf(
@@ -114,6 +117,17 @@ final class Tls {
     for (int round = 0; round < REHEARSAL_ROUNDS; round++) {
       pass(dialing, there, accepting);
       pass(accepting, back, dialing);
+    }
+    requireInDate(accepting);
+  }
+
+  /** For an engine whose handshake is complete. See {@link Chains#requireInDate}. */
+  void requireInDate(SSLEngine engine) throws SSLException {
+    try {
+      Chains.requireInDate(engine.getSession().getPeerCertificates(), trusted);
+    } catch (GeneralSecurityException failure) {
+      var expired = new CertificateExpiredException("it or its authority has expired");
+      throw new SSLException(expired.getMessage(), expired.initCause(failure));
     }
   }
 
