@@ -58,9 +58,7 @@ public final class RowReader {
     public boolean test(byte[] entry, byte[] value) {
       Row row = Layout.decodeRow(entry, value);
       if (rows.size() == limit || room <= 0) {
-        // A row that replaces this one before the next slice is read may sort just ahead of it.
-        boolean isNewPlace = row.place().compareTo(rows.getLast().position()) > 0;
-        next = isNewPlace ? row.place() : row.position();
+        next = between(rows.getLast().position(), row);
         return false;
       }
       boolean isShare = Share.isRowOfAny(row);
@@ -68,6 +66,18 @@ public final class RowReader {
       rows.add(withValues || isShare ? row : row.withoutValue());
       room -= rows.getLast().bytes();
       return true;
+    }
+
+    /**
+     * Where the next slice begins: ahead of every value around {@code row} of which this slice has
+     * nothing. By then other rows may have replaced it, anywhere within those values.
+     */
+    private static Bytes between(Bytes last, Row row) {
+      if (row.place().compareTo(last) <= 0) {
+        return row.position();
+      }
+      byte[] place = row.place().toArray();
+      return Bytes.copyOf(place, 0, Arrays.mismatch(place, last.toArray()) + 1);
     }
 
     boolean isFull() {

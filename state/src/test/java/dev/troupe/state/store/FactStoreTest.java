@@ -163,6 +163,23 @@ class FactStoreTest {
         .isEqualTo(keys.subSet("k100", "k2").stream().filter(wanted).limit(12).toList());
   }
 
+  /** S754. */
+  @Test
+  void anEntryThatIsNeverEmptyIsInSomeSlice() {
+    Bytes entry = Places.child(ROOT, new byte[] {'b'});
+    var early = new Row("key", Places.child(entry, new byte[] {1}), 2, 3, Bytes.EMPTY);
+    var late = new Row("key", Places.child(entry, new byte[] {9}), 2, 2, Bytes.EMPTY);
+    FactStore store =
+        storeOf(disk, List.of(new Delta(SHARD, List.of(row(2, 1, 0), late), Bytes.EMPTY)));
+    Slice first = store.rows().within(SHARD, "key", ROOT, Bytes.EMPTY, 1, true);
+
+    store.merge(new Delta(SHARD, List.of(early), Dots.of(List.of(late)).encode()));
+    store.commit();
+
+    assertThat(store.rows().within(SHARD, "key", ROOT, first.next(), 1, true).rows())
+        .containsExactly(early);
+  }
+
   private static List<Row> rowsInPages(FactStore store) {
     var rows = new ArrayList<Row>();
     Slice slice = Slice.EMPTY;
