@@ -56,8 +56,12 @@ final class AgreedRead<V> {
   /** {@code entities} wrote some of its rows, and is cut off just beyond the most. */
   private record Reading<V>(
       V value, PlaceCount count, boolean lacksRows, Dots dots, List<Long> entities) {
+    /** Equal values from different writes can merge into a third, as two sums do. */
     boolean agreesWith(Reading<V> other) {
-      return count.equals(other.count) && value.equals(other.value);
+      return count.equals(other.count)
+          && value.equals(other.value)
+          && dots.size() == other.dots.size()
+          && dots.containsAll(other.dots);
     }
   }
 
