@@ -254,8 +254,9 @@ class ObservationsTest {
                 .hasMessageStartingWith("Echo.value "));
   }
 
-  @Test
-  void aTracerThatThrowsCostsNoMessage() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTracerThatThrowsCostsNoMessage(boolean anError) {
     var registry = ObservationRegistry.create();
     registry
         .observationConfig()
@@ -264,6 +265,9 @@ class ObservationsTest {
               @Override
               public void onStart(Observation.Context context) {
                 if ("troupe.handle".equals(context.getName())) {
+                  if (anError) {
+                    throw new NoClassDefFoundError("on purpose");
+                  }
                   throw new IllegalStateException("on purpose");
                 }
               }

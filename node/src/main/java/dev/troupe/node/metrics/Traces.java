@@ -55,7 +55,7 @@ final class Traces implements Observer {
       Sending sending = send(Kind.PRODUCER, "send", "message", nameOf(message));
       sending.observation.stop();
       return sending.trace;
-    } catch (RuntimeException failure) {
+    } catch (Throwable failure) {
       warn(failure);
       return null;
     }
@@ -67,7 +67,7 @@ final class Traces implements Observer {
       return goesOn()
           ? send(Kind.CLIENT, TagValues.of(request), "kind", target.kindName())
           : Span.NONE;
-    } catch (RuntimeException failure) {
+    } catch (Throwable failure) {
       warn(failure);
       return Span.NONE;
     }
@@ -110,7 +110,7 @@ final class Traces implements Observer {
         guarded(scope::close);
         stop(observation, outcome, thrown);
       };
-    } catch (RuntimeException failure) {
+    } catch (Throwable failure) {
       warn(failure);
       registry.setCurrentObservationScope(null);
       return Span.NONE;
@@ -154,12 +154,12 @@ final class Traces implements Observer {
   private void guarded(Runnable tracersCode) {
     try {
       tracersCode.run();
-    } catch (RuntimeException failure) {
+    } catch (Throwable failure) {
       warn(failure);
     }
   }
 
-  private void warn(RuntimeException failure) {
+  private void warn(Throwable failure) {
     if (!hasWarned.getAndSet(true)) {
       LOG.warn("An observation handler threw, so spans are missing. This is logged once", failure);
     }
