@@ -47,6 +47,7 @@ public final class Troupe {
   static CommandLine commandLine() {
     return new CommandLine(new Troupe())
         .setExpandAtFiles(false)
+        .registerConverter(String.class, Troupe::decoded)
         .registerConverter(ClusterFolder.Plan.class, new PlanSyntax())
         .setExecutionExceptionHandler(
             (failure, command, _) -> {
@@ -57,5 +58,14 @@ public final class Troupe {
               }
               throw failure;
             });
+  }
+
+  /** The JVM puts U+FFFD in place of each byte that the locale cannot decode. */
+  private static String decoded(String argument) {
+    if (argument.indexOf('\uFFFD') >= 0) {
+      throw new CommandLine.TypeConversionException(
+          "it could not be decoded. Give it in UTF-8, and in a locale such as LC_ALL=C.UTF-8");
+    }
+    return argument;
   }
 }
