@@ -2,7 +2,11 @@ package dev.troupe.spring;
 
 import dev.troupe.node.Node;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +24,7 @@ import org.springframework.core.Ordered;
 
 /**
  * Keeps a node in step with its application. The node drains while the web server still serves, and
- * closes after that has stopped, but before any bean that its processes may use is destroyed.
+ * closes after that has stopped, but before any bean that its processes may use is stopped.
  */
 final class NodeLifecycle
     implements SmartLifecycle, ApplicationRunner, ApplicationListener<ContextClosedEvent>, Ordered {
@@ -70,6 +74,7 @@ final class NodeLifecycle
   public void onApplicationEvent(ContextClosedEvent event) {
     if (event.getApplicationContext() == context) {
       closing = true;
+      stopUsersOfTheNodeFirst();
       try {
         if (!node.whenStopped().isDone()) {
           node.drain().orTimeout(TO_DRAIN.toSeconds(), TimeUnit.SECONDS).join();
@@ -101,9 +106,10 @@ final class NodeLifecycle
     return !node.whenStopped().isDone();
   }
 
+  /** Just after Boot's web server, and so before executors and pools of connections. */
   @Override
   public int getPhase() {
-    return Integer.MIN_VALUE;
+    return DEFAULT_PHASE - 2049;
   }
 
   /** The code of a status of Boot's. Like {@code /ready}, it does not depend on other nodes. */
@@ -119,6 +125,22 @@ final class NodeLifecycle
         "node", node.id().name(),
         "members", node.cluster().view().map(view -> view.members().size()).orElse(0),
         "peersReachable", node.cluster().reachable().size());
+  }
+
+  /** Spring stops the beans that depend on this one before it, whatever their phase. */
+  private void stopUsersOfTheNodeFirst() {
+    var beans = context.getBeanFactory();
+    String own = beans.getBeanNamesForType(NodeLifecycle.class, false, false)[0];
+    var users = new HashSet<>(Set.of(own));
+    var open = new ArrayDeque<>(List.of(beans.getBeanNamesForType(Node.class, false, false)));
+    while (open.poll() instanceof String used) {
+      for (String user : beans.getDependentBeans(used)) {
+        if (users.add(user)) {
+          beans.registerDependentBean(own, user);
+          open.add(user);
+        }
+      }
+    }
   }
 
   private void setDraining(boolean now) {

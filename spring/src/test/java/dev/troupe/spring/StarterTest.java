@@ -48,8 +48,36 @@ class StarterTest {
     }
 
     @Bean
+    Pool pool() {
+      return new Pool();
+    }
+
+    @Bean
     Witness witness(Node node) {
       return new Witness(node);
+    }
+  }
+
+  /** Like the connections to Redis, it stops in the ordinary phase, and knows no node. */
+  static final class Pool implements SmartLifecycle {
+    Runnable onStop = () -> {};
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void stop() {
+      onStop.run();
+    }
+
+    @Override
+    public boolean isRunning() {
+      return true;
+    }
+
+    @Override
+    public int getPhase() {
+      return 0;
     }
   }
 
@@ -77,6 +105,11 @@ class StarterTest {
     }
 
     @Override
+    public int getPhase() {
+      return 0;
+    }
+
+    @Override
     public void destroy() {
       seen.add("destroyed, with a node: " + node.isReady());
     }
@@ -100,10 +133,27 @@ class StarterTest {
     "--troupe.node.data[0]=a, Unknown setting 'data[0]'",
     "--troupe.node.data=data # the fast disk, Put a comment on a line of its own",
     "--troupe.node.seeds[0]=127.0.0.1:1, setting 'address' is missing",
+    "--troupe.data=folder, Unknown property 'troupe.data'",
+    "--troupe.config-file=troupe.properties, Unknown property 'troupe.config-file'",
+    "--troupe.node.data=, it is empty",
+    "--troupe.config=file:missing.properties, Cannot read settings from missing.properties",
     "--troupe.config=missing.properties, Cannot read settings"
   })
   void aBadPropertyStopsTheStart(String property, String complaint) {
     assertThatThrownBy(() -> run(property).close()).hasStackTraceContaining(complaint);
+  }
+
+  /** D759. */
+  @Test
+  void aBeanThatProcessesMayUseStopsAfterTheNode() {
+    var hadNodeStopped = new CompletableFuture<Boolean>();
+    try (var context = run()) {
+      Node node = context.getBean(Node.class);
+      context.getBean(Pool.class).onStop =
+          () -> hadNodeStopped.complete(node.whenStopped().isDone());
+    }
+
+    assertThat(hadNodeStopped).isCompletedWithValue(true);
   }
 
   @Test

@@ -185,10 +185,10 @@ public record Settings(
   }
 
   private static boolean flag(String text) {
-    if (!text.equals("true") && !text.equals("false")) {
+    if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
       throw new IllegalArgumentException("write true or false");
     }
-    return text.equals("true");
+    return Boolean.parseBoolean(text);
   }
 
   /** On how many disks a write to shared state must be before it is acknowledged. */

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Settings as they were written, each with its origin so that an error can point there. */
 public final class SettingsSheet {
@@ -22,12 +23,13 @@ public final class SettingsSheet {
   private static final String BUILDER = "the builder";
 
   /**
-   * A comment, a quote, a variable or a home folder as other formats and shells write them, and
-   * what a properties file makes of a Windows path.
+   * A comment, a quote, a variable, a URL or a home folder as other formats and shells write them,
+   * and what a properties file makes of a Windows path.
    */
   private static final Pattern FOREIGN_SYNTAX =
       Pattern.compile(
-          "(^|\\s)(#|;|//|!)|[#;]$|^[\"'`“‘~]|\\$[\\w{(]|%\\w+%|\\{\\{|^[A-Za-z]:[^\\d/\\\\]");
+          "(^|\\s)(#|;|//|!)|[#;]$|^[\"'`“‘~]|\\$[\\w{(]|%\\w+%|\\{\\{|^[A-Za-z]:[^\\d/\\\\]"
+              + "|^(file|classpath):\\D");
 
   /** A stray character in the path of a data folder would start the node on an empty one. */
   private static final Pattern PLAIN_PATH = Pattern.compile("[\\p{L}\\p{M}\\p{N} ._+@:()/\\\\-]+");
@@ -53,7 +55,17 @@ public final class SettingsSheet {
 
   /** Takes all settings of a properties file. */
   public void readFile(Path file) {
-    var properties = new Properties();
+    var properties =
+        new Properties() {
+          @Override
+          public synchronized @Nullable Object put(Object key, Object value) {
+            Object earlier = super.put(key, value);
+            if (key.equals(Setting.DATA.key()) && earlier != null && !earlier.equals(value)) {
+              throw new IllegalArgumentException("data is given twice. Keep one of the lines");
+            }
+            return earlier;
+          }
+        };
     try {
       properties.load(new StringReader(TextFile.read(file)));
     } catch (IOException | IllegalArgumentException failure) {
@@ -63,11 +75,6 @@ public final class SettingsSheet {
     if (properties.isEmpty()) {
       // Running alone by mistake would look like a cluster that has lost all its data.
       throw new IllegalArgumentException(file + " holds no settings. 'bin/troupe init' makes them");
-    }
-    if (properties.get(Setting.DATA.key()) instanceof String data && data.isBlank()) {
-      throw new IllegalArgumentException(
-          "Bad setting data (from %s): it is empty. For a temporary folder, leave the line out"
-              .formatted(file));
     }
     Path folder = file.toAbsolutePath().resolveSibling("");
     for (String key : properties.stringPropertyNames()) {
@@ -87,16 +94,27 @@ public final class SettingsSheet {
             });
   }
 
-  /** An empty text takes a setting back, which lets the environment undo a line of a file. */
+  /**
+   * An empty text takes a setting back, which lets the environment undo a line of a file. But an
+   * unset variable must not put the data into a temporary folder.
+   */
   private void put(String name, Function<Setting, String> naming, Entry entry) {
     var known = Arrays.stream(Setting.values()).map(naming).toList();
-    if (!known.contains(name)) {
+    // Spring writes a dash in a variable's name as nothing, and not as an underscore.
+    int index =
+        known.stream().map(it -> it.replace("_", "")).toList().indexOf(name.replace("_", ""));
+    if (index < 0) {
       throw new IllegalArgumentException(
           "Unknown setting '%s' (from %s). The settings are: %s"
               .formatted(name, entry.origin, String.join(", ", known)));
     }
-    entries.compute(
-        Setting.values()[known.indexOf(name)], (_, _) -> entry.text.isBlank() ? null : entry);
+    Setting setting = Setting.values()[index];
+    if (setting == Setting.DATA && entry.text.isBlank()) {
+      throw new IllegalArgumentException(
+          "Bad setting data (from %s): it is empty. For a temporary folder, leave the line out"
+              .formatted(entry.origin));
+    }
+    entries.compute(setting, (_, _) -> entry.text.isBlank() ? null : entry);
   }
 
   boolean has(Setting setting) {
@@ -131,7 +149,7 @@ public final class SettingsSheet {
     if (!entry.origin.equals(BUILDER) && FOREIGN_SYNTAX.matcher(text).find()) {
       throw new IllegalArgumentException(
           "a value is taken as it stands. Put a comment on a line of its own, use no quotes,"
-              + " variables or ~, and write / in paths");
+              + " variables, URLs or ~, and write / in paths");
     }
     return text;
   }

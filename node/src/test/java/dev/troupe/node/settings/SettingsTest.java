@@ -73,6 +73,7 @@ class SettingsTest {
         "data = data zone = a",
         "data = \"data\"",
         "data = ~/data",
+        "data = file:./data",
         "data = $HOME/data",
         "data = ${DATA}",
         "data = %DATA%",
@@ -90,6 +91,42 @@ class SettingsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Settings.from(sheet))
         .withMessageContainingAll("Bad setting " + line.split(" ", 2)[0], file.toString());
+  }
+
+  /** D755. */
+  @Test
+  void anEmptyDataFolderIsRefusedFromAnySource() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> sheet.readEnvironment(Map.of("TROUPE_NODE_DATA", "")))
+        .withMessageContaining("Bad setting data (from TROUPE_NODE_DATA): it is empty");
+    assertThatIllegalArgumentException().isThrownBy(() -> sheet.set("data", " "));
+  }
+
+  @Test
+  void aMemberOfAClusterNeedsOne() throws IOException {
+    Path file = folder.resolve("troupe.properties");
+    var without = new SettingsSheet();
+    without.readFile(Files.writeString(file, Files.readString(file).replace("data = data", "")));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Settings.from(without))
+        .withMessageContaining("'data' is missing");
+  }
+
+  @Test
+  void twoDataFoldersInOneFileAreRefused() throws IOException {
+    Path file = Files.writeString(folder.resolve("edited.properties"), "data = a\ndata = b\n");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> sheet.readFile(file))
+        .withMessageContaining("data is given twice");
+  }
+
+  @Test
+  void springsSpellingOfAVariableIsTaken() {
+    sheet.readEnvironment(Map.of("TROUPE_NODE_UNSAFESINGLECOPY", "True"));
+
+    assertThat(Settings.from(sheet).copies()).isOne();
   }
 
   @Test
@@ -154,7 +191,6 @@ class SettingsTest {
           workers            | -1           | a whole number from 1
           unsafe-single-copy | yes          | write true or false
           address            | ""           | 'address' is missing
-          data               | ""           | 'data' is missing
           seeds              | ""           | 'seeds' is missing
           tls.key            | ""           | bin/troupe init
           insecure-plaintext | true         | Remove one or the other
