@@ -194,13 +194,22 @@ final class Activation extends KeptName {
     return worker != null && worker.isAlive() && !worker.isInStopHook() && succession == null;
   }
 
-  /** After a {@code loss} it has not ended by itself, even if the reason is an orderly one. */
+  /**
+   * Whether a death is the end of its work. Even an orderly one is not after a {@code loss}, or if
+   * the process was stopped to run on another node.
+   */
+  boolean hasEnded(Reason reason, boolean loss) {
+    return reason.isOrderly()
+        && !loss
+        && !(phase instanceof EntityDeparture departure && departure.hasDisplacedIt(reason));
+  }
+
   void onDeath(Reason reason, boolean loss) {
     dropWorker();
-    boolean ended = reason.isOrderly() && !loss;
+    boolean ended = hasEnded(reason, loss);
     if (phase instanceof EntityDeparture departure) {
       entityHost.slowStarts.expect(this); // If it moves, its writes may hold up its successor.
-      departure.onDeath(ended && !reason.equals(Kept.MOVED));
+      departure.onDeath(ended);
       return;
     }
     forgetCachers();
@@ -274,15 +283,20 @@ final class Activation extends KeptName {
   }
 
   void retire(Reason reason) {
-    depart(Ending.RETIREMENT, reason, _ -> {});
+    depart(Ending.RETIREMENT, reason, holdUpTheClose());
   }
 
   /** Stops because the node is closing. It is started again on another. */
   void close(Duration timeout) {
-    entityHost.closingActivations++;
-    Consumer<Boolean> then = _ -> entityHost.closingActivations--;
+    Consumer<Boolean> then = holdUpTheClose();
     depart(
         new EntityDeparture(this, null, Ending.CLOSING, Reason.SHUTDOWN, then), timeout, () -> {});
+  }
+
+  /** A node that closes waits until the result is told of the departure's end. */
+  private Consumer<Boolean> holdUpTheClose() {
+    entityHost.closingActivations++;
+    return _ -> entityHost.closingActivations--;
   }
 
   /** See {@link Passivation}. In any other phase, a request to stop is on its way already. */

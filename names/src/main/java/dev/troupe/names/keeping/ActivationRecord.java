@@ -111,12 +111,16 @@ abstract class ActivationRecord extends Resident {
   final void removeStarts(BooleanSupplier isEnded, Runnable then) {
     if (storesStarts() || hasPast) {
       entityHost.ledgerClient.remove(
-          name(), stamp, () -> isEnded.getAsBoolean() && entityHost.directory.holds(this), then);
+          this, stamp, () -> isEnded.getAsBoolean() && entityHost.directory.holds(this), then);
     } else {
       entityHost.rpc.soon(then);
     }
     saving = Saving.UNKNOWN;
     stamp = 0;
+  }
+
+  final boolean hasStamp(long start) {
+    return stamp == start;
   }
 
   final void onStamped(long stamp) {

@@ -1,5 +1,6 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.names.Kept;
 import dev.troupe.names.resource.Release;
 import dev.troupe.names.rpc.Asker;
 import dev.troupe.names.wire.NamesAnswer;
@@ -30,9 +31,9 @@ final class EntityDeparture implements Phase {
 
   private final EntityHost entityHost;
   private final Activation activation;
-  private final Ending ending;
   private final Shutdown shutdown;
   private final Consumer<Boolean> then;
+  private Ending ending;
   private @Nullable NodeId nextOwner;
   private @Nullable NameRelease release;
   private boolean insists;
@@ -91,10 +92,16 @@ final class EntityDeparture implements Phase {
     shutdown.onHurriedBy(node);
   }
 
+  /** Whether the process has died only so as to run on another node. */
+  boolean hasDisplacedIt(Reason death) {
+    return death.equals(Kept.MOVED) || (ending == Ending.CLOSING && shutdown.hasCausedTheStop());
+  }
+
   /** One that has {@code ended} by its own wish is not started again. */
   void onDeath(boolean ended) {
     if (ended) {
       nextOwner = null;
+      ending = ending == Ending.CLOSING ? Ending.RETIREMENT : ending;
     }
     shutdown.onDeath();
   }

@@ -70,7 +70,7 @@ public final class EntityHost {
   /** Whether it drains only because the view has it as leaving, which can be taken back. */
   private boolean drainsForTheView;
 
-  /** The activations that are being closed, and have yet to give up their names. */
+  /** The activations that are being closed or retired, and have yet to give up their names. */
   int closingActivations;
 
   /** For {@code workers}, see {@link JobBacklog#recovery}. */
@@ -179,6 +179,7 @@ public final class EntityHost {
   /** Whether no kept process runs here any more, and all their writes have had an outcome. */
   public boolean hasStoppedAll() {
     return closingActivations == 0
+        && !ledgerClient.owed.isWorthWaitingFor()
         && writes.haveAllEnded()
         && successions.haveAllEnded()
         && kinds.values().stream().allMatch(kind -> kind.running() == 0);
@@ -208,16 +209,19 @@ public final class EntityHost {
       case NamesQuestion.IsCalm(long view) ->
           asker.reply(calm.isSeenHere(view) ? Plain.YES : Plain.NO);
       case NamesQuestion.AwaitStarts _ -> ledgerClient.afterStarts(() -> asker.reply(Plain.YES));
+      case NamesQuestion.ListEnded(int shard, String after) ->
+          asker.reply(new NamesAnswer.Listed(ledgerClient.owed.list(shard, after)));
       case NamesQuestion.Offer offer -> hostSelector.onOffer(asker.node(), offer);
     }
   }
 
   public void onDeath(String name, EntityProcess worker, Reason reason) {
     if (directory.get(name) instanceof Activation activation && activation.worker() == worker) {
-      if (worker.wasDisplaced()) {
+      boolean loss = worker.diedOfLoss(reason);
+      if (worker.wasDisplaced() || (worker.isNodeClosing() && !activation.hasEnded(reason, loss))) {
         activation.onDisplaced();
       } else {
-        activation.onDeath(reason, worker.diedOfLoss(reason));
+        activation.onDeath(reason, loss);
       }
     }
   }

@@ -36,8 +36,11 @@ public interface EntityProcess extends Occupant {
     return List.of();
   }
 
-  /** Whether it died of an invalid hold or a closing node, and so should run elsewhere. */
+  /** Whether it died of an invalid hold or with its node, and so should run elsewhere. */
   boolean wasDisplaced();
+
+  /** Whether its node has begun to close, and so cannot restart it. */
+  boolean isNodeClosing();
 
   /**
    * Whether its death was {@linkplain RestartBudget#isLoss the fault of another node}, or came of

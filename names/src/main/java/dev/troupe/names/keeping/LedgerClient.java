@@ -7,7 +7,6 @@ import dev.troupe.names.rpc.NamesRpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -17,7 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Uses the ledger from within the protocol, and writes starts to it in batches.
@@ -41,6 +42,8 @@ final class LedgerClient {
   /** Starts of one shard. None was given before the one with the number {@code first}. */
   private record Starts(long first, List<ActivationRecord> activations) {}
 
+  final OwedRemovals owed;
+
   private final NamesRpc rpc;
   private final Directory directory;
   private final EntityLedger ledger;
@@ -56,6 +59,7 @@ final class LedgerClient {
     this.rpc = rpc;
     this.directory = directory;
     this.ledger = ledger;
+    owed = new OwedRemovals(rpc, this::readAndRemove);
   }
 
   /** Runs {@code then} once every start that it has been given so far has had an outcome. */
@@ -106,19 +110,59 @@ final class LedgerClient {
   }
 
   /**
-   * Removes a name's starts as well as can be, for an end that nobody waits to have confirmed.
+   * Removes a name's starts, for an end that nobody waits to have confirmed. When {@code then}
+   * runs, they are gone or {@link #owed}.
    *
    * @param own the stamp of a start that may still be on its way, or 0
    * @param isEnded must hold once the starts have been read, or one of them may be a successor's
    */
-  void remove(String name, long own, BooleanSupplier isEnded, Runnable then) {
+  void remove(Resident resident, long own, BooleanSupplier isEnded, Runnable then) {
+    String name = resident.name();
+    LongConsumer owe =
+        upTo -> {
+          owed.add(name, upTo);
+          then.run();
+        };
     await(
         ledger.starts(shardOf(name), name),
         found -> {
-          Set<Long> stamps = new LinkedHashSet<>(own == 0 ? List.of() : List.of(own));
-          found.filter(_ -> isEnded.getAsBoolean()).ifPresent(stamps::addAll);
-          await(removeStarts(name, List.copyOf(stamps)), _ -> then.run());
+          if (!isEnded.getAsBoolean()) {
+            owe.accept(own);
+          } else if (found.isEmpty()) {
+            stamp(resident, now -> owe.accept(isEnded.getAsBoolean() ? now.orElse(own) : own));
+          } else {
+            long newest = found.get().stream().reduce(own, Math::max);
+            removeUpTo(
+                name,
+                newest,
+                found.get(),
+                isRemoved -> {
+                  if (isRemoved) {
+                    then.run();
+                  } else {
+                    owe.accept(newest);
+                  }
+                });
+          }
         });
+  }
+
+  private void readAndRemove(String name, long upTo, Consumer<Boolean> then) {
+    await(
+        ledger.starts(shardOf(name), name),
+        found ->
+            found.ifPresentOrElse(
+                stamps -> removeUpTo(name, upTo, stamps, then), () -> then.accept(false)));
+  }
+
+  /** The newest start is removed even if it was not found, since it may not have reached a home. */
+  private void removeUpTo(String name, long newest, List<Long> found, Consumer<Boolean> then) {
+    List<Long> stamps =
+        Stream.concat(Stream.of(newest), found.stream())
+            .filter(stamp -> stamp > 0 && stamp <= newest)
+            .distinct()
+            .toList();
+    await(removeStarts(name, stamps).thenApply(_ -> true), done -> then.accept(done.isPresent()));
   }
 
   /** Tidies away the starts that a newer start or a stop has made void. */
@@ -160,8 +204,22 @@ final class LedgerClient {
     await(lastStart(shardOf(name), name).thenApply(started -> new History(started, 0)), then);
   }
 
+  /** The names that have a start, but for those whose removal is owed. */
   void list(int shard, Consumer<Optional<List<String>>> then) {
-    await(ledger.list(shard), then);
+    await(
+        ledger.list(shard),
+        listed -> {
+          if (listed.isEmpty() || listed.get().isEmpty()) {
+            then.accept(listed);
+          } else {
+            owed.ofAllNodes(
+                shard, ended -> then.accept(ended.map(it -> without(listed.get(), it))));
+          }
+        });
+  }
+
+  private static List<String> without(List<String> names, Set<String> ended) {
+    return names.stream().filter(name -> !ended.contains(name)).toList();
   }
 
   private CompletionStage<Long> lastStart(int shard, String name) {
@@ -214,6 +272,10 @@ final class LedgerClient {
             .addStarts(shard, activations.stream().map(ActivationRecord::name).toList(), stamp)
             .thenApply(_ -> true),
         done -> {
+          // A retry of this write may have come after the removal of one that has ended meanwhile.
+          activations.stream()
+              .filter(activation -> !activation.hasStamp(stamp))
+              .forEach(ended -> owed.add(ended.name(), stamp));
           activations.forEach(
               done.isPresent()
                   ? activation -> activation.onSaved(stamp)

@@ -154,7 +154,12 @@ final class KeptRun extends Tenure implements EntityProcess, Author, SendTrail {
 
   @Override
   public boolean wasDisplaced() {
-    return lostName || client.isClosing();
+    return lostName || client.engine.isClosed();
+  }
+
+  @Override
+  public boolean isNodeClosing() {
+    return client.isClosing();
   }
 
   @Override

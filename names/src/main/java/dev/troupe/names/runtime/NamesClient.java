@@ -93,7 +93,7 @@ final class NamesClient {
     return request.future;
   }
 
-  /** Once the node is closing, the deaths of its processes are not their own doing. */
+  /** Once the node is closing, it starts and restarts nothing. */
   boolean isClosing() {
     return closing || engine.isClosed();
   }

@@ -101,6 +101,9 @@ public sealed interface NamesQuestion {
   /** I am closing. Answer once the starts that you are writing now have had an outcome. */
   record AwaitStarts() implements ToKeeper {}
 
+  /** The first few names beyond {@code after} whose starts you have yet to remove. */
+  record ListEnded(int shard, String after) implements ToKeeper {}
+
   /** How many processes of a kind a node runs. */
   record Load(String kind, int count) {}
 

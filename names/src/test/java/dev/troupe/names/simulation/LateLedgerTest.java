@@ -11,6 +11,8 @@ import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.runtime.NamesService;
+import dev.troupe.process.Reason;
+import dev.troupe.process.spi.AnyPid;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -67,6 +69,20 @@ class LateLedgerTest implements Scenario {
     locateAndThenShowAStart();
 
     simulation.runUntil(ofMinutes(6), () -> runs == 1);
+  }
+
+  /** N751. */
+  @Test
+  void butItPassesOverOneWhoseRemovalIsOwed() {
+    ledger.removesStarts = false;
+    NamesService names = simulation.machine(0).node().part(NamesService.class);
+    var started = names.kinds().iterator().next().get("a").start();
+    simulation.runUntil(ofSeconds(10), started::isDone);
+    AnyPid.of(started.join()).terminate(Reason.SHUTDOWN);
+
+    simulation.runFor(ofMinutes(6));
+
+    assertThat(runs).isOne();
   }
 
   private void locateAndThenShowAStart() {

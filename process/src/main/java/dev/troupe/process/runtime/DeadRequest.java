@@ -32,4 +32,9 @@ enum DeadRequest implements StopRequest, IdleRequest {
   public long workLeft() {
     return 0;
   }
+
+  @Override
+  public boolean hasCausedTheStop() {
+    return false;
+  }
 }

@@ -1,0 +1,13 @@
+# N752. A closing node revives entities that have ended
+
+**Found by** a model's test of the core on real nodes, at `3cbd999b`.
+
+**How it showed.** Entities called `self.stop()` in their last handler while `node.close()` ran. All started again on other nodes.
+
+**Cause.** Every death on a closing node counted as a displacement, whatever its reason.
+
+**Fix.** The request to stop records whether it was what ended the process. Any other orderly end retires the entity, and the node waits for that before it closes.
+
+**Test.** `StayingStoppedTest#andIfTheirNodeIsClosedDuringTheirLastHandler`.
+
+**Cost.** A close waits for the removals that are under way.
