@@ -10,6 +10,7 @@ import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
+import dev.troupe.process.time.ProcessTiming;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,8 +40,14 @@ class UnwantedSearchTest {
   }
 
   @Test
-  void theMessageOfAKilledSenderStartsNothing() {
-    assertThat(runsAfter(() -> kill(_ -> results.add(room(CUT_OFF).sendTracked("lost")))))
+  void theMessageOfAKilledSenderGoesOn() {
+    assertThat(runsAfter(() -> kill(_ -> room(CUT_OFF).send("last")))).isTrue();
+    assertThat(handled).containsExactly("last");
+  }
+
+  @Test
+  void onceItIsDroppedItStartsNothing() {
+    assertThat(runsAfter(() -> killAndDrop(_ -> results.add(room(CUT_OFF).sendTracked("lost")))))
         .isFalse();
     assertThat(results.getFirst()).isCompletedExceptionally();
   }
@@ -55,7 +62,7 @@ class UnwantedSearchTest {
   void aMessageThatJoinsAnUnwantedSearchIsDelivered() {
     Runnable uses =
         () -> {
-          kill(_ -> room(CUT_OFF).send("lost"));
+          killAndDrop(_ -> room(CUT_OFF).send("lost"));
           awaitAMonitor();
           room(CUT_OFF).send("wanted");
         };
@@ -107,6 +114,11 @@ class UnwantedSearchTest {
 
   private void reach(Context<String> self) {
     results.add(room(CUT_OFF).reach());
+  }
+
+  private void killAndDrop(Consumer<Context<String>> send) {
+    kill(send);
+    cluster.simulation().runFor(ProcessTiming.AFTER_THE_END.plusMillis(10));
   }
 
   private void kill(Consumer<Context<String>> use) {

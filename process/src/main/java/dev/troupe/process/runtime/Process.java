@@ -263,7 +263,7 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
 
   @Override
   public void signalDropped(List<String> names) {
-    if (isAlive()) {
+    if (mayDeliver()) {
       names.forEach(name -> LossSignals.signal(this, name));
     }
   }

@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a local link is at both ends or at neither, until one end is buried. Both ends
  * change under both locks, which are taken in the order of their numbers.
  *
- * <p>The news of a death is the process's last send. So one that ends by itself dies only when its
- * {@link SenderOutbox} is empty, and any other death empties that first.
+ * <p>The news of a death is the process's last send. So it is buried only when its {@link
+ * SenderOutbox} is empty, however it ends. What waits there is dropped only if the process has lost
+ * its name or its node.
  */
 abstract class ProcessLifecycle<M> extends Mailbox<M> {
   private static final VarHandle FATE = Fields.handle(MethodHandles.lookup(), "fate", Reason.class);
@@ -62,6 +63,12 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
 
   /** Like {@link #victimOfAnotherNode}, it is set before the fate. */
   private boolean victimOfALink;
+
+  /** Whether it is a supervisor that has given up, or dies through links from one. */
+  private boolean escalates;
+
+  /** Whether even what it has already sent must not leave its outbox. */
+  private volatile boolean isSilenced;
 
   /**
    * Its stop hook runs, for an orderly reason. That hook may well end the processes it is linked
@@ -152,6 +159,16 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
     return fate != null && victimOfALink;
   }
 
+  @Override
+  public final void escalate() {
+    escalates = true;
+  }
+
+  @Override
+  public final boolean isVictimOfAnEscalation() {
+    return isVictimOfALink() && escalates;
+  }
+
   final void requireAlive() {
     if (fate != null) {
       throw new KilledError(this);
@@ -166,6 +183,12 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
       terminate(objection);
     }
     return fate == null;
+  }
+
+  /** Like {@link #mayAct}, for what waits in its outbox, which outlives it. */
+  public final boolean mayDeliver() {
+    var _ = mayAct();
+    return !isSilenced;
   }
 
   final boolean deferIdle() {
@@ -327,6 +350,7 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
     }
     if (fate == null && !trapping && !stoppingInOrder && reason != Reason.NORMAL) {
       victimOfALink = true;
+      escalates = other instanceof ProcessLifecycle<?> local && local.escalates;
       beganElsewhere |= reason.equals(Moves.MOVED);
     }
     if (!trapsOrObeys(reason, beganElsewhere)) {
@@ -366,14 +390,24 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
       if (byDeathElsewhere) {
         blameAnotherNode();
       }
-      terminate(attached instanceof Attachment held ? held.deathBy(reason) : reason);
+      end(attached instanceof Attachment held ? held.deathBy(reason) : reason);
     }
     return false;
   }
 
-  /** The exit cleanup is a task of its own, so a chain of a million links needs no stack. */
   @Override
   public final void terminate(Reason reason) {
+    if ((reason == Reason.NAME_LOST || engine.isClosed()) && !isSilenced) {
+      isSilenced = true;
+      if (fate != null && outbox() instanceof SenderOutbox outbox) {
+        engine.execute(() -> outbox.release(this, reason)); // Its burial may be waiting for that.
+      }
+    }
+    end(reason);
+  }
+
+  /** The exit cleanup is a task of its own, so a chain of a million links needs no stack. */
+  private void end(Reason reason) {
     if (!die(reason)) {
       return;
     }
@@ -387,7 +421,7 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
 
   /**
    * The process's own way out, at the end of a turn. While its outbox empties it takes no mail, and
-   * traps exit signals, so that only a kill cuts that short.
+   * traps exit signals, so that only a kill changes its reason.
    */
   final void finish(Reason reason) {
     if (outbox() instanceof SenderOutbox outbox) {
@@ -421,7 +455,12 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
     while (runner == STAND_IN || (last != null && last.isActing() && turn() == last)) {
       Thread.yield();
     }
-    bury(reason);
+    if (!isSilenced && outbox() instanceof SenderOutbox outbox) {
+      onStopping();
+      outbox.finish(() -> bury(reason));
+    } else {
+      bury(reason);
+    }
   }
 
   private void bury(Reason reason) {

@@ -121,6 +121,14 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
     return false;
   }
 
+  /** Called by a supervisor on itself when it gives up, before it ends. */
+  public void escalate() {}
+
+  /** Whether it is a local process that links have ended because a supervisor gave up. */
+  public boolean isVictimOfAnEscalation() {
+    return false;
+  }
+
   /** Whether it is a local process that has begun its stop hook. */
   public boolean isInStopHook() {
     return false;

@@ -46,7 +46,7 @@ public interface Attachment {
     return false;
   }
 
-  /** Runs on the process's thread before its stop hook. It will handle no more messages. */
+  /** It will handle no more messages, and its stop hook or its outbox may take a while. */
   default void onStopping() {}
 
   /** What the process dies of when it gets an exit signal that it does not trap. */

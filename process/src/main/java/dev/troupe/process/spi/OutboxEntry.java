@@ -61,7 +61,7 @@ public abstract class OutboxEntry {
   /** It is its turn. Comes at most once, and never after {@link #onDropped}. */
   protected abstract void leave();
 
-  /** It will never leave. The reason is {@code KILLED} if its sender has died. */
+  /** It will never leave. The reason is {@code KILLED} if its sender has lost its name or node. */
   protected abstract void onDropped(Reason reason);
 
   /** A reply waits behind this unresolved entry. */

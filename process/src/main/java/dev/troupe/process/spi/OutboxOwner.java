@@ -21,8 +21,8 @@ public interface OutboxOwner {
     return false;
   }
 
-  /** Whether a send of its own would be let through now. */
-  default boolean mayAct() {
+  /** Whether what it has sent may leave now. */
+  default boolean mayDeliver() {
     return true;
   }
 

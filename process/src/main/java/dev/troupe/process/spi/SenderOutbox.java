@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * What one sender has sent that cannot leave yet, since a receiver is still being looked for. The
  * sender runs on meanwhile, and has an outbox only for so long. Thread-safe.
  *
- * <p>Invariant: an entry is given to one pid, once, while its sender lives, and after all older
- * entries that may be for the same process. From there it is a message by pid.
+ * <p>Invariant: an entry is given to one pid, once, before its sender is buried, and after all
+ * older entries that may be for the same process. From there it is a message by pid.
  *
  * <p>Entries pass through a line and then an {@link OutboxLane}. The line stops at an entry that
  * may be for anybody, such as one for a registered name, until that knows its receivers.
@@ -68,7 +68,7 @@ public final class SenderOutbox implements Attachment {
   private boolean inUpdate;
   private boolean isClosed;
 
-  /** Null unless the process has ended, and waits to die. */
+  /** Null unless the process has ended, and waits to be buried. */
   private @Nullable Runnable whenEmpty;
 
   private @Nullable Alarm deadline;
@@ -203,6 +203,14 @@ public final class SenderOutbox implements Attachment {
   public void finish(Runnable then) {
     update(
         () -> {
+          if (whenEmpty instanceof Runnable earlier) { // It was killed as it ended by itself.
+            whenEmpty =
+                () -> {
+                  earlier.run();
+                  then.run();
+                };
+            return;
+          }
           whenEmpty = then;
           due.addAll(lanes.values());
           afterHalfTheWait(this::warnOfTheEnd);
@@ -413,7 +421,7 @@ public final class SenderOutbox implements Attachment {
       owner.signalDropped(List.copyOf(lost));
     }
     lost.clear();
-    return owner.mayAct();
+    return owner.mayDeliver();
   }
 
   private void onEmpty() {

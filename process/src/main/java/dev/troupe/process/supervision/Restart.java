@@ -13,8 +13,8 @@ public enum Restart implements Predicate<Reason> {
 
   /**
    * Those that are not {@linkplain Reason#isOrderly orderly}, and those that came through a link
-   * from another node or from a process that was moved, or with the closing of the child's own
-   * node. Such a shutdown does not mean that this child's work is done.
+   * from another node, a process that was moved or a supervisor that gave up, or with the closing
+   * of the child's own node. Such a shutdown does not mean that this child's work is done.
    */
   TRANSIENT,
 
@@ -33,6 +33,11 @@ public enum Restart implements Predicate<Reason> {
 
   /** Asks a rule about a death. Another node's orderly end is to it like a lost connection. */
   static boolean isDue(Predicate<? super Reason> rule, @Nullable Pid<?> child, Reason reason) {
+    if (reason instanceof Reason.Shutdown(String why)
+        && child != null
+        && AnyPid.of(child).isVictimOfAnEscalation()) {
+      return rule.test(new Reason.Failed(why));
+    }
     boolean othersShutdown =
         reason.isOrderly() && child != null && AnyPid.isVictimOfAnotherNode(child);
     return rule.test(othersShutdown ? Reason.NO_CONNECTION : reason);

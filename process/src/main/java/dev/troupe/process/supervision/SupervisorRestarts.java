@@ -2,6 +2,7 @@ package dev.troupe.process.supervision;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.AnyPid;
 import dev.troupe.process.spi.HostingEngine;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -45,6 +46,7 @@ final class SupervisorRestarts {
         "Supervisor '%s' gave up after %s: child '%s' ended with %s"
             .formatted(name, limit, child, failure);
     LOG.error(why);
+    AnyPid.of(supervisor.pid()).escalate();
     return Optional.of(new Reason.Shutdown(why));
   }
 }

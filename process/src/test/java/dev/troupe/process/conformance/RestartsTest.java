@@ -10,6 +10,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.process.Reason;
+import dev.troupe.process.Script;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.process.supervision.ChildResult.Plain;
 import dev.troupe.process.supervision.ChildSpec;
@@ -229,6 +230,25 @@ class RestartsTest extends SupervisorFixture {
     workers.crash("a");
     workers.crash("a");
     assertThat(states(top)).containsExactly("tree:STOPPED");
+  }
+
+  /** R753. */
+  @Test
+  void aTransientChildThatDiesOfASupervisorsGivingUpIsRestarted() {
+    Script<String> owner =
+        self -> {
+          Supervisor.startLinked(self, tree(ONE_FOR_ONE, "a"));
+          self.processes().sleep(Duration.ofDays(1));
+        };
+    Supervisor top =
+        start(
+            SupervisorSpec.of(
+                "top",
+                ONE_FOR_ONE,
+                ChildSpec.worker("owner", () -> owner).withRestart(Restart.TRANSIENT)));
+    workers.crash("a");
+    workers.crash("a");
+    assertThat(states(top)).containsExactly("owner:RUNNING");
   }
 
   @Test

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The outbox by itself. The test stands in for the look-ups. */
@@ -139,6 +140,50 @@ class SenderOutboxTest {
     assertThat(bystander.heard).containsExactly(Reason.NORMAL);
   }
 
+  /** N750. */
+  @ParameterizedTest
+  @EnumSource(names = {"SHUTDOWN", "KILLED", "NO_CONNECTION", "NAME_LOST"})
+  void whatWaitsOutlivesASenderThatIsEndedFromOutside(Reason.Standard reason) {
+    Pid<Object> sender = watchedSenderWithAWaitingMessage();
+
+    if (reason == Reason.KILLED) {
+      engine.kill(sender);
+    } else {
+      engine.exit(sender, reason);
+    }
+    testbed.settle();
+    assertThat(engine.isAlive(sender)).isFalse();
+    waiting.forEach(ByName::find);
+    testbed.settle();
+
+    assertThat(first.heard).containsExactly(1, 2, reason);
+  }
+
+  @Test
+  void itsDropIsSignalledInTimeIfItCannotLeave() {
+    engine.exit(watchedSenderWithAWaitingMessage(), Reason.SHUTDOWN);
+    testbed.settle();
+
+    testbed.advance(ProcessTiming.AFTER_THE_END);
+
+    assertThat(first.heard).containsExactly(Reason.NO_CONNECTION, 2);
+    assertThat(engine.outboxBytes()).isZero();
+  }
+
+  @Test
+  void nothingLeavesOnceSuchASenderHasLostItsName() {
+    Pid<Object> sender = watchedSenderWithAWaitingMessage();
+    engine.kill(sender);
+    testbed.settle();
+
+    engine.evict(sender, Reason.NAME_LOST);
+    waiting.forEach(ByName::find);
+    testbed.settle();
+
+    assertThat(first.heard).containsExactly(Reason.KILLED);
+    assertThat(engine.outboxBytes()).isZero();
+  }
+
   @Test
   void nothingLeavesForASenderThatHasLostItsName() {
     var isLost = new CompletableFuture<Reason>();
@@ -207,6 +252,19 @@ class SenderOutboxTest {
 
     assertThat(first.heard).containsExactly(1, 2);
     assertThat(engine.outboxBytes()).isZero();
+  }
+
+  private Pid<Object> watchedSenderWithAWaitingMessage() {
+    Pid<Object> sender =
+        engine.spawn(
+            (self, _) -> {
+              first.pid.send(self.pid());
+              new ByName(first, true, 1).send();
+              first.pid.send(2);
+            });
+    sender.send("go");
+    testbed.settle();
+    return sender;
   }
 
   private CompletableFuture<Reason> run(Consumer<Context<Object>> sends) {

@@ -286,19 +286,19 @@ class UnfoundHolderTest {
 
   @ParameterizedTest
   @EnumSource
-  void aKillDropsTheLastWordsAtOnce(Tie tie) {
+  void aKillDoesNotDropTheLastWords(Tie tie) {
     cluster.node(0).processes().kill(endDuringAStall(tie, ofSeconds(2)));
 
-    cluster.simulation().runFor(ofMillis(100));
-    assertThat(holder.heard).containsExactly(Reason.KILLED);
+    cluster.simulation().runFor(ofSeconds(3));
+    assertThat(holder.heard).containsExactly("last words", Reason.KILLED);
 
     cluster.simulation().runFor(ofSeconds(10));
-    assertThat(holder.heard).hasSize(1);
+    assertThat(holder.heard).hasSize(2);
   }
 
   @ParameterizedTest
   @EnumSource
-  void anExitSignalDoesNot(Tie tie) {
+  void norDoesAnExitSignal(Tie tie) {
     cluster.node(0).processes().exit(endDuringAStall(tie, ofSeconds(2)), Reason.SHUTDOWN);
 
     cluster.simulation().runFor(ofSeconds(10));
