@@ -56,7 +56,7 @@ public final class ReadServer {
     boolean serves = seats.serves(shard, asked.roster());
     Cutoff now = cutoff.get();
     switch (asked.question()) {
-      case LogQuestion.Fetch fetch when host.backlog(from, Lane.BULK) < MOST_UNSENT_BYTES ->
+      case LogQuestion.Fetch fetch when hasRoomFor(from) ->
           answer(from, asked, entries -> entries.blocks().read(shard, fetch, now, serves));
       case LogQuestion.Strays(LogQuestion.Fetch gap) when serves ->
           answer(
@@ -125,7 +125,15 @@ public final class ReadServer {
   }
 
   private void answer(NodeId to, Asked asked, Function<Entries, LogReply> work) {
-    store.submitUnhurried(work, it -> reply(to, asked, it), () -> reply(to, asked, Questions.NONE));
+    store.submitUnhurried(
+        work,
+        it -> reply(to, asked, hasRoomFor(to) ? it : Questions.NONE),
+        () -> reply(to, asked, Questions.NONE));
+  }
+
+  /** Many questions may be let in before the first is answered, so ask again for each answer. */
+  private boolean hasRoomFor(NodeId asker) {
+    return host.backlog(asker, Lane.BULK) < MOST_UNSENT_BYTES;
   }
 
   private void reply(NodeId to, Asked asked, LogReply reply) {

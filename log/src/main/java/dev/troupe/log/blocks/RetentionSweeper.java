@@ -34,7 +34,7 @@ public final class RetentionSweeper {
 
   private boolean isStarted;
 
-  /** {@code isFullAt} takes the bytes of the filed blocks, and may block. */
+  /** {@code isFullAt} takes the bytes of the blocks, and may block. */
   public RetentionSweeper(
       Host<?> host,
       StorePipeline store,
@@ -68,7 +68,7 @@ public final class RetentionSweeper {
 
   private Result tidy(Entries entries, Cutoff now, long oldChanges) {
     boolean hasMore = entries.expiries().expireSome(now) | entries.writeSomeBelow(oldChanges);
-    return new Result(hasMore, isFullAt.test(entries.filedBytes()), entries.nextChange());
+    return new Result(hasMore, isFullAt.test(entries.usedBytes()), entries.nextChange());
   }
 
   private void onTidied(Result result) {

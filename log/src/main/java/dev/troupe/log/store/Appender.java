@@ -104,6 +104,7 @@ final class Appender {
     System.arraycopy(fields, 0, own, run, ENTRY);
     System.arraycopy(next, 0, own, run + ENTRY, entryBytes);
     held.runBytes = run;
+    held.unwritten += weightOfBlock(next, 0);
   }
 
   private static boolean hasOnlyAChain(byte[] bytes, int entry) {

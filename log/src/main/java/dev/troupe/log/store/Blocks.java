@@ -270,7 +270,7 @@ public final class Blocks {
             }
             slot.floor = Math.max(slot.floor, block.last());
           }
-          draft.countRun(-row.length);
+          draft.count(-row.length);
           return keys.add(key);
         });
     boolean isDone = draft.bytesTouched() < enough || keys.isEmpty();
@@ -308,7 +308,7 @@ public final class Blocks {
               slot.addToRun(block);
             }
           }
-          draft.countRun(-row.length);
+          draft.count(-row.length);
           return keys.add(key);
         });
     keys.forEach(draft::delete);

@@ -20,6 +20,14 @@ final class CachedSlot {
 
   int runBytes;
 
+  /** See {@link LogSlot#counted}. */
+  int counted;
+
+  /** By how many bytes its blocks are ahead of what its rows count, now and as last added up. */
+  int unwritten;
+
+  int unwrittenAsWeighed;
+
   /** Whether it is ahead of its rows. If so, only by changes from {@link #since} on. */
   boolean isAhead;
 

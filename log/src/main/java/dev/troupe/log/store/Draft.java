@@ -16,22 +16,24 @@ final class Draft {
   private final NavigableMap<byte[], byte @Nullable []> changes =
       new TreeMap<>(Arrays::compareUnsigned);
   private long bytesTouched;
-  private long runBytes;
+  private long usedBytes;
 
   Draft(Table table) {
     this.table = table;
-    runBytes =
+    usedBytes =
         table.get(LogLayout.usageKey()) instanceof byte[] row ? ByteBuffer.wrap(row).getLong() : 0;
   }
 
-  /** What all runs take. */
-  long runBytes() {
-    return runBytes;
+  /** What all runs take, and the records in the rows of heads. */
+  long usedBytes() {
+    return usedBytes;
   }
 
-  void countRun(long bytes) {
-    runBytes += bytes;
-    changes.put(LogLayout.usageKey(), ByteBuffer.allocate(Long.BYTES).putLong(runBytes).array());
+  void count(long bytes) {
+    if (bytes != 0) {
+      usedBytes += bytes;
+      changes.put(LogLayout.usageKey(), ByteBuffer.allocate(Long.BYTES).putLong(usedBytes).array());
+    }
   }
 
   byte @Nullable [] get(byte[] key) {

@@ -61,6 +61,7 @@ public final class Entries {
   private final Map<Integer, NameFilter> filters = new HashMap<>();
 
   private long heldBytes;
+  private long unwrittenBytes;
   private long bytesToPass;
   private int touched;
 
@@ -211,9 +212,9 @@ public final class Entries {
         (key, row) -> visitor.test(LogSlot.entryIn(nameIn(key), row)));
   }
 
-  /** What the blocks take that have left their heads and the journal. */
-  public long filedBytes() {
-    return draft.runBytes();
+  /** What all blocks take, but for strays. */
+  public long usedBytes() {
+    return draft.usedBytes() + unwrittenBytes;
   }
 
   /** The number of the next change. */
@@ -297,6 +298,8 @@ public final class Entries {
   private void reweigh(CachedSlot held) {
     heldBytes += held.weight() - held.weighed;
     held.weighed = held.weight();
+    unwrittenBytes += held.unwritten - held.unwrittenAsWeighed;
+    held.unwrittenAsWeighed = held.unwritten;
   }
 
   /** One that is in use stays for another round, if there is room. */

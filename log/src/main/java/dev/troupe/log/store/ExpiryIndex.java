@@ -70,7 +70,7 @@ public final class ExpiryIndex {
       ByteBuffer in = ByteBuffer.wrap(key).position(LogLayout.EXPIRY_PREFIX_BYTES);
       LogSlot slot = entries.slot(in.getShort(), LogLayout.bytes(in));
       visitor.accept(slot);
-      if (!slot.isIndexedBy(latest)) {
+      if (!slot.isCountedAndIndexedBy(latest)) {
         entries.write(slot);
       }
       if (++visited == AT_ONCE || draft.bytesTouched() >= enough) {

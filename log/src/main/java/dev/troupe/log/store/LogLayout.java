@@ -28,11 +28,15 @@ import org.jspecify.annotations.Nullable;
  * 'p' number                   a format byte and a page of the {@link Journal}
  * 'r' time shard name          the name's first reminder is due then
  * 's' shard name last author   a stray: a block that may or may not be in the log
- * 'u'                          how many bytes all runs take
+ * 'u'                          how many bytes all runs take, and the records in the heads' rows
  * </pre>
  */
 final class LogLayout {
   static final byte FORMAT = 2;
+
+  /** The same, for a head whose records are counted in the row 'u'. */
+  static final byte COUNTED = 3;
+
   static final byte PAGES = 'p';
   static final int HEAD_PREFIX_BYTES = 1 + Short.BYTES;
   static final int EXPIRY_PREFIX_BYTES = 1 + Long.BYTES;
@@ -104,7 +108,8 @@ final class LogLayout {
   /** What follows the format byte. */
   static ByteBuffer open(byte[] row) {
     var in = ByteBuffer.wrap(row);
-    if (in.get() != FORMAT) {
+    byte format = in.get();
+    if (format != FORMAT && format != COUNTED) {
       throw new StorageException("a row of the logs is in the format " + row[0], false, null);
     }
     return in;

@@ -54,19 +54,25 @@ final class LogSlot {
   /** As it is in the index. */
   private long expiry = NEVER;
 
+  /** The bytes of records that its head's row counts for. */
+  private int counted;
+
   LogSlot(Draft draft, int shard, Bytes name) {
     this.shard = shard;
     this.name = name;
-    entry =
-        draft.get(LogLayout.headKey(shard, name)) instanceof byte[] row
-            ? read(LogLayout.open(row))
-            : new SeatEntry(name, Ballot.NONE, Head.NONE);
+    if (draft.get(LogLayout.headKey(shard, name)) instanceof byte[] row) {
+      entry = read(LogLayout.open(row));
+      counted = row[0] == LogLayout.COUNTED ? bytesInHead() : 0;
+    } else {
+      entry = new SeatEntry(name, Ballot.NONE, Head.NONE);
+    }
   }
 
   LogSlot(CachedSlot held) {
     this.held = held;
     shard = held.shard;
     name = held.name;
+    counted = held.counted;
     run = ByteBuffer.wrap(held.bytes).position(held.runBytes);
     runLast = run.getLong();
     entry = read(run);
@@ -91,6 +97,8 @@ final class LogSlot {
 
   void copyTo(CachedSlot target) {
     target.runBytes = run.position();
+    target.counted = counted;
+    target.unwritten = run.position() + bytesInHead() - counted;
     run = Buffers.withRoom(run, Long.BYTES + HEADER_BYTES + LogLayout.sizeOf(entry));
     put(run.putLong(runLast));
     target.bytes = run.position(target.runBytes).array();
@@ -116,7 +124,7 @@ final class LogSlot {
   void writeRun(Draft draft) {
     if (run.position() > 0) {
       draft.put(LogLayout.runKey(shard, name, runLast), LogLayout.written(run));
-      draft.countRun(run.position());
+      draft.count(run.position());
       run.clear();
     }
   }
@@ -124,13 +132,15 @@ final class LogSlot {
   /** Brings all its rows up to date, those of the indexes too. */
   void write(Draft draft, long nextChange, Cutoff by) {
     writeRun(draft);
+    draft.count(bytesInHead() - counted);
+    counted = bytesInHead();
     writtenBelow = nextChange;
     long indexed = expiry;
     expiry = expiry(by);
     if (entry.promise().equals(Ballot.NONE)) {
       draft.delete(LogLayout.headKey(shard, name));
     } else {
-      var row = ByteBuffer.allocate(HEADER_BYTES + LogLayout.sizeOf(entry)).put(LogLayout.FORMAT);
+      var row = ByteBuffer.allocate(HEADER_BYTES + LogLayout.sizeOf(entry)).put(LogLayout.COUNTED);
       put(row);
       draft.put(LogLayout.headKey(shard, name), row.array());
     }
@@ -142,8 +152,12 @@ final class LogSlot {
     }
   }
 
-  boolean isIndexedBy(Cutoff by) {
-    return expiry == expiry(by);
+  boolean isCountedAndIndexedBy(Cutoff by) {
+    return counted == bytesInHead() && expiry == expiry(by);
+  }
+
+  private int bytesInHead() {
+    return entry.head().chain() instanceof Chain chain ? chain.newest().records().length() : 0;
   }
 
   private long expiry(Cutoff by) {

@@ -157,6 +157,34 @@ class RecordsStoriesTest extends RecordsStories {
     assertThat(log.isOverloaded()).isFalse();
   }
 
+  /** S639. */
+  @Test
+  void theNewestRecordsOfEachLogCountAgainstTheBudgetUntilTheyExpire() {
+    budgetBytes = 100_000;
+    keptFor = ofSeconds(100);
+    recordBytes = 10_000;
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    IntStream.range(0, 7).forEach(it -> post(open(cluster.machine(0), "quiet " + it), 1, 1));
+    post(log, 2, 1);
+    simulation.runFor(ofSeconds(3));
+    assertThat(log.isOverloaded()).isFalse();
+
+    post(log, 1, 1);
+    simulation.runFor(ofSeconds(3));
+    assertThat(log.isOverloaded()).isTrue();
+
+    simulation.runFor(ofSeconds(65));
+    simulation.machines().forEach(Machine::crash);
+    simulation.machines().forEach(Machine::start);
+    simulation.runFor(ofSeconds(20));
+    HeldLog next = open(cluster.machine(0), ID);
+    assertThat(next.isOverloaded()).isTrue();
+
+    simulation.runFor(ofSeconds(30));
+    assertThat(next.isOverloaded()).isFalse();
+  }
+
   @Test
   void aNearlyFullDiskHasRecordsRefusedOnlyWhereItIsAHome() {
     start(5);

@@ -154,8 +154,11 @@ final class DurableLog implements HeldLog.Listener {
 
   /** Consecutive messages, as many as are enough. It needs no lock, and completes on a worker. */
   CompletableFuture<TopicLog.Slice> read(long after, long through, int enoughBytes) {
-    return kind.read(ownership.id(), held.tip(), after, through, enoughBytes)
-        .whenCompleteAsync((_, _) -> {}, parts.engine())
+    return parts
+        .reads()
+        .onAWorker(
+            kind.read(ownership.id(), held.tip(), after, through, enoughBytes),
+            found -> found.all().stream().mapToLong(it -> it.payload().length()).sum())
         .thenApply(
             found ->
                 new TopicLog.Slice(

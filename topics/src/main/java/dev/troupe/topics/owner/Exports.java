@@ -16,9 +16,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,9 +120,9 @@ final class Exports {
         .after(BEFORE_DECODING_AGAIN.toNanos(), () -> parts.engine().execute(retry));
   }
 
-  private List<OwnedTopic> takeDue() {
+  private List<OwnedTopic> takeDue(int most) {
     var taken = new ArrayList<OwnedTopic>();
-    while (!due.isEmpty() && taken.size() < TOPICS_A_BATCH) {
+    while (!due.isEmpty() && taken.size() < most) {
       taken.add(due.removeFirst());
     }
     isPumping = !taken.isEmpty();
@@ -133,6 +135,9 @@ final class Exports {
     private final Exporter<Object> exporter;
     private int failures;
 
+    /** A read brings one message at least, so fewer topics fit while those are large. */
+    private int mostTopics = TOPICS_A_BATCH;
+
     Pump(Class<?> type, Exporter<Object> exporter) {
       this.type = type;
       this.exporter = exporter;
@@ -140,24 +145,38 @@ final class Exports {
 
     @Override
     public void onMessage(Context<Next> self, Next next) {
-      List<OwnedTopic> topics = lock.get(Exports.this::takeDue);
+      List<OwnedTopic> topics = lock.get(() -> takeDue(mostTopics));
       if (topics.isEmpty()) {
         return;
       }
-      var reads = new ArrayList<CompletableFuture<Share>>();
+      var room = new AtomicLong(2L * BYTES_A_BATCH);
+      var reads = new ArrayList<CompletableFuture<Optional<Share>>>();
       for (OwnedTopic topic : topics) {
-        if (topic.unexported() instanceof OwnedTopic.Span span) {
-          long mark = span.after();
+        if (room.get() <= 0) {
+          onNews(topic);
+        } else if (topic.unexported() instanceof OwnedTopic.Span span) {
           reads.add(
               topic
-                  .read(mark, span.head().offset(), BYTES_A_BATCH / topics.size())
-                  .exceptionally(_ -> new TopicLog.Slice(mark, List.of()))
-                  .thenApply(slice -> new Share(topic, span, slice)));
+                  .read(span.after(), span.head().offset(), BYTES_A_BATCH / topics.size())
+                  .exceptionally(_ -> new TopicLog.Slice(span.after(), List.of()))
+                  .thenApply(slice -> ifItFits(new Share(topic, span, slice), room)));
         }
       }
       self.onComplete(
           CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)),
-          _ -> export(self, reads.stream().map(CompletableFuture::join).toList()));
+          _ -> {
+            List<Share> shares = reads.stream().flatMap(it -> it.join().stream()).toList();
+            mostTopics = room.get() <= 0 ? shares.size() : Math.min(2 * mostTopics, TOPICS_A_BATCH);
+            export(self, shares);
+          });
+    }
+
+    private Optional<Share> ifItFits(Share share, AtomicLong room) {
+      if (room.getAndAdd(-share.slice().extent().bytes()) > 0) {
+        return Optional.of(share);
+      }
+      onNews(share.topic());
+      return Optional.empty();
     }
 
     private void export(Context<Next> self, List<Share> shares) {

@@ -49,6 +49,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
       Codec codec,
       TopicLinks links,
       LogStore store,
+      ReadBudget reads,
       Submissions submissions,
       LongSupplier random) {}
 

@@ -1,5 +1,6 @@
 package dev.troupe.topics.runtime;
 
+import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.History;
@@ -10,6 +11,7 @@ import dev.troupe.topics.wire.TopicAnswer;
 import dev.troupe.topics.wire.TopicEntry;
 import dev.troupe.topics.wire.TopicQuestion;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,22 +28,28 @@ record HistoryRequest(OwnedKind.Parts parts, Class<?> type, TopicQuestion.Earlie
 
   CompletableFuture<History<Object>> ask(NodeId owner) {
     var answer = new CompletableFuture<TopicAnswer>();
+    var decoded =
+        parts
+            .reads()
+            .onAWorker(answer, it -> it instanceof TopicAnswer.Earlier page ? page.bytes() : 0)
+            .thenApply(this::decode);
     if (parts.links().to(owner) instanceof Link link) {
       link.ask(question, answer::complete);
     } else {
       answer.complete(new TopicAnswer.Unknown());
     }
-    return answer.thenApplyAsync(this::decode, parts.engine());
+    return decoded;
   }
 
   private History<Object> decode(TopicAnswer answer) {
-    if (!(answer instanceof TopicAnswer.Earlier(var positions, var encoded, boolean more))) {
+    if (!(answer instanceof TopicAnswer.Earlier page)) {
       throw new TopicUnavailableException(
           "The history of topic %s cannot be read just now; try again".formatted(question.topic()));
     }
+    List<Bytes> encoded = page.messages();
     var newestFirst = new ArrayList<Event.Published<Object>>(encoded.size());
     for (int index = encoded.size() - 1; index >= 0; index--) {
-      var entry = new TopicEntry(positions.get(index), encoded.get(index).toArray());
+      var entry = new TopicEntry(page.positions().get(index), encoded.get(index).toArray());
       if (entry.open(question.topic().id(), type, parts.codec())
           instanceof Event.Published<Object> published) {
         newestFirst.add(published);
@@ -53,6 +61,6 @@ record HistoryRequest(OwnedKind.Parts parts, Class<?> type, TopicQuestion.Earlie
         return new History<>(newestFirst.reversed(), true);
       }
     }
-    return new History<>(newestFirst.reversed(), more);
+    return new History<>(newestFirst.reversed(), page.more());
   }
 }

@@ -1,6 +1,5 @@
 package dev.troupe.topics.runtime;
 
-import dev.troupe.process.Bytes;
 import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicAnswer;
@@ -57,7 +56,7 @@ final class OwedLists {
               .sum();
       case TopicAnswer.Nodes(var nodes, _) ->
           nodes.stream().mapToInt(node -> BYTES_OF_A_NODE + node.name().length()).sum();
-      case TopicAnswer.Earlier page -> page.messages().stream().mapToInt(Bytes::length).sum();
+      case TopicAnswer.Earlier page -> page.bytes();
       default -> 0;
     };
   }

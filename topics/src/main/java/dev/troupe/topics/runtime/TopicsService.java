@@ -25,6 +25,7 @@ import dev.troupe.topics.admission.NodeAdmission;
 import dev.troupe.topics.log.LogStore;
 import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.owner.OwnedTopic;
+import dev.troupe.topics.owner.ReadBudget;
 import dev.troupe.topics.relay.RelayKind;
 import dev.troupe.topics.relay.RelayTable;
 import dev.troupe.topics.submit.Submissions;
@@ -107,7 +108,13 @@ public final class TopicsService implements PubSub, AutoCloseable {
     var submissions = new Submissions(engine, links);
     parts =
         new OwnedKind.Parts(
-            engine, codec, links, new LogStore(retention, engine.clock()), submissions, random);
+            engine,
+            codec,
+            links,
+            new LogStore(retention, engine.clock()),
+            new ReadBudget(engine, engine.mailboxBudgetBytes() / 4),
+            submissions,
+            random);
     relays = new RelayTable(engine);
     surveys = new SharedSurveys(engine);
     door = new NodeAdmission(engine, links);

@@ -24,7 +24,11 @@ public sealed interface TopicAnswer {
 
   /** Consecutive messages with their positions, and whether there are older ones. */
   record Earlier(List<Position> positions, List<Bytes> messages, boolean more)
-      implements TopicAnswer {}
+      implements TopicAnswer {
+    public int bytes() {
+      return messages.stream().mapToInt(Bytes::length).sum();
+    }
+  }
 
   /**
    * The nodes that are attached, or were until the owner lost them a moment ago.
