@@ -10,4 +10,6 @@
 
 **Test.** `RetentionStoriesTest#aHolderWhoseClockIsBehindDoesNotAgeItsRecords` and `#aHolderWhoseClockIsAheadDoesNotKeepItsRecordsLonger`.
 
+**A wrong first fix.** It let a clock pass if most clocks had reached it. With two of five unheard, the slow one passed by itself. Scenario `records` found that, with the seed 7290942371, and `AgreedTimeTest` shows it.
+
 **Cost.** Each node asks each other for the time every 10 s. A commit reads the steady clock once more.

@@ -29,7 +29,13 @@ final class AgreedTime {
   private final LongSupplier wallMillis;
   private final Map<String, Lead> leads = new HashMap<>();
   private Set<String> members = Set.of();
+
+  /** Most clocks are at least so far ahead. */
+  private long reachedLead;
+
+  /** That of a clock which most are not ahead of. With some unheard, the two differ. */
   private Lead agreed = new Lead(Cutoff.NO_TIME, Cutoff.NO_TIME);
+
   private boolean isOfMajority;
 
   /** That of this node's own clock when all were last asked. */
@@ -42,7 +48,7 @@ final class AgreedTime {
 
   /** A time that most members' clocks have passed. */
   long reached() {
-    return isOfMajority ? steadyMillis() + agreed.least() : Cutoff.NO_TIME;
+    return isOfMajority ? steadyMillis() + reachedLead : Cutoff.NO_TIME;
   }
 
   /**
@@ -99,7 +105,8 @@ final class AgreedTime {
     int majority = members.size() / 2 + 1;
     isOfMajority = known.size() >= majority;
     if (isOfMajority) {
-      agreed = new Lead(least[known.size() - majority], most[majority - 1]);
+      reachedLead = least[known.size() - majority];
+      agreed = new Lead(least[majority - 1], most[majority - 1]);
     } else if (!known.isEmpty()) {
       long latest = Math.max(agreed.most(), most[known.size() - 1]);
       agreed = new Lead(Math.max(agreed.least(), least[known.size() - 1]), latest);

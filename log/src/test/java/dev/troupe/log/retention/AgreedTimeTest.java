@@ -1,0 +1,32 @@
+package dev.troupe.log.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.log.wire.LogMessage.Time;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AgreedTimeTest {
+  private static final long NOW = 1_000_000;
+
+  /** S631. This node is the first of five, and one of the two. */
+  @ParameterizedTest
+  @ValueSource(longs = {-500_000, 500_000})
+  void twoWrongClocksAgeNoRecordHoweverManyOthersAreHeard(long error) {
+    var time = new AgreedTime(() -> 0, () -> NOW + error);
+    time.onMembers(Set.of("n0", "n1", "n2", "n3", "n4"));
+    time.beginRound();
+
+    for (int node = 0; node < 5; node++) {
+      time.onTime("n" + node, new Time(0, node < 2 ? NOW + error : NOW));
+
+      assertThat(time.reached()).isLessThanOrEqualTo(NOW);
+      if (node >= 2) {
+        assertThat(time.stamp()).isGreaterThanOrEqualTo(NOW);
+      }
+    }
+    assertThat(time.reached()).isEqualTo(NOW);
+    assertThat(time.stamp()).isEqualTo(NOW);
+  }
+}
