@@ -8,6 +8,7 @@ import dev.troupe.log.store.Entries;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogMessage.Request;
@@ -154,7 +155,7 @@ final class SeatCommits {
         Block newest = requireNonNull(entries.get(id % SHARDS, name).head().chain()).newest();
         var fetch = new Fetch(name, EMPTY.epoch(), newest.end(), 0, newest.last(), 1 << 20, false);
         while (fetch.after() < newest.last()) {
-          var blocks = entries.blocks().read(id % SHARDS, fetch, 0, true).blocks();
+          var blocks = entries.blocks().read(id % SHARDS, fetch, Cutoff.NOTHING, true).blocks();
           for (Block block : blocks) {
             checksum = 31 * checksum + block.records().hashCode();
           }

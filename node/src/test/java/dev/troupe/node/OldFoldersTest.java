@@ -44,7 +44,8 @@ class OldFoldersTest {
     "3, aa747f3a,",
     "4, fbe8a185,",
     "5, 823ce348,",
-    "6, 54a85b3e,"
+    "6, 54a85b3e,",
+    "7, 3cbd999b,"
   })
   void everyValueIsReadBackAndCanBeChanged(int format, String commit, @Nullable String writtenBy)
       throws IOException {
