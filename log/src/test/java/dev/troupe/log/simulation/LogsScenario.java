@@ -26,6 +26,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,8 @@ public final class LogsScenario implements Scenario {
 
   /** Empty unless the logs have records. */
   private final List<Transcript> transcripts = new ArrayList<>();
+
+  private @Nullable RetentionFaults retention;
 
   private final Readers readers;
   private final int slowness;
@@ -97,6 +100,7 @@ public final class LogsScenario implements Scenario {
     for (int name = 0; name < NAMES; name++) {
       scenario.transcripts.add(new Transcript(simulation, PREFIX + name));
     }
+    scenario.retention = new RetentionFaults(simulation, scenario.transcripts);
     return scenario;
   }
 
@@ -226,7 +230,8 @@ public final class LogsScenario implements Scenario {
   @Override
   public void boot(SimulatedNode node) {
     disks.onBoot(node);
-    long clockError = simulation.pick(List.of(0, 0, 0, 2_000, -2_000, -3_600_000));
+    long anyError = simulation.pick(List.of(0, 0, 0, 2_000, -2_000, -3_600_000));
+    LongSupplier clockError = retention == null ? () -> anyError : retention.clockErrorOf(node);
     node.install(
         LogProtocol.NAME,
         LogMessage.class,
@@ -240,10 +245,11 @@ public final class LogsScenario implements Scenario {
                         LogDisk.of(node.machine()),
                         node.disk(),
                         settings,
-                        () -> simulation.now() / 1_000_000 + clockError,
+                        () -> simulation.now() / 1_000_000 + clockError.getAsLong(),
                         () -> node.part(Membership.class))));
-    Lag lag = node.part(Lag.class);
-    lag.execute(() -> transcripts.forEach(it -> it.declareTo(lag.protocol.retention)));
+    if (retention != null) {
+      retention.onBoot(node);
+    }
     membership.boot(node);
     node.part(Membership.class).useLogs();
   }
@@ -252,6 +258,9 @@ public final class LogsScenario implements Scenario {
   public void startLoad() {
     membership.startLoad();
     disks.start();
+    if (retention != null) {
+      retention.start();
+    }
     lateNodes.start();
     simulation.every(Duration.ofMillis(simulation.pick(List.of(15, 50))), this::act);
     simulation.every(Duration.ofMillis(simulation.pick(List.of(500, 2_000, 20_000))), this::lag);

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class Transcript {
   private static final long FOR_EVER = 1L << 50;
 
-  /** How far a node's clock may be ahead. */
-  private static final long CLOCK_ERROR_MILLIS = 2_000;
+  /** The clocks that stamp a block may be behind, and those that judge it ahead. */
+  private static final long CLOCK_ERROR_MILLIS = RetentionFaults.CLOCK_ERROR_MILLIS;
 
   final String name;
   private final Simulation simulation;
@@ -45,6 +45,11 @@ final class Transcript {
 
   private @Nullable Epoch epoch;
   private long mostBytes;
+  private long raisedAt = Long.MAX_VALUE;
+  private long bytesWhenRaised = Long.MAX_VALUE;
+
+  /** For each block, the earliest time that it may count as being from. */
+  private final Map<Mark, Long> times = new HashMap<>();
 
   Transcript(Simulation simulation, String name) {
     this.simulation = simulation;
@@ -54,8 +59,18 @@ final class Transcript {
     keptBytes = simulation.pick(List.of(FOR_EVER, FOR_EVER, FOR_EVER, 1_000L));
   }
 
-  void declareTo(RetentionTerms terms) {
-    terms.declare(Bytes.copyOf(name.getBytes(UTF_8)), new KeptLimits(keptMillis, keptBytes));
+  KeptLimits limits() {
+    return new KeptLimits(keptMillis, keptBytes);
+  }
+
+  void declareTo(RetentionTerms terms, KeptLimits kept) {
+    terms.declare(Bytes.copyOf(name.getBytes(UTF_8)), kept);
+  }
+
+  /** What has not expired by now never may. */
+  void keepTheRest() {
+    raisedAt = simulation.now();
+    bytesWhenRaised = mostBytes;
   }
 
   Chain begin() {
@@ -75,6 +90,8 @@ final class Transcript {
     Block block = chain.newest().next(author, count, nowMillis, Bytes.copyOf(records.array()));
     if (count > 0) {
       proposed.put(block.end(), block);
+      times.put(
+          block.end(), Math.max(nowMillis, simulation.now() / 1_000_000 - CLOCK_ERROR_MILLIS));
     }
     mostBytes = Math.max(mostBytes, block.bytesBefore());
     return chain.with(block);
@@ -182,9 +199,14 @@ final class Transcript {
 
   /** Up to this offset a seat may have deleted the records. */
   private long expiredThrough() {
-    long before = simulation.now() / 1_000_000 + CLOCK_ERROR_MILLIS - keptMillis;
+    long bytes = Math.min(mostBytes, bytesWhenRaised);
+    long before =
+        Math.min(simulation.now(), raisedAt) / 1_000_000 + CLOCK_ERROR_MILLIS - keptMillis;
     return confirmed.reversed().values().stream()
-        .filter(it -> it.timeMillis() <= before || it.bytesThrough() <= mostBytes - keptBytes)
+        .filter(
+            it ->
+                Objects.requireNonNull(times.get(it.end())) <= before
+                    || it.bytesThrough() <= bytes - keptBytes)
         .map(Block::last)
         .findFirst()
         .orElse(origin);
