@@ -15,9 +15,11 @@ public interface Publisher<E> {
 
   /**
    * Gives a message the next position, retains it, and sends it once to each subscribing node. It
-   * is never refused, and waits only while 32 MiB of a durable topic are on their way to disk.
+   * is never refused, but in a durable topic it waits while the topic or its node has too much on
+   * its way to disk.
    *
-   * @throws InvalidMessageException if the message cannot be encoded, or is too large
+   * @throws InvalidMessageException if the message cannot be encoded, or is too large. With saved
+   *     state, also if the handler has published more than one write may take
    */
   Position publish(E message);
 
@@ -43,6 +45,9 @@ public interface Publisher<E> {
    * Completes once all that has been published so far is on disk, with the position of the newest.
    * Such futures complete in the order in which they were made. That is at once if the topic is not
    * {@linkplain PubSub#durableTopics durable}.
+   *
+   * <p>With saved state, a handler that joins it has all written that it has saved and published so
+   * far. A later throw does not undo that.
    *
    * @return fails with {@link TopicUnavailableException} if the topic leaves this node first, and
    *     then those messages may or may not be kept

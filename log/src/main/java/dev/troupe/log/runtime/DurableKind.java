@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.log.Saved;
 import dev.troupe.log.blocks.Reads;
-import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.KeptLimits;
@@ -29,14 +28,22 @@ public final class DurableKind<S> {
   private final SavedKind<S> saved;
   private final long keptMillis;
   private final long keptBytes;
+  private final long keyMillis;
 
-  DurableKind(LogContext logContext, String kind, SavedKind<S> saved, Duration age, long bytes) {
+  DurableKind(
+      LogContext logContext,
+      String kind,
+      SavedKind<S> saved,
+      Duration age,
+      long bytes,
+      Duration keysFor) {
     this.logContext = logContext;
     this.kind = kind;
     this.saved = saved;
     keptMillis = age.compareTo(Duration.ofMillis(UNLIMITED)) > 0 ? UNLIMITED : age.toMillis();
     keptBytes = Math.clamp(bytes, 1, UNLIMITED);
-    var kept = new KeptLimits(keptMillis, keptBytes);
+    keyMillis = keysFor.toMillis();
+    var kept = new KeptLimits(keptMillis, keptBytes, keyMillis);
     logContext.post(
         () -> logContext.protocol.retention.declare(bytesOf(HeldLog.nameOf(kind, "")), kept));
   }
@@ -63,12 +70,14 @@ public final class DurableKind<S> {
   }
 
   /**
-   * The records whose keys may be {@linkplain LogTiming#KEYS_NEEDED needed}, oldest first and
-   * without payloads. It stops reading once it has {@code enough}.
+   * The records whose keys may be needed, oldest first and without payloads. It stops reading once
+   * it has {@code enough}.
    */
   public CompletableFuture<List<LogRecord>> recentKeys(String id, Tip tip, int enough) {
     return new RecentKeys(
-            (after, through) -> keysBetween(id, tip, after, through, new ArrayList<>()), enough)
+            (after, through) -> keysBetween(id, tip, after, through, new ArrayList<>()),
+            keyMillis,
+            enough)
         .readBackFrom(tip.last());
   }
 

@@ -105,12 +105,15 @@ public final class LogService implements Persistence, AutoCloseable {
     return HeadRead.isEmpty(logContext, kind + "/" + id);
   }
 
-  /** The logs of a kind with records, each kept for an {@code age} and up to so many bytes. */
+  /**
+   * The logs of a kind with records, each kept for an {@code age} and up to so many bytes. A record
+   * with a key stays for {@code keysFor} in any case.
+   */
   public <S> DurableKind<S> durableKind(
-      String kind, Class<S> type, S initial, Duration age, long bytes) {
+      String kind, Class<S> type, S initial, Duration age, long bytes, Duration keysFor) {
     var saved = new SavedKind<>(logContext, kind, codec, type, initial, false);
     logContext.post(() -> registrar.get().useLogs());
-    return new DurableKind<>(logContext, kind, saved, age, bytes);
+    return new DurableKind<>(logContext, kind, saved, age, bytes, keysFor);
   }
 
   /** See {@link LogRegistrar#keepTopicsOf}. */

@@ -1,6 +1,5 @@
 package dev.troupe.log.runtime;
 
-import dev.troupe.log.time.LogTiming;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,9 +20,8 @@ final class RecentKeys {
 
   private static final long LONGEST_STEP_MILLIS = 8000;
 
-  /** With room for three steps forward. */
-  private static final long ENOUGH_MILLIS =
-      LogTiming.KEYS_NEEDED.toMillis() + 3 * LONGEST_STEP_MILLIS;
+  /** Room for three steps forward. */
+  private static final long RESERVE_MILLIS = 3 * LONGEST_STEP_MILLIS;
 
   /** Most logs have few recent records, so pages grow. One is enough for a quiet log. */
   private static final int FIRST_PAGE = 16;
@@ -31,12 +29,14 @@ final class RecentKeys {
   private static final int LARGEST_PAGE = 8192;
 
   private final Pages pages;
+  private final long spanMillis;
   private final int enough;
   private final List<LogRecord> newestFirst = new ArrayList<>();
   private @Nullable LogRecord later;
   private long ageMillis;
 
-  RecentKeys(Pages pages, int enough) {
+  RecentKeys(Pages pages, long spanMillis, int enough) {
+    this.spanMillis = spanMillis;
     this.pages = pages;
     this.enough = enough;
   }
@@ -64,7 +64,7 @@ final class RecentKeys {
         long between = later.timeMillis() - record.timeMillis();
         ageMillis += Math.clamp(between, -LONGEST_STEP_MILLIS, LONGEST_STEP_MILLIS);
       }
-      if (ageMillis > ENOUGH_MILLIS) {
+      if (ageMillis > spanMillis + RESERVE_MILLIS) {
         return false;
       }
       later = record;

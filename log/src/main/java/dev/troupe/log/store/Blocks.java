@@ -234,8 +234,9 @@ public final class Blocks {
     if (!(slot.entry.head().chain() instanceof Chain chain)) {
       return;
     }
+    slot.notDueBefore = 0;
     if (cutoff.covers(slot.name, chain, slot.oldestMillis, slot.oldestBytes)) {
-      deleteWhile(slot, block -> cutoff.covers(slot.name, chain, block));
+      deleteWhile(slot, block -> mayGo(slot, chain, block, cutoff));
       slot.whole = Math.max(slot.whole, slot.floor);
       entries.write(slot);
     }
@@ -243,9 +244,24 @@ public final class Blocks {
     if (slot.oldestMillis == LogSlot.NEVER
         && newest.hasRecords()
         && cutoff.covers(slot.name, chain, newest)) {
-      setNewest(slot, chain, newest.withRecords(Bytes.EMPTY));
+      if (mayGo(slot, chain, newest, cutoff)) {
+        setNewest(slot, chain, newest.withRecords(Bytes.EMPTY));
+      }
       entries.write(slot);
     }
+  }
+
+  /** If only its keys keep a block, the slot is looked at again once they have had their time. */
+  private static boolean mayGo(LogSlot slot, Chain chain, Block block, Cutoff cutoff) {
+    if (!cutoff.covers(slot.name, chain, block)) {
+      return false;
+    }
+    long keyMillis = cutoff.keptOf(slot.name, chain).keyMillis();
+    if (keyMillis > 0 && block.timeMillis() + keyMillis > cutoff.millis() && block.hasKeys()) {
+      slot.notDueBefore = block.timeMillis() + LogSlot.withSlack(keyMillis);
+      return false;
+    }
+    return true;
   }
 
   /**

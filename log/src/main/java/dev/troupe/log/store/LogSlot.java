@@ -46,6 +46,9 @@ final class LogSlot {
 
   long oldestBytes = NEVER;
 
+  /** Until then a block is kept for its keys. It is not stored, but found out again. */
+  long notDueBefore;
+
   /** Consecutive blocks, up to its position, which end at {@link #runLast}. */
   ByteBuffer run = ByteBuffer.wrap(NOTHING);
 
@@ -167,13 +170,13 @@ final class LogSlot {
     Block newest = chain.newest();
     KeptLimits kept = by.keptOf(name, chain);
     if (oldestBytes <= newest.bytesBefore() - withSlack(kept.bytes())) {
-      return 0;
+      return notDueBefore;
     }
     long oldest = oldestMillis == NEVER && newest.hasRecords() ? newest.timeMillis() : oldestMillis;
-    return oldest == NEVER ? NEVER : Math.max(0, oldest + withSlack(kept.millis()));
+    return oldest == NEVER ? NEVER : Math.max(notDueBefore, oldest + withSlack(kept.millis()));
   }
 
-  private static long withSlack(long limit) {
+  static long withSlack(long limit) {
     return limit + limit / SLACK;
   }
 }

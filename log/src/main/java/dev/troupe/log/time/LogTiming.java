@@ -34,8 +34,5 @@ public final class LogTiming {
   /** A question to one seat is given up after so long. */
   public static final Duration QUESTION = Duration.ofSeconds(5);
 
-  /** For so long after a record, the next holder may need its key. */
-  public static final Duration KEYS_NEEDED = Duration.ofSeconds(75);
-
   private LogTiming() {}
 }

@@ -69,6 +69,17 @@ public record Block(
     return records.length() > 0;
   }
 
+  public boolean hasKeys() {
+    for (ByteBuffer in = records.asBuffer(); in.hasRemaining(); ) {
+      if (in.getLong() != 0) {
+        return true;
+      }
+      int length = in.getInt();
+      in.position(in.position() + length);
+    }
+    return false;
+  }
+
   /** What it takes on disk. */
   public int weight() {
     return HEADER_BYTES + records.length();

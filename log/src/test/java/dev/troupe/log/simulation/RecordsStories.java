@@ -36,6 +36,7 @@ abstract class RecordsStories {
   String clusterName = "first";
   long budgetBytes = Long.MAX_VALUE;
   Duration keptFor = ofDays(1);
+  Duration keysFor = Duration.ZERO;
   long keptBytes = Long.MAX_VALUE;
   int recordBytes = Long.BYTES;
   long lastNumber;
@@ -61,7 +62,7 @@ abstract class RecordsStories {
                     node,
                     settings,
                     () -> clockErrors.getOrDefault(node.simulated().machine(), Duration.ZERO))
-                .durableKind("room", Long.class, 0L, keptFor, keptBytes));
+                .durableKind("room", Long.class, 0L, keptFor, keptBytes, keysFor));
   }
 
   static DurableKind<?> kind(Machine machine) {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 class RecordsStoriesTest extends RecordsStories {
   @Test
   void aSuccessorHasTheEpochTheRecordsAndTheRecentKeys() {
+    keysFor = ofSeconds(75);
     start(5);
     HeldLog first = open(cluster.machine(0), ID);
     post(first, 3, 1);

@@ -131,7 +131,7 @@ final class DurableLog implements HeldLog.Listener {
     last = offset;
     Position position = last();
     inFlight().add(new InFlight.Message(position, key, hash, frame));
-    pendingBytes = pendingBytes + frame.entryLength();
+    countPending(WriteBudget.weightOf(frame));
     return position;
   }
 
@@ -178,6 +178,7 @@ final class DurableLog implements HeldLog.Listener {
     held.onReleased(release);
     if (inFlight instanceof InFlight rest) {
       inFlight = null;
+      countPending(-pendingBytes);
       if (rest.hasMessages()) {
         ownership.endWrite();
       }
@@ -237,6 +238,11 @@ final class DurableLog implements HeldLog.Listener {
         parts.store(), LogHeader.ofKeys(head, seed, keyed), TopicTiming.DURABLE_KEY_LASTS);
   }
 
+  private void countPending(long bytes) {
+    pendingBytes = pendingBytes + bytes;
+    parts.writes().pending.add(bytes);
+  }
+
   private InFlight inFlight() {
     if (inFlight == null) {
       inFlight = new InFlight();
@@ -263,7 +269,7 @@ final class DurableLog implements HeldLog.Listener {
   private void deliver(InFlight open, long through) {
     long now = parts.engine().clock().now();
     while (open.pollThrough(through) instanceof InFlight.Message next) {
-      pendingBytes = pendingBytes - next.frame().entryLength();
+      countPending(-WriteBudget.weightOf(next.frame()));
       Position position = topic.deliver(next.key(), next.frame(), now);
       assert position.equals(next.position()) : "memory and disk count alike";
       if (!open.hasMessages()) {

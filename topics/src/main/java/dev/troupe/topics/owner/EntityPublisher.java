@@ -29,14 +29,12 @@ final class EntityPublisher<E> implements Publisher<E> {
   /** Refusing is far cheaper than a fan-out, so the entity's mailbox stays well below its bound. */
   static final int MOST_BACKLOG = 2000;
 
-  /** An entity that publishes unasked waits while so much is on its way to disk. */
-  private static final long MOST_PENDING_BYTES = 32 << 20;
-
   private final OwnedTopic topic;
   private final Outlet outlet;
   private final DeliveryEngine engine;
   private final Codec codec;
   private final Submissions submissions;
+  private final WriteBudget writes;
   private final Clock clock;
 
   EntityPublisher(OwnedTopic topic, Outlet outlet, OwnedKind.Parts parts) {
@@ -45,6 +43,7 @@ final class EntityPublisher<E> implements Publisher<E> {
     engine = parts.engine();
     codec = parts.codec();
     submissions = parts.submissions();
+    writes = parts.writes();
     clock = engine.clock();
   }
 
@@ -55,16 +54,24 @@ final class EntityPublisher<E> implements Publisher<E> {
 
   @Override
   public Position publish(E message) {
-    if (topic.durable() instanceof DurableLog log && log.pendingBytes() > MOST_PENDING_BYTES) {
-      awaitPending();
-    }
     Frame frame = frameOf(null, message);
-    return act(() -> append(null, frame, clock.now()));
+    if (!(topic.durable() instanceof DurableLog log)) {
+      return act(() -> append(null, frame, clock.now()));
+    }
+    makeRoom(log, frame);
+    long weight = WriteBudget.weightOf(frame);
+    writes.pending.take(weight);
+    try {
+      return act(() -> append(null, frame, clock.now()));
+    } finally {
+      writes.pending.add(-weight); // The log counts it from here on.
+    }
   }
 
   @Override
   public Receipt publish(E message, Ticket ticket) {
     Frame frame = frameOf(ticket.key(), message);
+    outlet.makeRoomFor(frame);
     Receipt receipt = act(() -> decide(ticket, frame));
     answer(ticket, receipt);
     return receipt;
@@ -119,7 +126,9 @@ final class EntityPublisher<E> implements Publisher<E> {
     if (findEarlier(key) instanceof Position first) {
       return new Receipt.Accepted(first, true);
     }
-    if (Caller.backlog() > MOST_BACKLOG) {
+    if (Caller.backlog() > MOST_BACKLOG
+        || (topic.durable() instanceof DurableLog log
+            && writes.refuses(log.pendingBytes() + WriteBudget.weightOf(frame)))) {
       return new Receipt.Overloaded();
     }
     return topic.refusal(key != null, submissions.madeAt(ticket, now), now)
@@ -148,6 +157,13 @@ final class EntityPublisher<E> implements Publisher<E> {
       topic.commit();
     }
     return position;
+  }
+
+  private void makeRoom(DurableLog log, Frame frame) {
+    outlet.makeRoomFor(frame);
+    if (log.pendingBytes() > WriteBudget.OF_A_TOPIC) {
+      awaitPending();
+    }
   }
 
   private void awaitPending() {

@@ -17,6 +17,9 @@ interface Outlet {
   /** The position of the message with this key, if the key is known. */
   @Nullable Position find(Key key);
 
+  /** Comes before {@link #publish}. It may block, and throws if there never will be room. */
+  default void makeRoomFor(Frame frame) {}
+
   Position publish(@Nullable Key key, Frame frame, long now);
 
   /** For a durable topic. It completes the future once all that is published by now is on disk. */

@@ -50,6 +50,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
       TopicLinks links,
       LogStore store,
       ReadBudget reads,
+      WriteBudget writes,
       Submissions submissions,
       LongSupplier random) {}
 
@@ -97,7 +98,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
   public <S, E, B> B withSaved(
       OwnedTopic topic, DurableKind<S> logs, BiFunction<Saved<S>, Publisher<E>, B> factory) {
     Saved<S> saved = logs.saved(Objects.requireNonNull(topic.durable()).held());
-    var outlet = new StagedOutlet(topic, parts.engine());
+    var outlet = new StagedOutlet(topic, parts.engine(), parts.writes());
     return factory.apply(saved, new EntityPublisher<>(topic, outlet, parts));
   }
 

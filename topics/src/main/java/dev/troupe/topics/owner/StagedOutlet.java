@@ -1,5 +1,6 @@
 package dev.troupe.topics.owner;
 
+import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.spi.Caller;
 import dev.troupe.process.spi.StagedEffects;
@@ -29,9 +30,13 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   private final Map<Key, Position> byKey = new HashMap<>();
   private final List<CompletableFuture<Position>> waiting = new ArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
+  private final WriteBudget writes;
+  private long bytes;
+  private boolean isLarge;
 
   /** Inside the new process. */
-  StagedOutlet(OwnedTopic topic, TaskEngine engine) {
+  StagedOutlet(OwnedTopic topic, TaskEngine engine, WriteBudget writes) {
+    this.writes = writes;
     this.topic = topic;
     this.engine = engine;
   }
@@ -43,11 +48,27 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   }
 
   @Override
+  public void makeRoomFor(Frame frame) {
+    requireEntity();
+    long needed = bytes + WriteBudget.weightOf(frame);
+    if (needed > writes.ofAHandler) {
+      throw new InvalidMessageException(
+          "One handler of %s may publish %d MiB with this heap, since that is one write. Go on in another handler, as with continueWith"
+              .formatted(topic.name(), writes.ofAHandler >> 20));
+    }
+    if (!isLarge && !messages.isEmpty() && needed > WriteBudget.OF_A_SMALL_HANDLER) {
+      writes.largeHandlers.take(writes.ofAHandler);
+      isLarge = true;
+    }
+  }
+
+  @Override
   public Position publish(@Nullable Key key, Frame frame, long now) {
     requireEntity();
     Position last = topic.lastPublished();
     request();
     messages.add(new Message(key, frame));
+    bytes += WriteBudget.weightOf(frame);
     var position = new Position(last.epoch(), last.offset() + messages.size());
     if (key != null) {
       byKey.put(key, position);
@@ -72,11 +93,14 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   @Override
   public void release() {
     long now = engine.clock().now();
-    messages.forEach(message -> topic.publish(message.key(), message.frame(), now));
-    topic.commit();
-    waiters.forEach(topic::whenDurable);
-    waiting.forEach(topic::whenDurable);
-    clear();
+    try {
+      messages.forEach(message -> topic.publish(message.key(), message.frame(), now));
+      topic.commit();
+      waiters.forEach(topic::whenDurable);
+      waiting.forEach(topic::whenDurable);
+    } finally {
+      clear();
+    }
   }
 
   @Override
@@ -90,6 +114,11 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   }
 
   private void clear() {
+    if (isLarge) {
+      writes.largeHandlers.add(-writes.ofAHandler);
+    }
+    isLarge = false;
+    bytes = 0;
     messages.clear();
     byKey.clear();
     waiting.clear();

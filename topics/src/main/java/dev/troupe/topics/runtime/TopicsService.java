@@ -26,9 +26,11 @@ import dev.troupe.topics.log.LogStore;
 import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.owner.OwnedTopic;
 import dev.troupe.topics.owner.ReadBudget;
+import dev.troupe.topics.owner.WriteBudget;
 import dev.troupe.topics.relay.RelayKind;
 import dev.troupe.topics.relay.RelayTable;
 import dev.troupe.topics.submit.Submissions;
+import dev.troupe.topics.time.TopicTiming;
 import dev.troupe.topics.wire.TopicLinks;
 import java.time.Duration;
 import java.util.Map;
@@ -113,6 +115,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
             links,
             new LogStore(retention, engine.clock()),
             new ReadBudget(engine, engine.mailboxBudgetBytes() / 4),
+            new WriteBudget(engine, Runtime.getRuntime().maxMemory()),
             submissions,
             random);
     relays = new RelayTable(engine);
@@ -186,7 +189,13 @@ public final class TopicsService implements PubSub, AutoCloseable {
         options,
         durability.numbering(),
         logs.get()
-            .durableKind(kind, Bytes.class, Bytes.EMPTY, durability.age(), durability.bytes()),
+            .durableKind(
+                kind,
+                Bytes.class,
+                Bytes.EMPTY,
+                durability.age(),
+                durability.bytes(),
+                TopicTiming.DURABLE_KEYS_NEEDED),
         (owned, topic) -> factory.apply(owned.publisher(topic)));
   }
 
@@ -201,7 +210,14 @@ public final class TopicsService implements PubSub, AutoCloseable {
       Durability durability) {
     Objects.requireNonNull(factory, "factory");
     DurableKind<S> stored =
-        logs.get().durableKind(kind, stateType, initial, durability.age(), durability.bytes());
+        logs.get()
+            .durableKind(
+                kind,
+                stateType,
+                initial,
+                durability.age(),
+                durability.bytes(),
+                TopicTiming.DURABLE_KEYS_NEEDED);
     return declare(
         kind,
         type,

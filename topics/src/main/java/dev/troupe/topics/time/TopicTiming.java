@@ -72,5 +72,9 @@ public final class TopicTiming {
   /** A ticket that is older is not published once its topic has forgotten any further key. */
   public static final long LONGEST_TRY = Duration.ofSeconds(5).toNanos();
 
+  /** For so long after a stored message, its topic's next owner may need its key. */
+  public static final Duration DURABLE_KEYS_NEEDED =
+      Duration.ofNanos(DURABLE_KEY_LASTS + KEY_GRACE);
+
   private TopicTiming() {}
 }

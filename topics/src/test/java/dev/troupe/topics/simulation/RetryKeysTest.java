@@ -77,6 +77,24 @@ class RetryKeysTest {
     assertThat(post(1, KEY, "rent")).isEqualTo(first);
   }
 
+  /** T664. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMessageOutlastsItsLimitsForAsLongAsANewOwnerNeedsItsKey(boolean isByAge) {
+    var kept =
+        isByAge ? Durability.DEFAULT.withAge(ofSeconds(2)) : Durability.DEFAULT.withBytes(1024);
+    startDurable(BRIEF, kept, Duration.ZERO);
+    Position first = post(1, KEY, "rent");
+    chatFor(55);
+
+    moveTo(2);
+
+    assertThat(post(1, KEY, "rent")).isEqualTo(first);
+    cluster.simulation().runFor(ofSeconds(90));
+    assertThat(cluster.await(halls.get(1).history(null, 99, null)).messages())
+        .hasSizeLessThanOrEqualTo(isByAge ? 0 : 3);
+  }
+
   /** T662. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})

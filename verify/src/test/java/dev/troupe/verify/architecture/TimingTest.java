@@ -244,8 +244,6 @@ class TimingTest {
   @Test
   void aTopicKeepsWhatARetryOrASuspendedSubscriberNeeds() {
     assertThat(ofNanos(TopicTiming.KEY_OUTLASTS_EVICTION)).isGreaterThanOrEqualTo(FATE_IS_DUE);
-    assertThat(LogTiming.KEYS_NEEDED)
-        .isEqualTo(ofNanos(TopicTiming.DURABLE_KEY_LASTS + TopicTiming.KEY_GRACE));
     assertThat(TopicTiming.KEY_GRACE).isGreaterThan(TopicTiming.LONGEST_TRY);
     assertThat(ofNanos(TopicTiming.RECENT)).isGreaterThan(SIGNAL_IS_DUE);
   }

@@ -1,0 +1,57 @@
+package dev.troupe.topics.owner;
+
+import dev.troupe.process.spi.TaskEngine;
+import dev.troupe.topics.wire.Frame;
+
+/**
+ * How much a node's durable topics may have on its way to disk. Each such byte is held several
+ * times: in its message, its frame, its block and the stream to each seat. Thread-safe.
+ *
+ * <p>Invariant: a block, which is all that one topic has pending, fits into one frame of a stream.
+ */
+public final class WriteBudget {
+  /** An entity that publishes unasked waits while its own topic has more pending. */
+  static final long OF_A_TOPIC = 4 << 20;
+
+  /** Up to here a handler needs no place among the {@link #largeHandlers}. */
+  static final long OF_A_SMALL_HANDLER = 256 << 10;
+
+  private static final long OF_A_LIGHT_TOPIC = 64 << 10;
+  private static final long LARGEST_MESSAGE = 17 << 20;
+  private static final long LARGEST_HANDLER = 64 << 20;
+
+  /** About what the objects around a pending message weigh. */
+  private static final int OVERHEAD_BYTES = 128;
+
+  /** What one handler may publish together with its save. */
+  final long ofAHandler;
+
+  final ByteGate pending;
+
+  /**
+   * Each takes all that it may need at once. If they took it bit by bit, they could all wait for
+   * each other.
+   */
+  final ByteGate largeHandlers;
+
+  private final long share;
+
+  public WriteBudget(TaskEngine engine, long heapBytes) {
+    share = heapBytes / 32;
+    ofAHandler = Math.clamp(share, LARGEST_MESSAGE, LARGEST_HANDLER);
+    pending = new ByteGate(engine, Math.min(share, LARGEST_HANDLER) / 2);
+    largeHandlers = new ByteGate(engine, share);
+  }
+
+  static long weightOf(Frame frame) {
+    return OVERHEAD_BYTES + (long) frame.entryLength();
+  }
+
+  /**
+   * Whether a request must be refused, whose topic has so much pending. Those who publish unasked
+   * wait long before that, and the heavy topics are refused before the light ones.
+   */
+  boolean refuses(long topicBytes) {
+    return pending.used() > (topicBytes > OF_A_LIGHT_TOPIC ? share : share + LARGEST_MESSAGE);
+  }
+}
