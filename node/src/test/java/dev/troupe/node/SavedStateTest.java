@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.Saved;
 import dev.troupe.log.SavedStateException;
 import dev.troupe.names.KeepAlive;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,6 +98,23 @@ class SavedStateTest {
       Task<Long> twice = saved -> saved.save(saved.save(1L).thenApply(it -> it + 10).join());
 
       assertThat(run(ada, twice)).isEqualTo("11");
+    }
+  }
+
+  @Test
+  @KnownBug("S673")
+  void aHandlerMayWaitForAllOfItsSaves() {
+    try (Node node = start()) {
+      Kept<Run> ada = declare(node, Long.class, 0L).get("ada");
+      Task<Long> waiting =
+          saved ->
+              CompletableFuture.completedFuture(
+                  CompletableFuture.allOf(saved.save(1L))
+                      .thenApply(_ -> "saved")
+                      .completeOnTimeout("still waiting", 2, TimeUnit.SECONDS)
+                      .join());
+
+      assertThat(run(ada, waiting)).isEqualTo("saved");
     }
   }
 

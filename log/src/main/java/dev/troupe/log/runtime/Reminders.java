@@ -27,6 +27,9 @@ final class Reminders {
   /** One whose handler always throws must leave the process room for its other messages. */
   private static final long AFTER_A_CRASH_MILLIS = 5000;
 
+  /** A time of day that lags a timer by more than this, and than 2% of its wait, was set back. */
+  private static final long STEP_MILLIS = 1000;
+
   private final SavedKind<?> kind;
   private final HeldLog log;
   private final Runnable beforeChange;
@@ -34,8 +37,8 @@ final class Reminders {
   private volatile List<Reminder> all;
   private @Nullable Alarm ringing;
 
-  /** The name of the one that was handled since the last commit. */
-  private @Nullable Bytes handled;
+  /** The names of those that were handled since the last commit. */
+  private final List<Bytes> handled = new ArrayList<>(1);
 
   /** {@code beforeChange} has a commit follow the running handler. */
   Reminders(SavedKind<?> kind, HeldLog log, Runnable beforeChange) {
@@ -49,7 +52,7 @@ final class Reminders {
     long waited = now - log.restartedAtMillis;
     for (Reminder reminder : all) {
       int place = log.unfinishedReminders.indexOf(reminder.name()) + 1;
-      arm(reminder, Math.max(0, place * AFTER_A_CRASH_MILLIS - waited));
+      arm(reminder, Math.max(0, place * AFTER_A_CRASH_MILLIS - waited), false);
     }
   }
 
@@ -60,8 +63,8 @@ final class Reminders {
                 Reminders::nameOf, it -> Instant.ofEpochMilli(it.dueMillis())));
   }
 
-  /** Null cancels the one of that name. */
-  void put(Bytes name, @Nullable Reminder next) {
+  /** Null cancels the one of that name. One that {@code isDelay} was not set for a time of day. */
+  void put(Bytes name, @Nullable Reminder next, boolean isDelay) {
     var changed = new ArrayList<>(all);
     changed.removeIf(it -> it.name().equals(name));
     if (next != null) {
@@ -75,17 +78,15 @@ final class Reminders {
       replaced.cancel();
     }
     if (next != null) {
-      arm(next, 0);
+      arm(next, 0, isDelay);
     }
   }
 
   /** What the commit that begins now must hold. */
   List<Reminder> toCommit() {
     takeAwayRinging();
-    if (handled != null) {
-      noteUnfinished(handled, false);
-      handled = null;
-    }
+    handled.forEach(name -> noteUnfinished(name, false));
+    handled.clear();
     return all;
   }
 
@@ -98,7 +99,7 @@ final class Reminders {
     Alarm rung = ringing;
     ringing = null;
     if (rung != null && alarms.remove(rung.reminder.name(), rung)) {
-      put(rung.reminder.name(), successorOf(rung.reminder));
+      put(rung.reminder.name(), successorOf(rung.reminder), true);
     }
   }
 
@@ -107,15 +108,17 @@ final class Reminders {
     if (period == 0) {
       return null;
     }
-    long missed = Math.max(0, kind.nowMillis() - last.dueMillis()) / period;
+    long late = kind.nowMillis() - last.dueMillis(); // Negative after a step back.
+    long missed = late / period;
     return new Reminder(
         last.name(), last.dueMillis() + (missed + 1) * period, period, last.message());
   }
 
-  private void arm(Reminder reminder, long leastMillis) {
-    var alarm = new Alarm(reminder);
+  private void arm(Reminder reminder, long leastMillis, boolean isDelay) {
+    long left = Math.max(0, reminder.dueMillis() - kind.nowMillis());
+    var alarm = new Alarm(reminder, isDelay ? STEP_MILLIS + left / 50 : Long.MAX_VALUE);
     alarms.put(reminder.name(), alarm);
-    alarm.set(Math.max(leastMillis, reminder.dueMillis() - kind.nowMillis()));
+    alarm.set(Math.max(leastMillis, left));
   }
 
   /** The newest comes last, so that it cannot keep the others from being tried. */
@@ -141,7 +144,14 @@ final class Reminders {
 
     private boolean isDue;
 
-    Alarm(Reminder reminder) {
+    /** If it seems to be earlier than this, its delay has passed and the clock was set back. */
+    private final long mostEarly;
+
+    /** The one whose handler is receiving this. */
+    private @Nullable Alarm outer;
+
+    Alarm(Reminder reminder, long mostEarly) {
+      this.mostEarly = mostEarly;
       this.reminder = reminder;
     }
 
@@ -159,7 +169,7 @@ final class Reminders {
     @Override
     public @Nullable Object message() {
       long early = reminder.dueMillis() - kind.nowMillis();
-      if (timer != null && !isDue && early > 0) {
+      if (timer != null && !isDue && early > 0 && early <= mostEarly) {
         // Timers do not go by the time of day.
         timer.cancel();
         set(early);
@@ -173,6 +183,8 @@ final class Reminders {
 
     @Override
     public void onTaken() {
+      beforeChange.run(); // So whatever its handler has written at once takes it away.
+      outer = ringing;
       ringing = this;
       noteUnfinished(reminder.name(), true);
     }
@@ -180,11 +192,11 @@ final class Reminders {
     @Override
     public void onEnded(boolean isHandled) {
       if (isHandled) {
-        handled = reminder.name();
-        ringing = this; // Its handler may have received another.
+        handled.add(reminder.name());
         takeAwayRinging();
       }
-      ringing = null;
+      ringing = outer;
+      outer = null;
     }
 
     @Override

@@ -102,27 +102,27 @@ final class SavedRun<S> extends Pause implements Saved<S> {
 
   @Override
   public <M> CompletableFuture<S> remind(Context<M> self, String name, Duration delay, M message) {
-    return schedule(name, kind.nowMillis() + millisOf(delay), 0, message);
+    return schedule(name, dueAfter(millisOf(delay)), 0, true, message);
   }
 
   @Override
   public <M> CompletableFuture<S> remindAt(Context<M> self, String name, Instant time, M message) {
-    return schedule(name, millisOf(Duration.between(Instant.EPOCH, time)), 0, message);
+    return schedule(name, millisOf(Duration.between(Instant.EPOCH, time)), 0, false, message);
   }
 
   @Override
   public <M> CompletableFuture<S> remindEvery(
       Context<M> self, String name, Duration period, M message) {
     long millis = millisOf(period);
-    if (millis == 0) {
+    if (period.compareTo(Duration.ofMillis(1)) < 0) {
       throw new IllegalArgumentException("A period must be 1 ms or more, not " + period);
     }
-    return schedule(name, kind.nowMillis() + millis, millis, message);
+    return schedule(name, dueAfter(millis), millis, true, message);
   }
 
   @Override
   public CompletableFuture<S> cancelReminder(String name) {
-    return stageReminder(bytesOf(name), null);
+    return stageReminder(bytesOf(name), null, false);
   }
 
   @Override
@@ -165,20 +165,20 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   }
 
   private CompletableFuture<S> schedule(
-      String name, long dueMillis, long periodMillis, Object message) {
+      String name, long dueMillis, long periodMillis, boolean isDelay, Object message) {
     var reminder =
         new Reminder(
             bytesOf(name), Math.max(0, dueMillis), periodMillis, kind.encodeReminder(message));
-    return stageReminder(reminder.name(), reminder);
+    return stageReminder(reminder.name(), reminder, isDelay);
   }
 
-  private CompletableFuture<S> stageReminder(Bytes name, @Nullable Reminder next) {
+  private CompletableFuture<S> stageReminder(Bytes name, @Nullable Reminder next, boolean isDelay) {
     checkCaller();
     kind.checkSavable(id(), Bytes.EMPTY);
     Reminders own =
         reminders instanceof Reminders some ? some : new Reminders(kind, log, this::batch);
     reminders = own;
-    own.put(name, next);
+    own.put(name, next, isDelay);
     return confirmation();
   }
 
@@ -186,8 +186,15 @@ final class SavedRun<S> extends Pause implements Saved<S> {
     return Bytes.copyOf(name.getBytes(StandardCharsets.UTF_8));
   }
 
+  /** The present millisecond has begun already. */
+  private long dueAfter(long millis) {
+    return kind.nowMillis() + (millis == 0 ? 0 : millis + 1);
+  }
+
+  /** Rounded up. */
   private static long millisOf(Duration span) {
-    return Math.clamp(TimeUnit.MILLISECONDS.convert(span), 0, NEVER_MILLIS);
+    long millis = Math.clamp(TimeUnit.MILLISECONDS.convert(span), 0, NEVER_MILLIS);
+    return span.compareTo(Duration.ofMillis(millis)) > 0 ? millis + 1 : millis;
   }
 
   private void checkCaller() {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.View;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.Saved;
 import dev.troupe.log.SavedStateException;
 import dev.troupe.log.runtime.LogService;
@@ -46,6 +47,7 @@ class ReminderStoriesTest {
   private Predicate<Machine> hosts = _ -> true;
   private boolean knowsNovelty = true;
   private int starts;
+  private Duration clockError = Duration.ZERO;
 
   @Test
   void itComesOnceAndOnTimeAlthoughItsProcessHasMoved() {
@@ -216,6 +218,87 @@ class ReminderStoriesTest {
     assertThatNothingMoreHappens();
   }
 
+  /** S669. */
+  @Test
+  void itGoesWithAJoinedSaveAlthoughItsHandlerHasReceivedAnother() {
+    start(3);
+    onReminder =
+        (self, saved) -> {
+          self.receive(ofSeconds(2)).ifPresent(delivered::add);
+          saved.save(saved.get() + 1).join();
+          throw new IllegalStateException("on purpose");
+        };
+    run(
+        "ada",
+        (self, saved) -> {
+          saved.remind(self, "tea", ofMillis(500), "tea");
+          saved.remind(self, "cake", ofSeconds(1), "cake");
+        });
+
+    simulation.runFor(ofSeconds(15));
+
+    assertThat(delivered).containsExactly("tea", "cake");
+  }
+
+  /** S670. */
+  @Test
+  void itIsNotEarlyByAFractionOfAMillisecond() {
+    start(3);
+    var due = new ArrayList<Instant>();
+    var came = new ArrayList<Instant>();
+    onReminder = (_, _) -> came.add(now());
+    Duration delay = ofMillis(200).plusNanos(999_000);
+    for (int i = 0; i < 20; i++) {
+      run(
+          "ada",
+          (self, saved) -> {
+            due.add(now().plus(delay));
+            if (due.size() % 2 == 0) {
+              saved.remind(self, "tea", delay, "tea");
+            } else {
+              saved.remindAt(self, "tea", due.getLast(), "tea");
+            }
+          });
+      simulation.runFor(Duration.ofNanos(130_000));
+    }
+
+    assertThat(came).zipSatisfy(due, (at, time) -> assertThat(at).isAfterOrEqualTo(time));
+  }
+
+  /** S672. */
+  @Test
+  void aDelayIsNotLengthenedByAClockThatIsSetBackButATimeOfDayIs() {
+    start(3);
+    clockError = ofMinutes(60);
+    run(
+        "ada",
+        (self, saved) -> {
+          saved.remind(self, "tea", ofSeconds(2), "tea");
+          saved.remindEvery(self, "beat", ofSeconds(3), "beat");
+          saved.remindAt(self, "noon", now().plus(clockError).plusSeconds(1), "noon");
+        });
+    clockError = Duration.ZERO;
+
+    simulation.runUntil(ofSeconds(9), () -> delivered.size() == 3);
+
+    assertThat(delivered).containsExactly("tea", "beat", "beat");
+  }
+
+  @Test
+  @KnownBug("S672")
+  void norIsADelayWhoseProcessHasMoved() {
+    start(3);
+    clockError = ofMinutes(60);
+    run("ada", (self, saved) -> saved.remind(self, "tea", ofSeconds(5), "tea"));
+    clockError = Duration.ZERO;
+    cluster.await(entity("ada").moveTo("n1"));
+    cluster.await(entity("ada").moveTo("n2"));
+
+    simulation.runFor(ofSeconds(15));
+
+    assertThat(delivered).containsExactly("tea");
+  }
+
   @Test
   void oneThatAVersionCannotReadWaitsForAVersionThatCan() {
     start(3);
@@ -274,7 +357,7 @@ class ReminderStoriesTest {
     if (knowsNovelty) {
       node.cluster().register(Novelty.class);
     }
-    LogService logs = SavingNode.install(simulation, node);
+    LogService logs = SavingNode.install(simulation, node, SavingNode.SETTINGS, () -> clockError);
     if (hosts.test(node.simulated().machine())) {
       logs.keepSaved(
           KIND,

@@ -14,8 +14,7 @@ import java.util.function.Supplier;
 
 /** Gives a simulated whole node its logs. */
 public final class SavingNode {
-  private static final LogSettings SETTINGS =
-      new LogSettings(Group.HOMES, Long.MAX_VALUE, "simulated");
+  static final LogSettings SETTINGS = new LogSettings(Group.HOMES, Long.MAX_VALUE, "simulated");
 
   private SavingNode() {}
 

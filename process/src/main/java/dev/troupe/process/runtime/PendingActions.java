@@ -41,6 +41,9 @@ final class PendingActions {
   /** The callbacks that the end of a pause has set off so far. */
   private @Nullable List<MailboxEntry> ahead;
 
+  /** Those of pauses that have ended. They go ahead of what their handler has put first. */
+  private @Nullable List<MailboxEntry> dueCallbacks;
+
   private boolean idleArmed;
   private long idleDeadline;
   private @Nullable ProcessTimer idleTimer;
@@ -149,6 +152,10 @@ final class PendingActions {
       continuations.reversed().forEach(process::putFirst);
       continuations = null;
     }
+    if (dueCallbacks != null) {
+      dueCallbacks.reversed().forEach(process::putFirst);
+      dueCallbacks = null;
+    }
   }
 
   void endPause() {
@@ -163,7 +170,11 @@ final class PendingActions {
       }
     } finally {
       ahead = outer;
-      callbacks.reversed().forEach(process::putFirst);
+      if (dueCallbacks == null) {
+        dueCallbacks = callbacks;
+      } else {
+        dueCallbacks.addAll(callbacks);
+      }
     }
   }
 

@@ -279,7 +279,9 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   private @Nullable MailboxEntry select(Predicate<MailboxEntry> matches, Duration timeout) {
     Turn turn = turn();
     StackHeadroom.require();
-    turn.flush();
+    if (Script.class.isAssignableFrom(process.kind())) {
+      turn.flush(); // It has no handlers whose ends would do that.
+    }
     process.reorder();
     MailboxEntry entry;
     turn.receiving = true;

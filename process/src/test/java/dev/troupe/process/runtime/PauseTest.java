@@ -94,14 +94,26 @@ class PauseTest {
     assertThat(events).containsExactly("save", "begin");
   }
 
+  /** S667. */
   @Test
-  void aBlockingReceiveWaitsToo() {
-    send("save and receive", "next");
-    assertThat(events).containsExactly("save and receive", "begin");
+  void aBlockingReceiveBeginsNothing() {
+    send("save and receive", "next", "last");
+    assertThat(events).containsExactly("save and receive", "received next", "begin");
 
     finishSave();
 
-    assertThat(events).containsExactly("save and receive", "begin", "received next", "saved");
+    assertThat(events).endsWith("begin", "saved", "last");
+  }
+
+  /** S668. */
+  @Test
+  void theCallbackRunsAheadOfPostponedMessagesAndContinuations() {
+    send("later", "save and become");
+
+    finishSave();
+
+    assertThat(events)
+        .containsExactly("later", "save and become", "begin", "saved", "go on", "later");
   }
 
   private void send(String... messages) {
@@ -129,6 +141,11 @@ class PauseTest {
         throw new IllegalStateException("on purpose");
       } else if (message.endsWith("stop")) {
         self.stop();
+      } else if (message.equals("later")) {
+        self.postpone();
+      } else if (message.endsWith("become")) {
+        self.continueWith("go on");
+        self.become((_, next) -> events.add(next));
       } else if (message.endsWith("receive")) {
         events.add("received " + self.receive(ofSeconds(1)).orElseThrow());
       }
