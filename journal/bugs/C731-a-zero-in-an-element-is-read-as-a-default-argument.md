@@ -10,6 +10,6 @@
 
 **What is open.** That is an error where the right value would be better. It also meets a `@JvmRecord` that is an element or key and gains a property whose default argument is not zero. To give the right value, a removal would have to find the element too, but a place can then hold rows of two different values, and the index of spellings knows only places. A removal therefore still goes by the bytes alone.
 
-**Test.** `ChangedClassesTest.aZeroInAnElementIsNeverTakenForADefaultArgument` fails at `3cbd999b`. `aRecordThatIsAnElementGetsTheDefaultArgumentOfANewProperty` shows what is open.
+**Test.** `ChangedClassesTest.aZeroInAnElementIsNeverTakenForADefaultArgument` fails at `3cbd999b`. `aRecordThatIsAnElementGetsTheDefaultArgumentOfANewProperty` shows what is open. `GeneratedTypesTest` found it too, and leaves out the last read of such elements.
 
 **Cost.** On a node that has registered a class with default arguments, a read parses the keys of each row once more. Speed was not measured.

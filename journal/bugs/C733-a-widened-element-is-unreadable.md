@@ -6,7 +6,7 @@
 
 **Cause.** Only a field was read into the declared width. An element kept the box that it was written with.
 
-**Fix.** An element is read into the declared width too, if it fits.
+**Fix.** An element is read into the declared width too, if it fits. An old version's write finds a stored key or item whatever the width of its numbers, which `GeneratedTypesTest` showed to be missing.
 
 **Test.** `TypeArgumentsTest.anElementMayBeWidened`, which fails at `3cbd999b`.
 

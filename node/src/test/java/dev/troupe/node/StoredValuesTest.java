@@ -8,6 +8,7 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.log.Saved;
 import dev.troupe.process.Context;
 import dev.troupe.process.InvalidMessageException;
+import dev.troupe.topics.Durability;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,6 +94,11 @@ class StoredValuesTest {
     assertThat(
             new Throwable[] {
               catchThrowable(() -> node.state().register("any", Object.class).set(value)),
+              catchThrowable(
+                  () ->
+                      node.durableTopics("kind" + kinds++, Object.class, Durability.DEFAULT)
+                          .get("a")
+                          .publish(value)),
               thrownInEntity((_, saved) -> saved.save(value)),
               thrownInEntity((self, saved) -> saved.remind(self, "r", Duration.ofDays(1), value))
             })

@@ -44,7 +44,8 @@ public interface MessageCodec<T> {
 
   /**
    * The codec for one class among {@link #type}, which may be that itself. Override this for a
-   * family of types that each have a name of their own, as generated classes do.
+   * family of types that each have a name of their own, as generated classes do. An enum among them
+   * goes by that name too, and its constants by their bytes.
    *
    * @throws IllegalArgumentException saying why that class cannot be sent
    */

@@ -13,6 +13,7 @@ import com.google.protobuf.JavaFeaturesProto.JavaFeatures;
 import com.google.protobuf.ListValue;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.Struct;
+import com.google.protobuf.Syntax;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.Value;
 import dev.troupe.cluster.codec.Codec;
@@ -26,12 +27,15 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.message.Messages;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -199,6 +203,30 @@ class ProtobufTest {
 
     assertThatThrownBy(() -> codec.register(FeatureSet.class).encode(features))
         .hasMessageContaining("the extension pb.java");
+  }
+
+  /** C736. Folders of format 7 have Java's names, which are read too. */
+  @Test
+  void anEnumGoesByItsFullNameAndItsNumbers() {
+    codec.register(Syntax.class);
+
+    assertThat(codec.encode(Syntax.SYNTAX_PROTO3))
+        .isEqualTo(constant("google.protobuf.Syntax coded", " 00000001"));
+    for (Syntax each : Syntax.values()) {
+      assertThat(codec.decode(codec.encode(each), Syntax.class)).isEqualTo(each);
+      assertThat(codec.decode(constant(Syntax.class.getName(), each.name()), Syntax.class))
+          .isEqualTo(each);
+    }
+  }
+
+  private static byte[] constant(String type, String name) {
+    ByteBuffer bytes = ByteBuffer.allocate(9).put((byte) 10);
+    for (String each : List.of(type, name)) {
+      var hash = new CRC32C();
+      hash.update(each.getBytes(StandardCharsets.UTF_8));
+      bytes.putInt((int) hash.getValue());
+    }
+    return bytes.array();
   }
 
   private static Struct nested(int levels) {

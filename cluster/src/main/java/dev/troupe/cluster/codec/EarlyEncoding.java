@@ -21,8 +21,6 @@ public final class EarlyEncoding {
       Set.of(Byte.class, Short.class, Integer.class, Long.class);
   private static final Set<Class<?>> OTHER_BOXES =
       Set.of(Boolean.class, Character.class, Float.class, Double.class);
-  private static final Set<Integer> WIDTHS =
-      Set.of(ValueKind.BYTE, ValueKind.SHORT, ValueKind.INTEGER, ValueKind.LONG);
   private static final Leaf NULL = new Leaf(Bytes.copyOf(new byte[] {ValueKind.NULL}));
 
   private final Codec codec;
@@ -85,7 +83,7 @@ public final class EarlyEncoding {
         }
       } else if (!isBox || !isZero(held, type)) {
         boolean isWhole = WHOLE.contains(MethodType.methodType(type).wrap().returnType());
-        fields.put(tag, isWhole ? asWhole(held) : convert(held));
+        fields.put(tag, isWhole ? held.withoutWidth() : convert(held));
       }
     }
     return new Fields(record.type(), fields);
@@ -94,15 +92,6 @@ public final class EarlyEncoding {
   private boolean isZero(ValueTree held, Class<?> box) {
     Object zero = Objects.requireNonNull(Expected.absent(box));
     ValueTree encoded = ValueTree.parse(codec.encode(zero));
-    return asWhole(held).equals(asWhole(encoded));
-  }
-
-  private static ValueTree asWhole(ValueTree value) {
-    if (value instanceof Leaf(Bytes encoded) && WIDTHS.contains((int) encoded.get(0))) {
-      byte[] bytes = encoded.toArray();
-      bytes[0] = ValueKind.WHOLE;
-      return new Leaf(Bytes.copyOf(bytes));
-    }
-    return value;
+    return held.withoutWidth().equals(encoded.withoutWidth());
   }
 }

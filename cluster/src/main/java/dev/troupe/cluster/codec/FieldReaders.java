@@ -179,8 +179,7 @@ final class FieldReaders {
     if (kind == ABSENT) {
       return 0;
     }
-    if (kind == ValueKind.WHOLE
-        || (kind >= ValueKind.BYTE && kind <= ValueKind.LONG && kind != ValueKind.CHARACTER)) {
+    if (kind == ValueKind.WHOLE || ValueKind.hasWidth(kind)) {
       long value = in.readSigned();
       if (value >= least && value <= most) {
         return value;

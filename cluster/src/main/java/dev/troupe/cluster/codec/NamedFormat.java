@@ -1,6 +1,8 @@
 package dev.troupe.cluster.codec;
 
 import dev.troupe.process.message.Shape;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The encoding of a class that is known by its name, and so must be registered. */
 abstract sealed class NamedFormat implements ValueWriter permits EnumFormat, RecordFormat {
@@ -12,11 +14,17 @@ abstract sealed class NamedFormat implements ValueWriter permits EnumFormat, Rec
   /** All that are read. */
   final int[] ids;
 
-  NamedFormat(Class<?> type) {
+  /**
+   * @param preferred a name that is written in place of those of the class, which are still read
+   */
+  NamedFormat(Class<?> type, Optional<String> preferred) {
     this.type = type;
     // A record that has become a class with a codec must be unreadable, and not read as empty.
     String mark = Shape.of(type) instanceof Shape.Coded ? " coded" : "";
-    ids = TypeNames.of(type).stream().mapToInt(name -> ValueKind.hash(name + mark)).toArray();
+    ids =
+        Stream.concat(preferred.stream(), TypeNames.of(type).stream())
+            .mapToInt(name -> ValueKind.hash(name + mark))
+            .toArray();
     id = ids[0];
   }
 

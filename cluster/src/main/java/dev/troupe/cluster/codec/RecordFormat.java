@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -37,7 +38,7 @@ final class RecordFormat extends NamedFormat {
   private final Set<Integer> removed = new HashSet<>();
 
   RecordFormat(Shape.Composite shape, Construction construction) {
-    super(shape.type());
+    super(shape.type(), Optional.empty());
     List<Component> byTag =
         shape.components().stream().sorted(Comparator.comparingInt(RecordFormat::tag)).toList();
     if (byTag.stream().mapToInt(RecordFormat::tag).distinct().count() < byTag.size()) {

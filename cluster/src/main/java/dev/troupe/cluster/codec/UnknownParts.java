@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,6 +64,8 @@ final class UnknownParts {
         change.accept(format, fields);
         yield new Fields(format.id, fields);
       }
+      case Constant constant when registry.find(constant.type()) instanceof EnumFormat format ->
+          format.respell(constant);
       case Items(int kind, var items) ->
           new Items(kind, items.stream().map(item -> withFields(item, change)).toList());
       case Entry(ValueTree key, ValueTree held) ->
@@ -124,19 +127,24 @@ final class UnknownParts {
 
   /** A value as this version reads it: without unknown fields. */
   private ValueTree visible(ValueTree value) {
+    return visible(value, leaf -> leaf);
+  }
+
+  private ValueTree visible(ValueTree value, UnaryOperator<ValueTree> ofLeaf) {
     return switch (value) {
       case Fields record when registry.find(record.type()) instanceof RecordFormat format -> {
         var shown = new TreeMap<>(record.fields());
         shown.keySet().removeIf(tag -> !format.has(tag));
-        shown.replaceAll((_, field) -> visible(field));
+        shown.replaceAll((_, field) -> visible(field, ofLeaf));
         yield new Fields(record.type(), shown);
       }
       case Items(int kind, var items) -> {
-        Stream<ValueTree> shown = items.stream().map(this::visible);
+        Stream<ValueTree> shown = items.stream().map(item -> visible(item, ofLeaf));
         yield new Items(kind, kind == ValueKind.SET ? distinct(shown) : shown.toList());
       }
-      case Entry(ValueTree key, ValueTree held) -> new Entry(visible(key), visible(held));
-      default -> value;
+      case Entry(ValueTree key, ValueTree held) ->
+          new Entry(visible(key, ofLeaf), visible(held, ofLeaf));
+      default -> ofLeaf.apply(value);
     };
   }
 
@@ -168,9 +176,14 @@ final class UnknownParts {
       case Items old when written instanceof Items next && next.kind() == old.kind() ->
           carryOverItems(old, next.items(), where);
       case Entry old when written instanceof Entry next ->
-          new Entry(old.key(), Objects.requireNonNull(carryOver(old.value(), next.value(), where)));
+          new Entry(
+              carryInto(old.key(), next.key(), where), carryInto(old.value(), next.value(), where));
       default -> throw noPlace(where);
     };
+  }
+
+  private ValueTree carryInto(ValueTree stored, ValueTree written, String where) {
+    return Objects.requireNonNull(carryOver(stored, written, where));
   }
 
   private Fields carryOverFields(Fields stored, Fields written, RecordFormat format) {
@@ -187,43 +200,56 @@ final class UnknownParts {
   }
 
   private Items carryOverItems(Items stored, List<ValueTree> written, String where) {
-    Map<Bytes, List<Integer>> placesByIdentity =
-        IntStream.range(0, written.size())
-            .boxed()
-            .collect(Collectors.groupingBy(index -> identity(stored, written.get(index))));
+    Map<Bytes, List<Integer>> before = placesOf(stored, stored.items());
+    Map<Bytes, List<Integer>> after = placesOf(stored, written);
+    boolean hasNoneMoved = before.equals(after);
     var merged = new ArrayList<>(written);
-    for (var group :
-        stored.items().stream()
-            .collect(Collectors.groupingBy(it -> identity(stored, it)))
-            .entrySet()) {
-      List<ValueTree> alike = group.getValue();
-      if (alike.stream().allMatch(this::isKnown)) {
-        continue;
-      }
-      List<Integer> places = placesByIdentity.get(group.getKey());
-      if (places == null) {
-        throw noPlace(where);
-      }
-      if (stored.kind() == ValueKind.SET) {
-        // They read as one element, and that is still there.
-        merged.addAll(alike.subList(1, alike.size()));
-      } else if (places.size() != alike.size() || alike.stream().distinct().count() > 1) {
-        throw new DecodeException(where + " has items that only another version can tell apart");
-      }
-      for (int place : places) {
-        merged.set(
-            place, Objects.requireNonNull(carryOver(alike.getFirst(), written.get(place), where)));
-      }
-    }
+    before.forEach(
+        (identity, from) -> {
+          List<ValueTree> alike = from.stream().map(stored.items()::get).toList();
+          List<Integer> to = after.getOrDefault(identity, List.of());
+          if (alike.stream().allMatch(this::isKnown)) {
+            return;
+          } else if (to.isEmpty()) {
+            throw noPlace(where);
+          }
+          boolean isCertain =
+              switch (stored.kind()) {
+                // They read as one element, and that is still there.
+                case ValueKind.SET ->
+                    to.size() == 1 && distinct(alike.stream().map(this::visible)).size() == 1;
+                case ValueKind.LIST ->
+                    hasNoneMoved
+                        || (to.size() == from.size() && distinct(alike.stream()).size() == 1);
+                default -> to.size() == 1 && from.size() == 1;
+              };
+          if (!isCertain) {
+            throw new DecodeException(
+                where + " has items that only another version can tell apart");
+          }
+          for (int i = 0; i < to.size(); i++) {
+            merged.set(to.get(i), carryInto(alike.get(i), written.get(to.get(i)), where));
+          }
+          merged.addAll(alike.subList(to.size(), alike.size()));
+        });
     return new Items(stored.kind(), merged);
   }
 
-  /** What an item is recognised by in the new value. */
+  private Map<Bytes, List<Integer>> placesOf(Items container, List<ValueTree> items) {
+    return IntStream.range(0, items.size())
+        .boxed()
+        .collect(Collectors.groupingBy(index -> identity(container, items.get(index))));
+  }
+
+  /**
+   * What an item is recognised by in the new value. The other version may have widened its numbers.
+   */
   private Bytes identity(Items container, ValueTree item) {
     if (container.kind() == ValueKind.OPTIONAL) {
       return Bytes.EMPTY;
     }
-    return visible(item instanceof Entry entry ? entry.key() : item).encode();
+    return visible(item instanceof Entry entry ? entry.key() : item, ValueTree::withoutWidth)
+        .encode();
   }
 
   private static DecodeException noPlace(String where) {

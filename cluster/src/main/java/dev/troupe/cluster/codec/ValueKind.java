@@ -89,6 +89,11 @@ final class ValueKind {
 
   private ValueKind() {}
 
+  /** Whether this is the kind of a whole number of one width. */
+  static boolean hasWidth(int kind) {
+    return kind >= BYTE && kind <= LONG && kind != CHARACTER;
+  }
+
   /** Stands for the name of a class or of an enum constant. */
   static int hash(String name) {
     CRC32C checksum = new CRC32C();

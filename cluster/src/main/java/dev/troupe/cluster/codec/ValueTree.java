@@ -79,6 +79,16 @@ sealed interface ValueTree {
     }
   }
 
+  /** A whole number of any width as a field holds it. Anything else stays as it is. */
+  default ValueTree withoutWidth() {
+    if (this instanceof Leaf(Bytes encoded) && ValueKind.hasWidth(encoded.get(0))) {
+      byte[] bytes = encoded.toArray();
+      bytes[0] = ValueKind.WHOLE;
+      return new Leaf(Bytes.copyOf(bytes));
+    }
+    return this;
+  }
+
   /** The bytes that the codec would write for this value. */
   default Bytes encode() {
     var out = new Output();

@@ -56,7 +56,8 @@ final class ValueWriters {
       case Shape.Composite composite -> new RecordFormat(composite, Construction.of(composite));
       case Shape.Coded(var codec) ->
           codec.type() == type ? CodedTypes.formatOf(codec) : of(codec.type());
-      case Shape.Constants(Class<?> owner) -> owner == type ? new EnumFormat(type) : of(owner);
+      case Shape.Constants owner ->
+          owner.type() == type ? new EnumFormat(type, owner.codec()) : of(owner.type());
       case Shape.Handle.PID -> (out, value, codec, _) -> codec.pids.write(out, (Pid<?>) value);
       case Shape.Handle.LOCAL ->
           refusing("is a " + type.getName() + ", which cannot leave its node");

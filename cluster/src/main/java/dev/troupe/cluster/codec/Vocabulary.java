@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -281,12 +282,23 @@ public final class Vocabulary {
     var merged = new ArrayList<>(written.items());
     var unmatched = new BitSet();
     unmatched.set(0, merged.size());
+    if (earlier.kind() == ValueKind.LIST) {
+      // If items that look the same have become more or fewer, none has a certain place.
+      Map<Bytes, Long> before =
+          earlier.items().stream()
+              .collect(
+                  Collectors.groupingBy(item -> identity(earlier, item), Collectors.counting()));
+      places
+          .entrySet()
+          .removeIf(alike -> alike.getValue().size() != before.getOrDefault(alike.getKey(), 0L));
+    }
     for (ValueTree item : earlier.items()) {
       Queue<Integer> candidates = places.get(identity(earlier, item));
       if (candidates != null && candidates.poll() instanceof Integer place) {
         unmatched.clear(place);
         merged.set(place, graft(item, merged.get(place), author));
-      } else if (isHidden(item) && !isOrdered) {
+      } else if ((isHidden(item) && !isOrdered)
+          || (candidates != null && earlier.kind() == ValueKind.SET)) {
         merged.add(item);
       }
     }

@@ -6,6 +6,7 @@ import dev.troupe.cluster.codec.ValueTree.Fields;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,23 @@ class VocabularyTest {
                 knowing("title", "owner"));
 
     assertThat(grafted).isEqualTo(brief(new Note("new", "ada", "red")));
+  }
+
+  /** C725. */
+  @Test
+  void itemsThatLookTheSameAreNotMatchedByChance() {
+    var plain = new Note("plan", "", "");
+    var owned = new Note("plan", "ada", "");
+    Vocabulary old = knowing("title");
+
+    assertThat(
+            old.withUnknownPartsOf(
+                brief(List.of(owned, plain)), brief(List.of(plain)), Vocabulary.NONE))
+        .isEqualTo(brief(List.of(plain)));
+    assertThat(
+            old.withUnknownPartsOf(
+                brief(Set.of(owned, plain)), brief(Set.of(plain)), Vocabulary.NONE))
+        .isEqualTo(brief(Set.of(owned, plain)));
   }
 
   private Vocabulary knowing(String... fields) {

@@ -2,6 +2,7 @@ package dev.troupe.process.message;
 
 import dev.troupe.process.MessageCodec;
 import java.util.List;
+import java.util.Optional;
 
 /** What instances of one class are, as parts of a message. */
 public sealed interface Shape
@@ -34,7 +35,18 @@ public sealed interface Shape
   }
 
   /** An enum. {@code type} is the enum itself, even for a constant with a body. */
-  record Constants(Class<?> type) implements Shape {}
+  record Constants(Class<?> type) implements Shape {
+    /**
+     * The codec that names it and its constants, if it is one of a family, as generated enums are.
+     */
+    public Optional<MessageCodec<Object>> codec() {
+      return type.getInterfaces().length > 0
+              && MessageCodecs.shapeOf(type) instanceof Coded(var codec)
+              && codec.type() == type
+          ? Optional.of(codec)
+          : Optional.empty();
+    }
+  }
 
   /**
    * A record or a like class of Kotlin's, with its components in the order of their declaration.

@@ -29,11 +29,12 @@ import org.jspecify.annotations.Nullable;
  * A kind of topic to which anybody may publish, made of {@linkplain PlainEntity entities} that let
  * them.
  */
-record PlainTopics<E>(EntityTopics<PlainEntity.Publish, E> topics, Class<E> type, Codec codec)
+record PlainTopics<E>(
+    EntityTopics<PlainEntity.Publish, E> topics, Class<E> type, Codec codec, boolean isDurable)
     implements Topics<E> {
   @Override
   public Topic<E> get(String id) {
-    return new Handle<>(topics.get(id), type, codec);
+    return new Handle<>(topics.get(id), type, codec, isDurable);
   }
 
   @Override
@@ -51,7 +52,8 @@ record PlainTopics<E>(EntityTopics<PlainEntity.Publish, E> topics, Class<E> type
     topics.export(exporter);
   }
 
-  private record Handle<E>(EntityTopic<PlainEntity.Publish, E> topic, Class<E> type, Codec codec)
+  private record Handle<E>(
+      EntityTopic<PlainEntity.Publish, E> topic, Class<E> type, Codec codec, boolean isDurable)
       implements Topic<E> {
     @Override
     public String id() {
@@ -102,7 +104,7 @@ record PlainTopics<E>(EntityTopics<PlainEntity.Publish, E> topics, Class<E> type
 
     /** It is encoded here, so a bad message fails in its sender, and the owner cannot change it. */
     private CompletableFuture<Receipt> submit(@Nullable Key key, E message) {
-      Bytes encoded = new Frame(key, type.cast(message), codec, false).encodedMessage();
+      Bytes encoded = new Frame(key, type.cast(message), codec, isDurable).encodedMessage();
       return topic.submit(key, ticket -> new PlainEntity.Publish(encoded, ticket));
     }
   }

@@ -142,7 +142,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
     EntityTopics<PlainEntity.Publish, E> topics =
         entityTopics(
             kind, type, publisher -> PlainEntity.of(publisher, type, parts.codec()), PLAIN);
-    return new PlainTopics<>(topics, type, parts.codec());
+    return new PlainTopics<>(topics, type, parts.codec(), false);
   }
 
   @Override
@@ -172,7 +172,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
             publisher -> PlainEntity.of(publisher, type, parts.codec()),
             PLAIN,
             durability);
-    return new PlainTopics<>(topics, type, parts.codec());
+    return new PlainTopics<>(topics, type, parts.codec(), true);
   }
 
   @Override
