@@ -117,7 +117,7 @@ paths:
       summary: Remove a user from a room
       description: Its connections are told `left`. It can join again unless the hook `mayJoin` forbids that.
       responses:
-        "204": { description: "It is on three disks, also if the user was no member." }
+        "204": { description: "It is on three disks, also if the user was no member. No connection of the user gets a later post, or can post any more." }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/BadKey" }
         "503": { $ref: "#/components/responses/Unavailable" }

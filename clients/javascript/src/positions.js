@@ -20,6 +20,11 @@ export class Positions {
    * @type {Map<string, string>}
    */
   #left;
+  /**
+   * The server's time at the first sign-in. Rooms that the user left before are not this client's business.
+   * @type {number | undefined}
+   */
+  #since;
   /** @type {Set<string>} */
   #keys = new Set();
   /** @type {Set<string>} */
@@ -30,13 +35,14 @@ export class Positions {
     this.user = snapshot?.user;
     this.#rooms = new Map(snapshot?.positions);
     this.#left = new Map(snapshot?.left);
+    this.#since = snapshot && (snapshot.since ?? 0);
   }
 
   /** @returns {Snapshot | undefined} */
   snapshot() {
-    return this.user === undefined
-      ? undefined
-      : {user: this.user, positions: [...this.#rooms], left: [...this.#left]};
+    if (this.user === undefined) return undefined;
+    const snapshot = {user: this.user, positions: [...this.#rooms], left: [...this.#left]};
+    return this.#since ? {...snapshot, since: this.#since} : snapshot;
   }
 
   /**
@@ -53,13 +59,15 @@ export class Positions {
         token,
         positions: this.user === undefined ? undefined : Object.fromEntries(some),
         left: Object.fromEntries(left.splice(0, POSITIONS_A_MESSAGE - some.length)),
+        since: this.#since,
         more: rooms.length + left.length > 0,
       };
     } while (rooms.length + left.length > 0);
   }
 
   /** @param {Message} notice */
-  advance({type, room, position}) {
+  advance({type, room, rejoined, position = rejoined, time}) {
+    if (type === "signed_in") this.#since ??= time;
     if (room === undefined) return;
     const last = this.#rooms.get(room);
     if (position !== undefined) {

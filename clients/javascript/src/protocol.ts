@@ -26,6 +26,7 @@ export interface Snapshot {
   user: string;
   positions: [room: string, position: string][];
   left: [room: string, position: string][];
+  since?: number;
 }
 
 export interface Draft<Data = Json> {
@@ -109,5 +110,7 @@ export interface Message {
   key?: string;
   reason?: string;
   message?: string;
+  time?: number;
+  rejoined?: string;
   retry_after_ms?: number;
 }

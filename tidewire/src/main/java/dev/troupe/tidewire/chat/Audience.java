@@ -234,7 +234,7 @@ final class Audience {
   private static int countOf(FromUser message) {
     int rooms =
         switch (message) {
-          case FromUser.Rooms(var joinedAt) -> joinedAt.size();
+          case FromUser.Rooms(var joinedAt, var _) -> joinedAt.size();
           case FromUser.Changed change -> change.joinedAt().size() + change.left().size();
           default -> 0;
         };

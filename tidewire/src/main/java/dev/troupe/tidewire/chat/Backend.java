@@ -32,18 +32,31 @@ public final class Backend {
    * after {@code patience}.
    */
   public CompletableFuture<Void> addMember(String user, String room, Duration patience) {
-    return change(user, room, Enrolment.Kind.JOIN, patience);
+    return change(user, room, Enrolment.Kind.JOIN, patience, null);
   }
 
   /**
    * Ends a membership, as a leave by the user would.
    *
-   * @return completes once that is on disk. It fails after {@code patience}, in which case it may
-   *     take effect all the same
+   * @return completes once that is on disk, and no session of the user can post or get a later
+   *     post. It fails after {@code patience}, in which case it may take effect all the same
    * @throws IllegalArgumentException unless both {@linkplain Chat#isName are names}
    */
   public CompletableFuture<Void> removeMember(String user, String room, Duration patience) {
-    return change(user, room, Enrolment.Kind.LEAVE, patience);
+    return change(user, room, Enrolment.Kind.LEAVE, patience, null);
+  }
+
+  /**
+   * Adds or removes a member for a sender who may have given up unnoticed. If the request has
+   * waited, and might undo a later one, it fails with {@link OvertakenException}. Cancel the result
+   * once the sender is known to have gone.
+   *
+   * @param arrivedAt the earliest that the request may have come, by {@link Node#nanoTime}
+   */
+  public CompletableFuture<Void> setMember(
+      String user, String room, boolean isMember, Duration patience, long arrivedAt) {
+    return change(
+        user, room, isMember ? Enrolment.Kind.JOIN : Enrolment.Kind.LEAVE, patience, arrivedAt);
   }
 
   /**
@@ -100,13 +113,14 @@ public final class Backend {
             CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
   }
 
-  CompletableFuture<Void> change(String user, String room, Enrolment.Kind kind, Duration patience) {
+  CompletableFuture<Void> change(
+      String user, String room, Enrolment.Kind kind, Duration patience, @Nullable Long arrivedAt) {
     if (!Chat.isName(user) || !Chat.isName(room)) {
       throw new IllegalArgumentException(
           "A name has 1 to " + Chat.MAX_NAME_LENGTH + " characters and no control characters");
     }
     var done = new CompletableFuture<Void>();
-    node.spawn(new Enrolment(chat, user, room, kind, done));
+    node.spawn(new Enrolment(chat, user, room, kind, done, arrivedAt));
     return done.orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
   }
 }

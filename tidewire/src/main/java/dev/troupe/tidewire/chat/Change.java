@@ -38,8 +38,8 @@ final class Change {
 
   private enum Stage {
     /**
-     * A join waits for permission, and then for the room's head and its user. A leave stores its
-     * position.
+     * A join waits for permission, and then for the room's head and its user. A leave waits for the
+     * head.
      */
     PREPARING,
     SAVING,
@@ -68,6 +68,9 @@ final class Change {
 
   /** Null for a leave. */
   private @Nullable Position head;
+
+  /** The room's head at a leave, if that is known. */
+  private @Nullable Position end;
 
   /** Null while the session is looking for it. */
   private @Nullable Pid<ForwarderMessage> forwarder;
@@ -106,19 +109,23 @@ final class Change {
         unavailable);
   }
 
-  /** {@code joinedAt} is null if the session knows of no membership. */
-  void leave(@Nullable Position joinedAt) {
-    if (joinedAt == null || !chat.pastMemberships().areKept()) {
+  void leave(boolean isListed) {
+    if (!isListed) {
       save(null);
       return;
     }
+    boolean needsEnd = chat.pastMemberships().areKept() || reader.isLive(room);
     self.onComplete(
-        chat.pastMemberships().add(user, room, joinedAt).exceptionally(_ -> false),
-        isStored -> {
-          if (isStored) {
-            save(null);
-          } else {
+        needsEnd ? chat.rooms().get(room).head() : chat.pastMemberships().findEnd(room),
+        found -> {
+          end = found;
+          save(null);
+        },
+        _ -> {
+          if (needsEnd) {
             answer(new Refused(tag, Refusal.UNAVAILABLE));
+          } else {
+            save(null);
           }
         });
   }
@@ -202,7 +209,7 @@ final class Change {
     if (stage == Stage.SAVING) {
       self.<UserMessage, Answer>ask(
           chat.users().get(user),
-          reply -> new Propose(new Save(self.pid(), tag, room, head, reply)),
+          reply -> new Propose(new Save(self.pid(), tag, room, head, end, false, reply)),
           ANSWER_WITHIN,
           this::onSaved);
     }

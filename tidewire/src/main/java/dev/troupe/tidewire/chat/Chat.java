@@ -24,6 +24,7 @@ import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
+import dev.troupe.tidewire.lease.Leases;
 import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.History;
@@ -46,7 +47,12 @@ import org.jspecify.annotations.Nullable;
 public final class Chat {
   /** The messages that cross nodes, for the node to register. */
   public static final List<Class<?>> MESSAGES =
-      List.of(Room.Publish.class, UserMessage.class, FromUser.class, Notice.Answer.class);
+      List.of(
+          Room.Publish.class,
+          UserMessage.class,
+          FromUser.class,
+          Notice.Answer.class,
+          Leases.MESSAGES);
 
   /** The most characters, as code points, in the name of a user or a room. */
   public static final int MAX_NAME_LENGTH = 64;
@@ -107,6 +113,7 @@ public final class Chat {
   private final Backend backend;
   private final KeepAlive<UserMessage> users;
   private final Forwarders forwarders;
+  private final Leases leases;
   private final Announcements announcements;
   private final MemberLists memberLists;
   private final Attendance attendance;
@@ -154,6 +161,7 @@ public final class Chat {
     attendance = new Attendance(node, this::presenceOf);
     pastMemberships = new PastMemberships(this, keepPosts);
     forwarders = new Forwarders(node, this, limit);
+    leases = new Leases(node, USER + "/", forwarders::onEnd);
     announcements = new Announcements(node.cluster(), forwarders);
     users =
         node.keepWithNotes(
@@ -164,6 +172,7 @@ public final class Chat {
             options.withoutRebalancing().withRevival());
     announcements.serve(node);
     forwarders.watchNodes();
+    leases.start();
     sessions = node.supervise(sessionSupervisor(limit));
     node.spawn(new Backfill(this));
     node.onDrain(this::drain, () -> isDraining = false);
@@ -264,7 +273,7 @@ public final class Chat {
    * @throws IllegalArgumentException unless both {@linkplain #isName are names}
    */
   public CompletableFuture<Void> enroll(String user, String room) {
-    return backend.change(user, room, Enrolment.Kind.IMPORT, TO_ENROLL);
+    return backend.change(user, room, Enrolment.Kind.IMPORT, TO_ENROLL, null);
   }
 
   /** What a deployment's own servers can do, without a session. */
@@ -388,7 +397,8 @@ public final class Chat {
     return node.state();
   }
 
-  long nanoTime() {
+  /** The node's clock, by which requests are dated. */
+  public long nanoTime() {
     return node.nanoTime();
   }
 
@@ -402,6 +412,10 @@ public final class Chat {
 
   Forwarders forwarders() {
     return forwarders;
+  }
+
+  Leases leases() {
+    return leases;
   }
 
   Announcements announcements() {

@@ -35,6 +35,14 @@ public interface Client {
     return Optional.empty();
   }
 
+  /**
+   * When the client was new, in milliseconds since 1970. It is owed nothing of a room that the user
+   * left before.
+   */
+  default long since() {
+    return 0;
+  }
+
   /** The session has started or restarted, and takes {@link Request}s at this pid. */
   void onStart(Pid<SessionMessage> session);
 
@@ -78,8 +86,9 @@ public interface Client {
   default void onDismissed() {}
 
   /**
-   * The session has not signed in, and is unlikely to on this node, which is cut off or far behind.
-   * The client should close, and sign in on another. If it stays, the session goes on trying.
+   * The session is new or interrupted, and is unlikely to sign in on this node, which is cut off or
+   * far behind. The client should close, and sign in on another. If it stays, the session goes on
+   * trying.
    */
   default void onStranded() {}
 

@@ -1,12 +1,16 @@
 package dev.troupe.tidewire.chat;
 
 import dev.troupe.cluster.Factory;
+import dev.troupe.cluster.NodeEvent;
 import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -19,6 +23,11 @@ final class Disconnections {
   private static final Factory<String, Boolean> CLOSER =
       new Factory<>("chat/disconnect", String.class, Boolean.class);
   private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  /**
+   * By then a node that is cut off has sent its clients away, whether or not it is still a member.
+   */
+  private static final long TO_EMPTY = Session.LONGEST_INTERRUPTION.plusSeconds(10).toNanos();
 
   /** It does its work as it starts, so a start that has succeeded is the answer. */
   private record Closer(String user, List<Consumer<String>> listeners)
@@ -38,12 +47,28 @@ final class Disconnections {
   private final Node node;
   private final List<Consumer<String>> listeners = new CopyOnWriteArrayList<>();
 
+  private final Map<NodeId, Long> silentSince = new ConcurrentHashMap<>();
+
   Disconnections(Node node) {
     this.node = node;
   }
 
   void serve() {
     node.cluster().define(CLOSER, user -> new Closer(user, listeners));
+    Behavior<NodeEvent> watcher =
+        (_, event) -> {
+          forgetTheEmpty();
+          if (event instanceof NodeEvent.Down down && !down.hasEnded()) {
+            silentSince.put(event.node().id(), node.nanoTime());
+          } else {
+            silentSince.remove(event.node().id());
+          }
+        };
+    node.cluster().subscribe(node.spawn(watcher), event -> event);
+  }
+
+  private void forgetTheEmpty() {
+    silentSince.values().removeIf(since -> node.nanoTime() - since > TO_EMPTY);
   }
 
   void listen(Consumer<String> listener) {
@@ -62,6 +87,11 @@ final class Disconnections {
                             .launch(name, CLOSER, user, PATIENCE)
                             .thenRun(() -> silent.remove(name)))
                 .toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> List.copyOf(silent));
+        .handle(
+            (_, _) -> {
+              forgetTheEmpty();
+              silentSince.keySet().forEach(other -> silent.add(other.name()));
+              return List.copyOf(silent);
+            });
   }
 }

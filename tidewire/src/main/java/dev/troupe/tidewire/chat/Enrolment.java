@@ -12,11 +12,20 @@ import dev.troupe.tidewire.chat.UserMessage.Save;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Changes one membership for the deployment, in the role of a session. */
+/**
+ * Changes one membership for the deployment, in the role of a session.
+ *
+ * <p>A proxy may hide that the sender of an HTTP request has given it up. So one that has waited is
+ * carried out only if the user has taken up no opposite change since it arrived.
+ */
 final class Enrolment implements Behavior<SessionMessage> {
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
+
+  /** Until then a request wins, so that a user who keeps joining cannot fend off its removal. */
+  private static final long PROMPT = Duration.ofMillis(500).toNanos();
 
   enum Kind {
     /** A join from which all that the room retains may be read. */
@@ -33,7 +42,19 @@ final class Enrolment implements Behavior<SessionMessage> {
   /** It ends as soon as this has, also by a timeout. */
   private final CompletableFuture<Void> done;
 
-  Enrolment(Chat chat, String user, String room, Kind kind, CompletableFuture<Void> done) {
+  /** Null if the caller shows by {@link #done} whether it still waits. */
+  private final @Nullable Long arrivedAt;
+
+  private boolean mayHaveEffect;
+
+  Enrolment(
+      Chat chat,
+      String user,
+      String room,
+      Kind kind,
+      CompletableFuture<Void> done,
+      @Nullable Long arrivedAt) {
+    this.arrivedAt = arrivedAt;
     this.chat = chat;
     this.user = user;
     this.room = room;
@@ -50,11 +71,17 @@ final class Enrolment implements Behavior<SessionMessage> {
   @Override
   public void onMessage(Context<SessionMessage> self, SessionMessage message) {
     if (message instanceof FromUser.IsOpen question) {
-      question.reply().send(!done.isDone());
+      tell(question);
     } else if (kind == Kind.JOIN) {
-      self.onComplete(chat.rooms().get(room).head(), head -> save(self, head), _ -> tryAgain(self));
+      self.onComplete(
+          chat.rooms().get(room).head(), head -> save(self, head, null), _ -> tryAgain(self));
+    } else if (kind == Kind.IMPORT) {
+      save(self, Joins.LONG_AGO, null);
     } else {
-      save(self, kind == Kind.IMPORT ? Joins.LONG_AGO : null);
+      self.onComplete(
+          chat.pastMemberships().findEnd(room),
+          end -> save(self, null, end),
+          _ -> save(self, null, null));
     }
   }
 
@@ -63,13 +90,22 @@ final class Enrolment implements Behavior<SessionMessage> {
     done.completeExceptionally(new IllegalStateException("The change was cut short: " + reason));
   }
 
-  private void save(Context<SessionMessage> self, @Nullable Position head) {
+  private void tell(FromUser.IsOpen question) {
+    if (arrivedAt != null
+        && chat.nanoTime() - arrivedAt > Math.max(PROMPT, question.unopposedFor())) {
+      done.completeExceptionally(mayHaveEffect ? new TimeoutException() : new OvertakenException());
+    }
+    mayHaveEffect = true;
+    question.reply().send(!done.isDone());
+  }
+
+  private void save(Context<SessionMessage> self, @Nullable Position head, @Nullable Position end) {
     var over = new CompletableFuture<Boolean>();
     self.onComplete(
         chat.changes().enter(over),
         hasTurn -> {
           if (hasTurn) {
-            propose(self, head, over);
+            propose(self, head, end, over);
           } else {
             tryAgain(self);
           }
@@ -77,10 +113,13 @@ final class Enrolment implements Behavior<SessionMessage> {
   }
 
   private void propose(
-      Context<SessionMessage> self, @Nullable Position head, CompletableFuture<Boolean> over) {
+      Context<SessionMessage> self,
+      @Nullable Position head,
+      @Nullable Position end,
+      CompletableFuture<Boolean> over) {
     self.<UserMessage, Answer>ask(
         chat.users().get(user),
-        reply -> new Propose(new Save(self.pid(), 0, room, head, reply)),
+        reply -> new Propose(new Save(self.pid(), 0, room, head, end, true, reply)),
         Change.ANSWER_WITHIN,
         outcome -> {
           over.complete(true);

@@ -7,19 +7,22 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.ForwarderMessage.Open;
 import dev.troupe.tidewire.chat.FromUser.Forwarded;
+import dev.troupe.tidewire.chat.PastMemberships.Span;
 import dev.troupe.topics.Feeds;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 
 /**
  * Has a feed of each of a user's rooms, and passes their updates to that user's sessions on this
  * node. It holds no name and no position, so it costs little to start and may crash at any time.
  *
- * <p>Invariant: a session can believe every list of rooms that it gets; see {@link KnownRooms}.
+ * <p>Invariant: every list of rooms that a session gets was right at its check; see {@link
+ * KnownRooms}.
  */
 @SuppressWarnings("NullAway.Init") // The context comes with onStart.
 final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener {
@@ -89,7 +92,8 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
   }
 
   @Override
-  public void onKnown(Context<ForwarderMessage> self, Map<String, Position> latest) {
+  public void onKnown(
+      Context<ForwarderMessage> self, Map<String, Position> latest, List<Span> ended) {
     Map<String, Position> before = feeds.limits();
     boolean hasChanged = !latest.equals(before);
     if (hasChanged) {
@@ -98,11 +102,16 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
     if (isInterrupted) {
       isInterrupted = false;
       chat.signIns().onSignedIn();
-      sessions.sendAll(self, new FromUser.Rooms(latest));
+      sessions.sendAll(self, new FromUser.Rooms(latest, ended));
       feeds.repeatHeads();
     } else if (hasChanged && !sessions.all().isEmpty()) {
-      sessions.sendAll(self, RoomList.difference(before, latest));
+      List<Span> news =
+          ended.stream()
+              .filter(it -> !Objects.equals(before.get(it.room()), latest.get(it.room())))
+              .toList();
+      sessions.sendAll(self, RoomList.difference(before, latest, news));
     }
+    sessions.sendAll(self, new FromUser.Checked(rooms.checkedAt()));
     lendSessions();
   }
 
@@ -119,6 +128,7 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
     if (self.processes().isAlive(session)) { // Otherwise its monitor may have fired already.
       sessions.add(session);
       sessions.send(self, session, new FromUser.Rooms(feeds.limits()));
+      sessions.send(self, session, new FromUser.Checked(rooms.checkedAt()));
       lendSessions();
       feeds.repeatHeads();
     }

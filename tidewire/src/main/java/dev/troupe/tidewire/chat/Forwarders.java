@@ -8,6 +8,7 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.tidewire.lease.End;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -31,7 +32,7 @@ final class Forwarders {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
 
   /** {@code crashes} are the times of its predecessors' last ones. */
-  private record Run(Pid<ForwarderMessage> pid, List<Long> crashes) {}
+  private record Run(Pid<ForwarderMessage> pid, List<Long> crashes, HeardEnds ends) {}
 
   private final Node node;
   private final Chat chat;
@@ -63,6 +64,24 @@ final class Forwarders {
     byUser.remove(user);
   }
 
+  /** Null if the user has no forwarder, so that nobody has listened. */
+  @Nullable HeardEnds endsOf(String user) {
+    return byUser.get(user) instanceof Run run ? run.ends() : null;
+  }
+
+  /** Returns whether the user has a forwarder here. */
+  boolean onEnd(End end) {
+    HeardEnds before = endsOf(end.user());
+    Run run =
+        byUser.computeIfPresent(
+            end.user(),
+            (_, it) -> new Run(it.pid(), it.crashes(), it.ends().with(end, node.nanoTime())));
+    if (run != null && run.ends() != before) {
+      run.pid().send(new KnownRooms.Announced());
+    }
+    return run != null;
+  }
+
   int count() {
     return byUser.size();
   }
@@ -73,7 +92,7 @@ final class Forwarders {
 
   private Run running(String user, @Nullable Run last) {
     if (last == null) {
-      return spawn(user, List.of());
+      return spawn(user, List.of(), new HeardEnds(node.nanoTime()));
     }
     if (node.isAlive(last.pid())) {
       return last;
@@ -81,21 +100,21 @@ final class Forwarders {
     long now = node.nanoTime();
     long period = limit.period().toNanos();
     if (last.crashes().size() > limit.restarts()) {
-      return now - last.crashes().getLast() < period ? last : spawn(user, List.of());
+      return now - last.crashes().getLast() < period ? last : spawn(user, List.of(), last.ends());
     }
     List<Long> crashes =
         Stream.concat(last.crashes().stream().filter(at -> now - at < period), Stream.of(now))
             .toList();
     if (crashes.size() <= limit.restarts()) {
-      return spawn(user, crashes);
+      return spawn(user, crashes, last.ends());
     }
     LOG.error(
         "The forwarder of '{}' has crashed too often, and rests for {}", user, limit.period());
-    return new Run(last.pid(), crashes);
+    return new Run(last.pid(), crashes, last.ends());
   }
 
-  private Run spawn(String user, List<Long> crashes) {
-    return new Run(node.spawn(new Forwarder(chat, user)), crashes);
+  private Run spawn(String user, List<Long> crashes, HeardEnds ends) {
+    return new Run(node.spawn(new Forwarder(chat, user)), crashes, ends);
   }
 
   /** Keeps the {@link Reach}, and tells the forwarders for which it has changed. */

@@ -7,12 +7,15 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.Timer;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.state.Subscription;
+import dev.troupe.tidewire.chat.PastMemberships.Span;
+import dev.troupe.tidewire.lease.Lease;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -44,19 +47,22 @@ final class KnownRooms {
 
   /** What the forwarder does with it. */
   interface Listener {
-    void onKnown(Context<ForwarderMessage> self, Map<String, Position> rooms);
+    void onKnown(Context<ForwarderMessage> self, Map<String, Position> rooms, List<Span> ended);
 
     void onUnknown(Context<ForwarderMessage> self, Reason reason);
   }
 
   /** A reason to think again. */
   sealed interface Prompt extends ForwarderMessage
-      permits Stored, Read, Announced, CutOff, ReachChanged, Retry, Overdue {}
+      permits Stored, Read, Announced, Distrusted, CutOff, ReachChanged, Retry, Overdue {}
 
   /** It comes behind the subscription's news. If it {@code holds}, those need no user. */
   record Read(long began, boolean holds) implements Prompt {}
 
   record Announced() implements Prompt {}
+
+  /** A session waits for a list that it can {@link Trust}. */
+  record Distrusted() implements Prompt {}
 
   /** The user could now run beyond a cut. */
   record CutOff() implements Prompt {}
@@ -106,6 +112,7 @@ final class KnownRooms {
   private @Nullable Timer deadline;
 
   private int retries;
+  private boolean isDistrusted;
 
   KnownRooms(Context<ForwarderMessage> self, Chat chat, String user, Listener listener) {
     this.self = self;
@@ -138,6 +145,10 @@ final class KnownRooms {
     doubt(PATIENCE);
   }
 
+  long checkedAt() {
+    return checkedAt;
+  }
+
   void onPrompt(Prompt prompt) {
     switch (prompt) {
       case Stored news -> {
@@ -148,6 +159,7 @@ final class KnownRooms {
       }
       case Read read -> onRead(read);
       case Announced _ -> doubt(PATIENCE);
+      case Distrusted _ -> restoreTrust();
       case CutOff _ -> {
         abandonOpen();
         next();
@@ -174,15 +186,42 @@ final class KnownRooms {
       doubt(PATIENCE_IN_A_CUT);
     } else if (isContradicted()) {
       doubt(PATIENCE);
+    } else if (isDistrusted) {
+      restoreTrust();
     } else {
       beginNext();
     }
   }
 
-  private void doubt(Duration patience) {
+  /** A lease that was only late needs no check, which would add to the load that made it so. */
+  private void restoreTrust() {
+    Lease lease = chat.leases().of(user);
+    isDistrusted = !lease.isHeldAt(chat.nanoTime());
+    setDeadline(PATIENCE);
+    if (isDistrusted) {
+      retryLater();
+    } else if (!isAtRest()) {
+      beginNext();
+    } else if (lease.covers(checkedAt)
+        && chat.forwarders().endsOf(user) instanceof HeardEnds ends
+        && ends.areAllBefore(checkedAt)) {
+      var last = new Check();
+      last.began = checkedAt;
+      believe(last, Objects.requireNonNull(believed), List.of());
+    } else {
+      next();
+      beginNext();
+    }
+  }
+
+  private void setDeadline(Duration patience) {
     if (deadline == null && believed != null) {
       deadline = self.sendAfter(patience, new Overdue());
     }
+  }
+
+  private void doubt(Duration patience) {
+    setDeadline(patience);
     if (open != null && !open.asksUser) {
       abandonOpen(); // It may stand in line behind a crowd's.
     }
@@ -192,6 +231,10 @@ final class KnownRooms {
 
   private void beginNext() {
     if (open != null || next == null || !chat.forwarders().reach().includesNameOf(user)) {
+      return;
+    }
+    if (!chat.leases().of(user).isHeldAt(chat.nanoTime())) {
+      retryLater(); // The next lease might not cover it.
       return;
     }
     Check check = next;
@@ -226,7 +269,7 @@ final class KnownRooms {
           && heard instanceof Map<String, Position> rooms
           && (believed == null || believed.equals(rooms))
           && rooms.keySet().containsAll(check.reading)) {
-        believe(check, rooms);
+        believe(check, rooms, List.of());
       } else if (!read.holds() && chat.nanoTime() - check.began >= A_READ_HOLDS) {
         abandonOpen(); // A node is behind, and a crowd of users that start would not help it.
         retryLater();
@@ -248,7 +291,7 @@ final class KnownRooms {
             return;
           }
           if (outcome instanceof Outcome.Replied<FromUser.Rooms>(var rooms)) {
-            believe(check, Joins.shared(rooms.joinedAt()));
+            believe(check, Joins.shared(rooms.joinedAt()), rooms.ended());
           } else {
             abandonOpen();
             retryLater();
@@ -256,7 +299,8 @@ final class KnownRooms {
         });
   }
 
-  private void believe(Check check, Map<String, Position> rooms) {
+  private void believe(Check check, Map<String, Position> rooms, List<Span> ended) {
+    isDistrusted = false;
     open = null;
     checkedAt = check.began;
     if (believed == null && heard == null) { // It may have met the set of EarlyMemberships.
@@ -268,7 +312,7 @@ final class KnownRooms {
       deadline.cancel();
       deadline = null;
     }
-    listener.onKnown(self, known);
+    listener.onKnown(self, known, ended);
     check.then.forEach(Runnable::run);
     if (next != null && next.asksUser) {
       doubt(PATIENCE);

@@ -1,7 +1,6 @@
 package dev.troupe.tidewire.chat;
 
 import dev.troupe.topics.Position;
-import dev.troupe.topics.Reader;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +32,10 @@ final class LeftRooms {
     return left;
   }
 
+  boolean areKnown() {
+    return this != UNKNOWN;
+  }
+
   /** The client is about to be told that it has left a room, in which it stood there. */
   void note(String room, @Nullable Position position) {
     if (this == UNKNOWN || position == null) {
@@ -42,17 +45,6 @@ final class LeftRooms {
     reached.putLast(room, position);
     if (reached.size() > Chat.MAX_LEFT_ROOMS) {
       reached.pollFirstEntry();
-    }
-  }
-
-  /** The reader is about to drop the rooms that are not listed. */
-  void noteAllBut(Map<String, Position> joinedAt, Reader<Post> reader) {
-    if (this != UNKNOWN) {
-      for (String room : reader.topics()) {
-        if (!joinedAt.containsKey(room)) {
-          note(room, reader.reached(room).orElse(null));
-        }
-      }
     }
   }
 

@@ -13,6 +13,7 @@ import dev.troupe.tidewire.chat.Notebook.Note;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.PastMemberships.Span;
 import dev.troupe.tidewire.chat.UserMessage.Save;
 import dev.troupe.topics.Position;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -43,7 +45,7 @@ final class Memberships {
   /** Beyond so many notes, changes of further rooms are refused. */
   static final int MOST_NOTES = 2000;
 
-  /** So clients cannot keep another writer's leaves out. That many still fit into a save. */
+  /** So clients cannot keep the end of a membership out. That many still fit into a save. */
   private static final int MOST_NOTES_WITH_OTHERS = MOST_NOTES + Chat.MAX_ROOMS_OF_USER;
 
   private static final Backoff REVIEWS =
@@ -98,6 +100,7 @@ final class Memberships {
   private final Chat chat;
   private final Notebook notes;
   private final Listing listing;
+  private final ChangeWriter writer;
   private final Listener listener;
   private final SharedMap<String, SharedSet<Position>, Set<Position>> joins;
 
@@ -118,6 +121,7 @@ final class Memberships {
     this.notes = notes;
     this.listener = listener;
     this.listing = listing;
+    writer = new ChangeWriter(chat, notes.user(), listing);
     joins = chat.storedRoomsOf(notes.user());
   }
 
@@ -155,6 +159,11 @@ final class Memberships {
   /** Each room with its position at the join. It is the same object for as long as it holds. */
   Map<String, Position> believed() {
     return Objects.requireNonNull(believed);
+  }
+
+  /** The memberships of these rooms that this run has just ended. */
+  List<Span> endedAmong(Set<String> rooms) {
+    return writer.endedAmong(rooms);
   }
 
   /**
@@ -208,6 +217,7 @@ final class Memberships {
         joins.read(),
         stored -> {
           believed = Joins.firstByRoom(stored);
+          notes.all().forEach(writer::recall);
           notes.all().forEach((room, note) -> believe(room, note.start()));
           notes.all().keySet().forEach(room -> reviewIn(self, room, Duration.ZERO));
           Stream.concat(believed().keySet().stream(), heard.keySet().stream())
@@ -252,9 +262,11 @@ final class Memberships {
   private @Nullable Refusal refusalOf(Waiting change) {
     Save save = change.save();
     Note last = notes.all().get(save.room());
+    boolean endsOne = save.head() == null && believed().containsKey(save.room());
     if (chat.nanoTime() - change.since() > Change.ANSWER_WITHIN.toNanos()) {
       return Refusal.UNAVAILABLE; // Its session has given it up.
-    } else if (last == null && notes.all().size() >= MOST_NOTES) {
+    } else if (last == null
+        && notes.all().size() >= (endsOne ? MOST_NOTES_WITH_OTHERS : MOST_NOTES)) {
       return Refusal.OVERLOADED;
     } else if (save.head() == null || believed().containsKey(save.room())) {
       return null;
@@ -288,24 +300,50 @@ final class Memberships {
     String room = save.room();
     Position before = believed().get(room);
     Note last = notes.all().get(room);
-    var note =
-        new Note(
-            save.head() == null || before == null ? save.head() : before, true, chat.viewNumber());
+    Position start = save.head() == null || before == null ? save.head() : before;
+    Span ended =
+        start == null && before != null
+            ? Span.endingNow("", before, save.end(), save.isByOthers())
+            : start == null && last != null ? last.ended() : null;
+    var note = new Note(start, true, chat.viewNumber(), ended);
     Context.Callback<WriteOutcome> onWritten =
         outcome -> {
           boolean isTold = !Objects.equals(before, believed().get(room));
           if (outcome instanceof WriteOutcome.Refused(var why, var _) && !isTold) {
             var refusal =
                 why == WriteOutcome.Why.OVERLOADED ? Refusal.OVERLOADED : Refusal.UNAVAILABLE;
+            if (before != null) {
+              writer.forget(room, note);
+            }
             edit(self, room, last, () -> end(self, save, new Refused(save.tag(), refusal)));
           } else if (outcome instanceof WriteOutcome.Acknowledged) {
-            // No successor may write it again once it is done, over another writer's later change.
-            edit(self, room, note.written(), () -> end(self, save, new Notice.Done(save.tag())));
+            finish(self, save, note);
           } else {
             end(self, save, new Notice.Unconfirmed(save.tag(), Reason.TIMEOUT));
           }
         };
-    edit(self, room, note, () -> self.onComplete(write(self, room, note), onWritten));
+    edit(self, room, note, () -> self.onComplete(writer.write(self, room, note), onWritten));
+  }
+
+  /** A leave is done only when no session goes by the membership any more, on any node. */
+  private void finish(Context<UserMessage> self, Save save, Note note) {
+    String room = save.room();
+    believe(room, note.start());
+    listener.follow(self);
+    CompletableFuture<Boolean> holds =
+        note.start() == null
+            ? chat.leases().revoke(notes.user(), room)
+            : CompletableFuture.completedFuture(true);
+    Context.Callback<Boolean> answer =
+        isDone ->
+            end(
+                self,
+                save,
+                isDone
+                    ? new Notice.Done(save.tag())
+                    : new Notice.Unconfirmed(save.tag(), Reason.TIMEOUT));
+    // No successor may write it again once it is done, over another writer's later change.
+    edit(self, room, note.written(), () -> self.onComplete(holds, answer));
   }
 
   private void end(Context<UserMessage> self, Save save, Answer answer) {
@@ -326,28 +364,6 @@ final class Memberships {
     room.reviews = 0;
     room.contradictedAt = null;
     notes.put(self, name, note, then);
-  }
-
-  /** It is acknowledged once the room's list of members has it too. */
-  private CompletableFuture<WriteOutcome> write(Context<UserMessage> self, String room, Note note) {
-    Position start = note.start();
-    var both = new CompletableFuture<WriteOutcome>();
-    self.onComplete(
-        (start == null ? joins.remove(room) : joins.at(room).add(start)).outcome(),
-        first -> {
-          if (first instanceof WriteOutcome.Acknowledged) {
-            self.onComplete(
-                listing.write(self, room, start != null),
-                second ->
-                    both.complete(
-                        second instanceof WriteOutcome.Refused(var _, var detail)
-                            ? new WriteOutcome.Unknown(detail)
-                            : second));
-          } else {
-            both.complete(first);
-          }
-        });
-    return both;
   }
 
   /** Writes a note that is unwritten, or else reads the homes. */
@@ -375,7 +391,8 @@ final class Memberships {
     int changes = room.changes;
     CompletableFuture<Runnable> result =
         note != null && note.isUnwritten()
-            ? write(self, name, note)
+            ? writer
+                .write(self, name, note)
                 .thenApply(outcome -> () -> onWrittenAgain(self, name, note, outcome))
             : joins.at(name).readAgreed().thenApply(agreed -> () -> onRead(self, name, agreed));
     self.onComplete(

@@ -3,6 +3,7 @@ package dev.troupe.tidewire.chat;
 import dev.troupe.log.Saved;
 import dev.troupe.process.Context;
 import dev.troupe.process.TypeName;
+import dev.troupe.tidewire.chat.PastMemberships.Span;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,9 +31,14 @@ final class Notebook {
    * @param start where the membership begins, or null for a leave
    * @param isUnwritten whether it is the user's own, and no write of it has been acknowledged
    * @param view the number of the cluster's view when it was noted
+   * @param ended the membership that an unwritten leave ends. To save space it names no room
    */
   @TypeName("tidewire.Note")
-  record Note(@Nullable Position start, boolean isUnwritten, long view) {
+  record Note(@Nullable Position start, boolean isUnwritten, long view, @Nullable Span ended) {
+    Note(@Nullable Position start, boolean isUnwritten, long view) {
+      this(start, isUnwritten, view, null);
+    }
+
     Note written() {
       return new Note(start, false, view);
     }

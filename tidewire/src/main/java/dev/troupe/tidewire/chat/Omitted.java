@@ -3,9 +3,10 @@ package dev.troupe.tidewire.chat;
 import dev.troupe.process.Context;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.Backoff;
+import dev.troupe.topics.Position;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -13,8 +14,9 @@ import java.util.concurrent.ThreadLocalRandom;
  * The rooms that a client has brought positions for, and that its user is not known to be in. The
  * client keeps those until it is told that it has left. It runs inside its session.
  *
- * <p>Invariant: that is told only if all homes agree. During a cut a room may be known only on the
- * other side, and a client that forgot its position would get old posts again.
+ * <p>Invariant: that is told only if all homes agree, or a stored span reaches to that position.
+ * During a cut a room may be known only on the other side, and a client that forgot its position
+ * would get old posts again.
  */
 final class Omitted {
   private static final Backoff RETRIES =
@@ -27,7 +29,6 @@ final class Omitted {
   private final Client client;
   private final Context.Callback<String> onLeft;
   private final Set<String> rooms;
-  private final Set<String> leftAgain = new HashSet<>(0);
   private int checks;
 
   Omitted(Chat chat, Client client, Set<String> rooms, Context.Callback<String> onLeft) {
@@ -42,15 +43,11 @@ final class Omitted {
     rooms.removeAll(joined);
   }
 
-  /** The client's own leave of the room is done, so no post may precede the notice any more. */
-  void onOwnLeave(String room) {
-    if (rooms.contains(room)) {
-      leftAgain.add(room);
-    }
-  }
-
-  boolean wasLeftAgain(String room) {
-    return leftAgain.contains(room);
+  /**
+   * The client's own leave is saved, which settles it. Returns whether the room was one of these.
+   */
+  boolean take(String room) {
+    return rooms.remove(room);
   }
 
   /** Goes on until it is settled for each room. */
@@ -65,6 +62,25 @@ final class Omitted {
             if (!agreed.value().containsKey(room)) {
               rooms.remove(room);
               onLeft.accept(room);
+            }
+          }
+          checkSpans(self);
+        },
+        _ -> checkSpans(self));
+  }
+
+  private void checkSpans(Context<SessionMessage> self) {
+    if (rooms.isEmpty()) {
+      return;
+    }
+    self.onComplete(
+        WorkClass.RECOVERY.call(() -> chat.pastMemberships().of(client.user())),
+        spans -> {
+          for (PastMemberships.Span span : spans.value()) {
+            if (client.positions().orElse(Map.of()).get(span.room()) instanceof Position reached
+                && span.until().offset() >= reached.offset()
+                && rooms.remove(span.room())) {
+              onLeft.accept(span.room());
             }
           }
           checkLater(self);

@@ -10,54 +10,98 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where the memberships began and ended that users have left by themselves, for as long as their
- * posts are kept. Only a client that had not read that far needs them; see {@link Remainders}.
+ * Where the users' last memberships began and ended. Only a client that had not read that far needs
+ * them; see {@link Remainders}.
+ *
+ * <p>Invariant: only the user stores one, for a membership that stands, once it has noted the leave
+ * and before it writes that. So a span never reaches past a removal that was answered.
  */
 record PastMemberships(Chat chat, Duration keepPosts) {
+  /** Of its own leaves, and as many removals. */
   private static final int MOST_OF_A_USER = 200;
 
-  /** The user may read the room's posts after {@code from}, up to {@code until}. */
+  private static final Duration TO_FIND_THE_END = Duration.ofSeconds(1);
+
+  /**
+   * The user may read the room's posts after {@code from}, up to {@code until}.
+   *
+   * @param isRemoval whether others have ended it
+   * @param mayBeLonger whether the room's head at the end is not known
+   */
   @TypeName("tidewire.Span")
-  record Span(String room, Position from, Position until, long leftAtMillis) {
+  record Span(
+      String room,
+      Position from,
+      Position until,
+      long leftAtMillis,
+      boolean isRemoval,
+      boolean mayBeLonger) {
+    /** {@code head} may have been read before the join. */
+    static Span endingNow(String room, Position from, @Nullable Position head, boolean isRemoval) {
+      boolean isLater = head != null && head.offset() > from.offset();
+      return new Span(
+          room,
+          from,
+          head != null && isLater ? head : from,
+          System.currentTimeMillis(),
+          isRemoval,
+          head == null || !(isLater || head.epoch() == from.epoch()));
+    }
+
+    Span in(String other) {
+      return new Span(other, from, until, leftAtMillis, isRemoval, mayBeLonger);
+    }
+
     boolean hasPostsAfter(Position reached) {
       return until.epoch() == reached.epoch()
           && until.offset() > reached.offset()
           && !until.equals(from);
     }
+
+    /** Whether a client that has come so far surely lacks none of its posts. */
+    boolean isReadAt(Position reached) {
+      return !mayBeLonger
+          && (until.equals(from)
+              || (until.epoch() == reached.epoch() && until.offset() <= reached.offset()));
+    }
   }
 
-  /** Only if posts are on disk. */
+  /** Whether posts are on disk, and so worth refusing a leave for whose end cannot be found. */
   boolean areKept() {
     return !keepPosts.isZero();
   }
 
-  /**
-   * Before a leave is written, so that whoever hears of that finds where it was. It tells whether
-   * it is on disk.
-   */
-  CompletableFuture<Boolean> add(String user, String room, Position joinedAt) {
-    var _ = setOf(user).read().thenAccept(all -> prune(user, all));
-    return chat.rooms()
-        .get(room)
-        .head()
-        .thenCompose(
-            head ->
-                setOf(user)
-                    .add(new Span(room, joinedAt, head, System.currentTimeMillis()))
-                    .outcome()
-                    .thenApply(WriteOutcome.Acknowledged.class::isInstance));
+  /** The room's head. It fails soon if the room may be out of reach, and is not only slow. */
+  CompletableFuture<Position> findEnd(String room) {
+    CompletableFuture<Position> head = chat.rooms().get(room).head();
+    return head.copy()
+        .orTimeout(TO_FIND_THE_END.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionallyCompose(
+            failure -> chat.reachesAllNodes() ? head : CompletableFuture.failedFuture(failure));
+  }
+
+  CompletableFuture<WriteOutcome> add(String user, Span span) {
+    var _ = setOf(user).read().thenAccept(all -> prune(user, all, span.isRemoval()));
+    return setOf(user).add(span).outcome();
   }
 
   CompletableFuture<Agreed<Set<Span>>> of(String user) {
     return setOf(user).readAgreed();
   }
 
-  private void prune(String user, Set<Span> all) {
-    long expired = System.currentTimeMillis() - keepPosts.toMillis();
+  /** A span is worth more than its posts, since it spares a client that has them all a gap. */
+  private void prune(String user, Set<Span> all, boolean removals) {
+    long expired =
+        System.currentTimeMillis() - Math.max(keepPosts.toMillis(), Chat.KEEP_POSTS.toMillis());
     List<Span> newestFirst =
-        all.stream().sorted(Comparator.comparingLong(Span::leftAtMillis).reversed()).toList();
+        all.stream()
+            .filter(it -> it.isRemoval() == removals)
+            .sorted(Comparator.comparingLong(Span::leftAtMillis).reversed())
+            .toList();
     for (int i = 0; i < newestFirst.size(); i++) {
       if (i >= MOST_OF_A_USER || newestFirst.get(i).leftAtMillis() < expired) {
         var _ = setOf(user).remove(newestFirst.get(i));

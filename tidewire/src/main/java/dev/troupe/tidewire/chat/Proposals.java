@@ -22,6 +22,7 @@ import java.util.Set;
  *
  * <p>A client's close may be late as well. So if another session may have changed the room, the
  * client is {@linkplain Client#challenge challenged}. Its response shows that it closed after that.
+ * The sender of an HTTP request cannot be challenged; see {@link Enrolment}.
  */
 final class Proposals {
   /** Those whose question is open, and has not been overtaken. A session has one for each room. */
@@ -36,6 +37,12 @@ final class Proposals {
 
   /** Those whose clients may be far behind. A later run would challenge them anew at each try. */
   private final Set<Pid<?>> late = new HashSet<>();
+
+  private final RecentChanges recent;
+
+  Proposals(RecentChanges recent) {
+    this.recent = recent;
+  }
 
   void onDown(Pid<?> session) {
     sessions.remove(session);
@@ -60,9 +67,10 @@ final class Proposals {
       rivalries.forget(save.session()); // All its changes wait for this one challenge.
     }
     asked.add(proposal);
+    long unopposedFor = recent.unopposedFor(save, self.processes().nanoTime());
     self.<SessionMessage, Boolean>ask(
         save.session(),
-        reply -> new FromUser.IsOpen(save.room(), save.head(), hasRival, reply),
+        reply -> new FromUser.IsOpen(save.room(), save.head(), hasRival, unopposedFor, reply),
         Change.ANSWER_WITHIN,
         outcome -> {
           boolean wasOvertaken = !asked.remove(proposal);
@@ -78,6 +86,7 @@ final class Proposals {
             sessions.stream()
                 .filter(other -> !other.equals(save.session()))
                 .forEach(other -> rivalries.add(other, save.room()));
+            recent.add(save, self.processes().nanoTime());
             self.continueWith(save);
           }
         });

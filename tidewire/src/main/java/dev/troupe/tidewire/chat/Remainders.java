@@ -1,19 +1,20 @@
 package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Context;
+import dev.troupe.process.Reason;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.tidewire.chat.PastMemberships.Span;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,67 +22,34 @@ import org.jspecify.annotations.Nullable;
  * and one page at a time. It runs inside its session.
  *
  * <p>Invariant: while a room is here, the session's reader does not have it, and the client is told
- * neither of the leave nor of a later join.
+ * neither of the leave nor of a later join. By then it has had every post of the membership, or a
+ * gap.
  */
 final class Remainders {
-  private static final int POSTS_A_PAGE = 128;
+  static final int POSTS_A_PAGE = 128;
+
+  /**
+   * A client that waits is then told that the room is late, or of a gap if it may be out of reach.
+   */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(50), Duration.ofSeconds(2));
 
   /** Has the session take the rooms that are finished, and read on. */
-  record Next() implements SessionMessage {}
-
-  private static final class Remainder {
-    final String room;
-    Position reached;
-
-    /** Null until they have been read. */
-    @Nullable List<Span> spans;
-
-    boolean hasAllSpans;
-
-    /** Nothing is kept between {@link #reached} and this offset. */
-    long emptyThrough;
-
-    /** How far the next page is to go. History has the newest first, so all of that must fit. */
-    long reach = POSTS_A_PAGE;
-
-    Remainder(String room, Position reached) {
-      this.room = room;
-      this.reached = reached;
-    }
-
-    @Nullable Span nextSpan() {
-      return spans == null
-          ? null
-          : spans.stream()
-              .filter(it -> it.hasPostsAfter(reached))
-              .min(Comparator.comparingLong(it -> it.until().offset()))
-              .orElse(null);
-    }
-
-    /** Whether the client is known to have read up to a leave. */
-    boolean isAfterALeave() {
-      return spans != null
-          && spans.stream()
-              .map(Span::until)
-              .anyMatch(
-                  until ->
-                      hasAllSpans
-                          ? until.epoch() == reached.epoch() && until.offset() <= reached.offset()
-                          : until.equals(reached));
-    }
-
-    boolean isDone() {
-      return spans != null && nextSpan() == null;
-    }
-  }
+  record Next(boolean isAlarm) implements SessionMessage {}
 
   private final Context<SessionMessage> self;
   private final Chat chat;
   private final Client client;
   private final SequencedMap<String, Remainder> open = new LinkedHashMap<>();
-  private boolean isReading;
+
+  /** Rooms that the user may have left, each with the client's position; see {@link Trust}. */
+  private final Map<String, Position> doubted = new HashMap<>();
+
+  private boolean isReadingSpans;
+  private boolean isReadingAPage;
+  private boolean isAlarmSet;
   private int failures;
 
   Remainders(Context<SessionMessage> self, Chat chat, Client client) {
@@ -91,31 +59,86 @@ final class Remainders {
   }
 
   boolean has(String room) {
-    return open.containsKey(room);
+    return open.containsKey(room) || doubted.containsKey(room);
   }
 
-  /** The membership in which the client has come so far is over. */
+  void doubt(String room, Position reached) {
+    doubted.put(room, reached);
+  }
+
+  boolean hasDoubts() {
+    return !doubted.isEmpty();
+  }
+
+  @Nullable Position doubtedAt(String room) {
+    return doubted.get(room);
+  }
+
+  /** Takes away the rooms that are in doubt no longer, each with the client's position. */
+  Map<String, Position> takeTrusted(Predicate<String> isTrusted) {
+    var trusted = new HashMap<>(doubted);
+    trusted.keySet().removeIf(isTrusted.negate());
+    doubted.keySet().removeAll(trusted.keySet());
+    return trusted;
+  }
+
+  /** The membership in which the client had come so far has ended while it was away. */
   void add(String room, Position reached) {
-    if (open.isEmpty()) {
-      self.pid().send(new Next());
+    if (open.values().stream().noneMatch(it -> it.spans == null)) {
+      self.pid().send(new Next(false));
     }
     open.putIfAbsent(room, new Remainder(room, reached));
   }
 
-  /** The rooms of a list that the reader may have. */
-  Map<String, Position> withhold(Map<String, Position> joinedAt) {
-    var others = new HashMap<>(joinedAt);
-    others.keySet().removeAll(open.keySet());
-    return others;
+  /**
+   * The session has seen the membership end that began at {@code from}. Call {@link #readOn} next.
+   *
+   * @param reached null if the room is here already, or the client is owed nothing
+   * @param recalled if it has that membership, it has all later ones that have ended
+   */
+  void onEnded(
+      String room,
+      Position from,
+      @Nullable Position reached,
+      List<Span> recalled,
+      boolean isListed) {
+    if (reached != null) {
+      doubted.remove(room);
+      open.putIfAbsent(room, new Remainder(room, reached));
+    }
+    if (open.get(room) instanceof Remainder rest) {
+      rest.ended.add(from);
+      rest.wasUnlisted |= !isListed && reached != null;
+      List<Span> spans = recalled.stream().filter(it -> it.room().equals(room)).toList();
+      rest.hasAllSpans = reached != null && spans.stream().anyMatch(it -> it.from().equals(from));
+      rest.spans = rest.hasAllSpans ? spans : null;
+    }
+  }
+
+  /** The client waits for this room; see {@link #PATIENCE}. */
+  void hurry(String room, boolean seemsLive) {
+    if (open.get(room) instanceof Remainder rest && rest.dueAt == null) {
+      rest.seemsLive = seemsLive;
+      rest.dueAt = chat.nanoTime() + PATIENCE.toNanos();
+      setAlarm();
+    }
+  }
+
+  void onAlarm() {
+    isAlarmSet = false;
   }
 
   /** Takes away the rooms that have nothing left to read, each with the client's position. */
   Map<String, Position> takeFinished(Map<String, Position> joinedAt) throws Exception {
     var finished = new HashMap<String, Position>();
+    long now = chat.nanoTime();
     for (Remainder rest : open.values()) {
-      if (rest.isDone()) {
-        rejoinAt(rest, joinedAt.getOrDefault(rest.room, rest.reached));
+      if (rest.isRead() || (rest.isLateAt(now) && failures > 0 && !chat.reachesAllNodes())) {
+        finish(rest, joinedAt.get(rest.room));
         finished.put(rest.room, rest.reached);
+      } else if (rest.isLateAt(now) && rest.seemsLive) {
+        rest.seemsLive = false;
+        client.onEvent(new Event.Suspended<>(rest.room, Reason.TIMEOUT));
       }
     }
     open.keySet().removeAll(finished.keySet());
@@ -124,31 +147,58 @@ final class Remainders {
 
   /** Rooms take turns, so that one which is out of reach holds up no other for good. */
   void readOn() {
-    if (isReading || open.isEmpty()) {
-      return;
+    setAlarm();
+    if (!isReadingSpans && open.values().stream().anyMatch(it -> it.spans == null)) {
+      urgency().run(this::readSpans);
     }
-    isReading = true;
-    Remainder next = open.firstEntry().getValue();
-    open.putLast(next.room, next);
-    WorkClass.RECOVERY.run(
-        next.nextSpan() instanceof Span span ? () -> readPage(next, span) : this::readSpans);
+    for (Remainder next : isReadingAPage ? List.<Remainder>of() : open.values()) {
+      if (next.nextSpan() instanceof Span span) {
+        open.putLast(next.room, next);
+        urgency().run(() -> readPage(next, span));
+        return;
+      }
+    }
+  }
+
+  private WorkClass urgency() {
+    return isAlarmSet ? WorkClass.LIVE : WorkClass.RECOVERY;
+  }
+
+  private void setAlarm() {
+    if (!isAlarmSet && open.values().stream().anyMatch(it -> it.dueAt != null)) {
+      isAlarmSet = true;
+      self.sendAfter(PATIENCE.dividedBy(8), new Next(true));
+    }
   }
 
   private void readSpans() {
-    List<Remainder> asked = open.values().stream().filter(it -> it.spans == null).toList();
+    isReadingSpans = true;
+    var asked = new HashMap<Remainder, Integer>();
+    open.values().stream()
+        .filter(it -> it.spans == null)
+        .forEach(it -> asked.put(it, it.ended.size()));
     self.onComplete(
         chat.pastMemberships().of(client.user()),
         all -> {
-          for (Remainder each : asked) {
-            each.spans = all.value().stream().filter(it -> it.room().equals(each.room)).toList();
-            each.hasAllSpans = all.byAllHomes();
-          }
+          asked.forEach(
+              (each, ends) -> {
+                if (each.ended.size() == ends) { // Or else the read is too old.
+                  each.spans =
+                      all.value().stream().filter(it -> it.room().equals(each.room)).toList();
+                  each.hasAllSpans = all.byAllHomes();
+                }
+              });
+          isReadingSpans = false;
           goOn();
         },
-        _ -> goOnLater());
+        _ -> {
+          isReadingSpans = false;
+          goOnLater();
+        });
   }
 
   private void readPage(Remainder rest, Span span) {
+    isReadingAPage = true;
     boolean isBeforeJoin =
         span.from().epoch() == rest.reached.epoch() && span.from().offset() > rest.reached.offset();
     long start = (isBeforeJoin ? span.from() : rest.reached).offset();
@@ -157,6 +207,11 @@ final class Remainders {
     self.onComplete(
         chat.history(rest.room, new Position(after.epoch(), through + 1), POSTS_A_PAGE, after),
         page -> {
+          isReadingAPage = false;
+          if (open.get(rest.room) != rest) {
+            goOn(); // It has been given up.
+            return;
+          }
           if (page.more()) {
             rest.reach = Math.max(1, (through - after.offset()) / 2);
           } else if (page.messages().isEmpty() && through < span.until().offset()) {
@@ -167,9 +222,15 @@ final class Remainders {
             skipTo(rest, start, Event.Cause.INVALID_POSITION);
             deliver(rest, page.messages(), through);
           }
+          if (rest.dueAt != null) {
+            rest.dueAt = chat.nanoTime() + PATIENCE.toNanos();
+          }
           goOn();
         },
-        _ -> goOnLater());
+        _ -> {
+          isReadingAPage = false;
+          goOnLater();
+        });
   }
 
   private void deliver(Remainder rest, List<Event.Published<Post>> posts, long through)
@@ -191,10 +252,31 @@ final class Remainders {
   private void rejoinAt(Remainder rest, Position join) throws Exception {
     if (join.epoch() == rest.reached.epoch()
         && join.offset() > rest.reached.offset()
-        && rest.isAfterALeave()) {
+        && rest.lacksNothingBefore(join.offset())) {
       rest.reached = join;
       client.onNotice(new Notice.Rejoined(rest.room, join));
     }
+  }
+
+  private void finish(Remainder rest, @Nullable Position join) throws Exception {
+    if (join != null && !rest.wasUnlisted) {
+      rejoinAt(rest, join);
+      return;
+    }
+    if (!rest.lacksNothingBefore(Long.MAX_VALUE)) {
+      giveUp(rest);
+    }
+    if (join != null) {
+      client.onNotice(new Notice.Left(rest.room));
+      rest.reached = join.offset() > rest.reached.offset() ? join : rest.reached;
+    }
+  }
+
+  private void giveUp(Remainder rest) throws Exception {
+    Position end = rest.end();
+    var cause = end.epoch() == rest.reached.epoch() ? Event.Cause.EVICTED : Event.Cause.NEW_EPOCH;
+    rest.reached = end;
+    client.onEvent(new Event.Gap<>(rest.room, end, cause));
   }
 
   private void skipTo(Remainder rest, long offset, Event.Cause cause) throws Exception {
@@ -205,13 +287,11 @@ final class Remainders {
   }
 
   private void goOn() {
-    isReading = false;
     failures = 0;
-    self.pid().send(new Next());
+    self.pid().send(new Next(false));
   }
 
   private void goOnLater() {
-    isReading = false;
-    self.sendAfter(RETRIES.delay(++failures, ThreadLocalRandom.current()), new Next());
+    self.sendAfter(RETRIES.delay(++failures, ThreadLocalRandom.current()), new Next(false));
   }
 }

@@ -12,8 +12,8 @@ import dev.troupe.tidewire.chat.FromUser.Forwarded;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.PastMemberships.Span;
 import dev.troupe.topics.Event;
-import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import dev.troupe.topics.Receipt;
@@ -21,23 +21,31 @@ import dev.troupe.topics.Sink;
 import dev.troupe.topics.Update;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of one user: reads its rooms, and carries out its client's requests. */
 @SuppressWarnings("NullAway.Init") // The reader needs the pid, which comes with onStart.
-final class Session implements Behavior<SessionMessage>, Context.Callback<Event<Post>>, Sink<Post> {
+final class Session extends Trust
+    implements Behavior<SessionMessage>,
+        Context.Callback<Event<Post>>,
+        Sink<Post>,
+        Following.Listener {
   /**
    * The client hears nothing of a crash of its forwarder that is over in this time, since nothing
    * is lost. With the 3 s that it takes to notice a room's loss, it stays within P2's 5 s.
    */
   private static final Duration GRACE = Duration.ofMillis(1500);
+
+  /**
+   * A client that has been interrupted for so long is sent elsewhere. That is half of the time
+   * after which a silent node is removed by default.
+   */
+  static final Duration LONGEST_INTERRUPTION = Duration.ofSeconds(30);
 
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(4), Duration.ofMillis(300));
@@ -51,6 +59,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     record Receipted(long tag, Receipt receipt) implements Local {}
 
     record Dismiss() implements Local {}
+
+    record Stranded() implements Local {}
   }
 
   private enum Stage {
@@ -61,24 +71,19 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     INTERRUPTED
   }
 
-  private final Chat chat;
   private final WatchedClient client;
   private Reader<Post> reader;
-  private LeftRooms left;
+  private Following following;
   private Stage stage = Stage.NEW;
   private @Nullable Pid<ForwarderMessage> forwarder;
   private int lostForwarders;
   private @Nullable Submitter submitter;
   private @Nullable Timer grace;
+  private @Nullable Timer interruption;
   private @Nullable Watches watches;
   private @Nullable Signals signals;
   private @Nullable SignIn signIn;
-  private @Nullable Omitted omitted;
-  private @Nullable Remainders remainders;
   private @Nullable Scrollback scrollback;
-
-  /** The forwarder's last list. */
-  private @Nullable Map<String, Position> listed;
 
   /** The receipts that it awaits, as long as it has no submitter to count them. */
   private byte receiptsByMail;
@@ -87,14 +92,19 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private Map<String, Change> changes = Map.of();
 
   Session(Chat chat, Client client) {
-    this.chat = chat;
+    super(chat);
     this.client = new WatchedClient(client, chat);
+  }
+
+  @Override
+  String user() {
+    return client.user();
   }
 
   @Override
   public void onStart(Context<SessionMessage> self) {
     reader = chat.rooms().reader(self.pid(), Forwarder.FORWARD);
-    left = LeftRooms.of(client.left());
+    following = new Following(self, chat, client, reader, this);
     chat.blockages().add(self.pid(), client.edges());
     signIn = new SignIn(self, chat, client);
     client.onStart(self.pid());
@@ -112,10 +122,14 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case Request.Say say -> say(self, say);
       case Local.Receipted mail -> onReceipt(mail);
       case Submitter.Look _ -> submitter(self).look();
-      case FromUser.Interrupted(var reason) -> interrupt(reason);
-      case FromUser.Rooms(var joinedAt) -> onRooms(self, joinedAt);
+      case FromUser.Interrupted(var reason) -> interruptForNow(self, reason);
+      case FromUser.Rooms(var joinedAt, var ended) -> onRooms(self, joinedAt, ended);
       case FromUser.Changed change ->
-          onRooms(self, RoomList.apply(Objects.requireNonNull(listed), change));
+          onRooms(self, RoomList.apply(following.listed(), change), change.ended());
+      case FromUser.Checked(long at) -> {
+        setCheckedAt(at);
+        following.onChecked(this::trusts);
+      }
       case FromUser.IsOpen question -> Change.tell(question, changes.get(question.room()), client);
       case FromUser.Saved(var answer, var reply) -> reply.send(answer);
       case FromUser.Mark(var reply) -> reply.send(!client.wasSlowLately(chat.nanoTime()));
@@ -144,15 +158,17 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case Request.Unlisten(var room) -> unlisten(room);
       case Signals.Heard heard -> signals(self).onHeard(heard);
       case Local.FindForwarder _ -> findForwarder(self);
-      case Local.GraceOver(var reason) -> onGraceOver(reason);
+      case Local.GraceOver(var reason) -> onGraceOver(self, reason);
       case SignIn.Look look -> {
         if (signIn != null) {
           signIn.look(self, look);
         }
       }
-      case Omitted.Check _ -> Objects.requireNonNull(omitted).check(self);
+      case Omitted.Check _ -> following.checkOmitted();
+      case UnseenMemberships.Due due -> following.onDue(due);
       case Remainders.Next _ when stage != Stage.SIGNED_IN -> self.postpone();
-      case Remainders.Next _ -> readRemainders(self);
+      case Remainders.Next next -> following.onNext(next);
+      case Local.Stranded _ -> client.onStranded();
       case Local.Dismiss _ -> client.onDismissed();
       case Request.Close _ -> {
         flushPosts();
@@ -194,9 +210,21 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   @Override
   public void accept(Event<Post> event) throws Exception {
+    if (event instanceof Event.Published<Post> post && !trusts(post.topic(), post)) {
+      following.withhold(post);
+      return;
+    }
     client.onEvent(event);
     if (client.wasEverSlow() && submitter != null && event instanceof Event.Published<Post> read) {
       submitter.onRead(read.message());
+    }
+  }
+
+  /** The next forwarder checks the list and repeats the heads unasked. */
+  @Override
+  public void tellForwarder(ForwarderMessage message) {
+    if (forwarder != null) {
+      forwarder.send(message);
     }
   }
 
@@ -228,13 +256,20 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     }
   }
 
-  private void onGraceOver(Reason reason) throws Exception {
+  private void onGraceOver(Context<SessionMessage> self, Reason reason) throws Exception {
     grace = null;
     if (stage == Stage.AWAITING_FORWARDER) {
-      interrupt(reason);
+      interruptForNow(self, reason);
     } else {
       reader.suspendBehind(reason, this);
     }
+  }
+
+  private void interruptForNow(Context<SessionMessage> self, Reason reason) throws Exception {
+    if (isSignedIn()) {
+      interruption = self.sendAfter(LONGEST_INTERRUPTION, new Local.Stranded());
+    }
+    interrupt(reason);
   }
 
   /** The client is told once, and not for each room. */
@@ -247,12 +282,18 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   }
 
   private void findForwarder(Context<SessionMessage> self) {
-    long since = signIn != null ? signIn.began() : chat.nanoTime();
-    var open = new ForwarderMessage.Open(self.pid(), Set.copyOf(reader.topics()), since);
     urgency()
         .run(
             () -> {
               Pid<ForwarderMessage> found = chat.forwarders().start(client.user());
+              long since = signIn != null ? signIn.began() : chat.nanoTime();
+              if (stage == Stage.NEW
+                  && chat.forwarders().endsOf(user()) instanceof HeardEnds ends) {
+                since = ends.floor() - since > 0 ? ends.floor() : since;
+                setCheckedAt(since); // A request may come between the first list and its time.
+              }
+              Set<String> reading = Set.copyOf(following.listed().keySet());
+              var open = new ForwarderMessage.Open(self.pid(), reading, since);
               self.monitor(found);
               found.send(open);
               setForwarder(found);
@@ -278,120 +319,33 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     changes.values().forEach(change -> change.onForwarder(present));
   }
 
-  private void onRooms(Context<SessionMessage> self, Map<String, Position> joinedAt)
+  private void onRooms(
+      Context<SessionMessage> self, Map<String, Position> joinedAt, List<Span> ended)
       throws Exception {
-    Optional<Map<String, Position>> brought = client.positions();
-    Map<String, Position> known = brought.orElse(Map.of());
-    if (chat.pastMemberships().areKept()) {
-      findRemainders(self, joinedAt, known);
-    }
-    listed = joinedAt;
-    follow(joinedAt, known, stage == Stage.NEW && brought.isEmpty());
-    if (stage == Stage.NEW) {
-      onFirstRooms(self, joinedAt.keySet(), known.keySet());
-    } else if (omitted != null) {
-      omitted.forget(joinedAt.keySet());
+    following.onRooms(joinedAt, ended);
+    if (signIn != null) {
+      signIn.end();
+      signIn = null;
+      chat.attendance().add(client.user(), self.pid());
+      chat.signIns().onSignedIn();
     }
     if (!isSignedIn()) {
       client.onNotice(new Notice.SignedIn(List.copyOf(joinedAt.keySet())));
     }
     stage = Stage.SIGNED_IN;
     lostForwarders = 0;
+    if (interruption != null) {
+      interruption.cancel();
+      interruption = null;
+    }
     self.become(this); // Takes up the pages that have come meanwhile.
-    reviewChanges();
+    following.readRemainders();
   }
 
-  private void reviewChanges() throws Exception {
+  @Override
+  public void reviewChanges() throws Exception {
     for (Change change : List.copyOf(changes.values())) {
       change.review();
-    }
-  }
-
-  private void follow(Map<String, Position> joinedAt, Map<String, Position> known, boolean fromNow)
-      throws Exception {
-    left.noteAllBut(joinedAt, reader);
-    reader.follow(
-        remainders == null ? joinedAt : remainders.withhold(joinedAt),
-        (room, unread) ->
-            fromNow ? From.now() : From.after(known.getOrDefault(room, left.laterOf(room, unread))),
-        room -> {
-          if (!joinedAt.containsKey(room)) {
-            unlisten(room);
-          }
-          if (!hasRemainder(room)) {
-            client.onNotice(new Notice.Left(room));
-          }
-        });
-  }
-
-  /** Notes the memberships that have ended before the client had caught up with them. */
-  private void findRemainders(
-      Context<SessionMessage> self, Map<String, Position> joinedAt, Map<String, Position> known) {
-    for (String room : listed == null ? joinedAt.keySet() : reader.topics()) {
-      Position reached = listed == null ? known.get(room) : reader.reached(room).orElse(null);
-      Position limit = joinedAt.get(room);
-      if (reached != null
-          && (limit == null
-              ? !reader.isLive(room)
-              : limit.epoch() == reached.epoch() && limit.offset() > reached.offset())) {
-        remainders(self).add(room, reached);
-      }
-    }
-  }
-
-  private void readRemainders(Context<SessionMessage> self) throws Exception {
-    Map<String, Position> joinedAt = Objects.requireNonNull(listed);
-    Map<String, Position> finished = remainders(self).takeFinished(joinedAt);
-    for (var room : finished.entrySet()) {
-      if (!joinedAt.containsKey(room.getKey())) {
-        tellLeft(room.getKey(), room.getValue());
-      }
-    }
-    if (finished.keySet().stream().anyMatch(joinedAt::containsKey)) {
-      follow(joinedAt, finished, false);
-      Objects.requireNonNull(forwarder).send(new ForwarderMessage.RepeatHeads());
-    }
-    reviewChanges();
-    remainders(self).readOn();
-  }
-
-  private void onLeftWhileAway(Context<SessionMessage> self, String room) throws Exception {
-    Position reached = client.positions().orElse(Map.of()).get(room);
-    if (reached != null
-        && chat.pastMemberships().areKept()
-        && !Objects.requireNonNull(omitted).wasLeftAgain(room)) {
-      remainders(self).add(room, reached);
-    } else {
-      tellLeft(room, reached);
-    }
-  }
-
-  private void tellLeft(String room, @Nullable Position reached) throws Exception {
-    left.note(room, reached);
-    unlisten(room);
-    client.onNotice(new Notice.Left(room));
-  }
-
-  private boolean hasRemainder(String room) {
-    return remainders != null && remainders.has(room);
-  }
-
-  private Remainders remainders(Context<SessionMessage> self) {
-    if (remainders == null) {
-      remainders = new Remainders(self, chat, client);
-    }
-    return remainders;
-  }
-
-  private void onFirstRooms(Context<SessionMessage> self, Set<String> rooms, Set<String> brought) {
-    Objects.requireNonNull(signIn).end();
-    signIn = null;
-    chat.attendance().add(client.user(), self.pid());
-    chat.signIns().onSignedIn();
-    if (!rooms.containsAll(brought)) {
-      omitted = new Omitted(chat, client, new HashSet<>(brought), it -> onLeftWhileAway(self, it));
-      omitted.forget(rooms);
-      omitted.check(self);
     }
   }
 
@@ -402,7 +356,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private void say(Context<SessionMessage> self, Request.Say say) throws Exception {
     long tag = say.tag();
-    if (!isSignedIn() || !Chat.isName(say.room()) || !reader.isLive(say.room())) {
+    if (!isSignedIn() || !Chat.isName(say.room()) || !isOpen(say.room())) {
       if (admitsMember(self, tag, say.room())) {
         refuse(tag, Refusal.UNAVAILABLE);
       }
@@ -445,7 +399,10 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     if (scrollback == null) {
       scrollback =
           new Scrollback(
-              self, chat, client, room -> isSignedIn() && listed != null ? listed.get(room) : null);
+              self,
+              chat,
+              client,
+              room -> isSignedIn() && trusts(room) ? following.listed().get(room) : null);
     }
     scrollback.add(request);
   }
@@ -469,24 +426,21 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
               tag,
               room,
               reader,
-              () -> hasRemainder(room),
-              it -> onChanged(self, room, join, it));
+              () -> following.owesPosts(room),
+              it -> onChanged(self, room, it));
       changes = changes.isEmpty() ? new HashMap<>() : changes;
       changes.put(room, change);
       change.onForwarder(forwarder);
       if (join) {
         change.join();
       } else {
-        change.leave(Objects.requireNonNull(listed).get(room));
+        change.leave(following.listed().containsKey(room));
       }
     }
   }
 
-  private void onChanged(Context<SessionMessage> self, String room, boolean join, Answer answer)
+  private void onChanged(Context<SessionMessage> self, String room, Answer answer)
       throws Exception {
-    if (!join && answer instanceof Notice.Done && omitted != null) {
-      omitted.onOwnLeave(room);
-    }
     changes.remove(room);
     changes = changes.isEmpty() ? Map.of() : changes;
     client.onNotice(answer);
@@ -497,7 +451,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     if (!admits(tag, room)) {
       return;
     }
-    boolean isMember = reader.contains(room);
+    boolean isMember = isMember(room);
     Context.Callback<Throwable> unavailable = _ -> refuse(tag, Refusal.UNAVAILABLE);
     self.onComplete(
         Verdicts.inTime(() -> chat.hooks().mayList(client.user(), room, isMember)),
@@ -522,11 +476,23 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     if (!admits(tag, room)) {
       return false;
     }
-    boolean isMember = reader.contains(room);
+    boolean isMember = isMember(room);
     if (!isMember) {
       refuseAStranger(self, tag, room);
     }
     return isMember;
+  }
+
+  private boolean isMember(String room) {
+    if (reader.contains(room) && !trusts(room)) {
+      tellForwarder(new KnownRooms.Distrusted());
+      return false;
+    }
+    return reader.contains(room);
+  }
+
+  private boolean isOpen(String room) {
+    return reader.isLive(room) && isMember(room);
   }
 
   /** A join may be stored that has yet to get here. */
@@ -557,12 +523,13 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private Signals signals(Context<SessionMessage> self) {
     if (signals == null) {
-      signals = new Signals(self, chat, client, reader);
+      signals = new Signals(self, chat, client, this::isOpen);
     }
     return signals;
   }
 
-  private void unlisten(String room) {
+  @Override
+  public void unlisten(String room) {
     if (signals != null) {
       signals.unlisten(room);
     }

@@ -12,4 +12,5 @@ public sealed interface SessionMessage
         Remainders.Next,
         SignIn.Look,
         Signals.Heard,
-        Submitter.Look {}
+        Submitter.Look,
+        UnseenMemberships.Due {}

@@ -9,12 +9,12 @@ import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Feed;
 import dev.troupe.topics.Position;
-import dev.troupe.topics.Reader;
 import dev.troupe.topics.Update;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,14 +55,15 @@ final class Signals {
   private final Context<SessionMessage> self;
   private final Chat chat;
   private final Client client;
-  private final Reader<Post> reader;
+  private final Predicate<String> isOpen;
   private final Map<String, Listening> rooms = HashMap.newHashMap(1);
 
-  Signals(Context<SessionMessage> self, Chat chat, Client client, Reader<Post> reader) {
+  /** {@code isOpen} says whether a room is live, and the user surely still in it. */
+  Signals(Context<SessionMessage> self, Chat chat, Client client, Predicate<String> isOpen) {
     this.self = self;
     this.chat = chat;
     this.client = client;
-    this.reader = reader;
+    this.isOpen = isOpen;
   }
 
   /** The user must be a member. */
@@ -74,7 +75,7 @@ final class Signals {
             () ->
                 CompletableFuture.completedFuture(
                     chat.hooks().maySignal(client.user(), room, request.data())));
-    if (!reader.isLive(room) || verdict.isCompletedExceptionally()) {
+    if (!isOpen.test(room) || verdict.isCompletedExceptionally()) {
       client.onNotice(new Refused(tag, Refusal.UNAVAILABLE));
     } else if (!verdict.resultNow()) {
       client.onNotice(new Refused(tag, Refusal.FORBIDDEN));
@@ -108,10 +109,9 @@ final class Signals {
     }
   }
 
-  /** While the room is not live, the user may have been removed from it. */
   void onHeard(Heard heard) throws Exception {
     if (heard.update() instanceof Event.Published<Signal>(var room, var position, _, var signal)
-        && reader.isLive(room)
+        && isOpen.test(room)
         && rooms.get(room) instanceof Listening listening
         && listening.advanceTo(position)) {
       client.onNotice(new Notice.Signalled(room, signal.author(), signal.data()));

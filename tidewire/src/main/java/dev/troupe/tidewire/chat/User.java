@@ -51,7 +51,7 @@ final class User implements Behavior<UserMessage>, Memberships.Listener {
   private final Notebook notes;
   private final Listing listing;
   private final Memberships memberships;
-  private final Proposals proposals = new Proposals();
+  private final Proposals proposals;
 
   private @Nullable Map<String, Position> lastBelieved;
   private @Nullable Timer repeat;
@@ -61,6 +61,8 @@ final class User implements Behavior<UserMessage>, Memberships.Listener {
   User(Chat chat, Saved<Notebook.Notes> saved) {
     this.chat = chat;
     notes = new Notebook(saved);
+    long idle = saved.get() == Notebook.Notes.NONE ? LINGER.toNanos() : 0;
+    proposals = new Proposals(new RecentChanges(chat.nanoTime() - idle));
     listing = new Listing(chat, saved.id());
     memberships = new Memberships(chat, notes, listing, this);
   }
@@ -85,7 +87,11 @@ final class User implements Behavior<UserMessage>, Memberships.Listener {
       case Local.Answer(var question) when !memberships.accountsFor(question.reading()) ->
           self.postpone();
       case Local.Answer(var question) ->
-          question.reply().send(new FromUser.Rooms(memberships.believed()));
+          question
+              .reply()
+              .send(
+                  new FromUser.Rooms(
+                      memberships.believed(), memberships.endedAmong(question.reading())));
       case Relist(var rooms, var reply) -> memberships.relist(self, rooms, () -> reply.send(true));
       case Propose proposal -> proposals.consider(self, proposal);
       case Save save -> memberships.save(self, save);

@@ -29,12 +29,19 @@ sealed interface UserMessage
   /** Asks for a save, which is made if the session's change proves to be still open. */
   record Propose(Save save) implements UserMessage {}
 
-  /** Stores a join at the room's position {@code head}, or a leave if that is null. */
+  /**
+   * Stores a join at the room's position {@code head}, or a leave if that is null.
+   *
+   * @param end the room's position at a leave, if that is known
+   * @param isByOthers whether it comes from the deployment, and not from a client of the user
+   */
   record Save(
       Pid<SessionMessage> session,
       long tag,
       String room,
       @Nullable Position head,
+      @Nullable Position end,
+      boolean isByOthers,
       Pid<Answer> reply)
       implements UserMessage {
     boolean undoes(Save other) {

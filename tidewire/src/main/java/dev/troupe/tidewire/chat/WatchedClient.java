@@ -131,6 +131,11 @@ final class WatchedClient extends AtomicInteger implements Client {
   }
 
   @Override
+  public long since() {
+    return client.since();
+  }
+
+  @Override
   public void onStart(Pid<SessionMessage> session) {
     client.onStart(session);
   }

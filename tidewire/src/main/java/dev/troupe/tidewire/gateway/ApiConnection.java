@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.troupe.topics.Receipt;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderResult;
@@ -54,11 +55,13 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private final byte[] key;
   private final ApiRoutes routes;
   private final LongPauses pauses;
+  private final Arrivals arrivals;
   private final long openedAt = System.nanoTime();
   private boolean hasShownKey;
   private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
 
-  ApiConnection(byte[] key, ApiRoutes routes, LongPauses pauses) {
+  ApiConnection(byte[] key, ApiRoutes routes, LongPauses pauses, Arrivals arrivals) {
+    this.arrivals = arrivals;
     this.pauses = pauses;
     this.key = key;
     this.routes = routes;
@@ -74,7 +77,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
     long readAt = System.nanoTime();
     lastWrite =
         lastWrite
-            .thenCompose(_ -> answer(request, readAt))
+            .thenCompose(_ -> answer(request, readAt, context.channel()))
             .thenComposeAsync(response -> write(context, response), context.executor());
   }
 
@@ -90,7 +93,8 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
     context.close();
   }
 
-  private CompletableFuture<FullHttpResponse> answer(FullHttpRequest request, long readAt) {
+  private CompletableFuture<FullHttpResponse> answer(
+      FullHttpRequest request, long readAt, Channel channel) {
     if (HttpRequests.faultOf(request) instanceof HttpRequests.Fault fault) {
       return last(ApiResponses.error(fault.status(), "invalid", fault.message()));
     }
@@ -107,7 +111,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
     if (request.method().equals(HttpMethod.POST) && mayBeGivenUp(readAt)) {
       return last(ApiResponses.overloaded(new Receipt.Overloaded().retryAfterMillis()));
     }
-    return routes.answer(request);
+    return routes.answer(request, new ApiRequest.Sender(channel, arrivals.earliest()));
   }
 
   /** Nothing tells how long a request has waited in a connection that is older than a pause. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.tidewire.gateway.Inbound.Invalid;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.CharacterCodingException;
@@ -18,8 +19,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param segments what stands for each of that path's variables, still percent-encoded
  */
-record ApiRequest(FullHttpRequest http, Map<String, String> segments) {
-  static @Nullable ApiRequest matching(String template, FullHttpRequest http) {
+record ApiRequest(FullHttpRequest http, Map<String, String> segments, Sender sender) {
+  /**
+   * What is known of whether its sender still waits.
+   *
+   * @param arrivedAt see {@link Arrivals#earliest}
+   */
+  record Sender(Channel channel, long arrivedAt) {}
+
+  static @Nullable ApiRequest matching(String template, FullHttpRequest http, Sender sender) {
     String[] wanted = template.split("/");
     String[] given = HttpRequests.target(http).rawPath().split("/", -1);
     if (wanted.length != given.length) {
@@ -33,7 +41,7 @@ record ApiRequest(FullHttpRequest http, Map<String, String> segments) {
         return null;
       }
     }
-    return new ApiRequest(http, segments);
+    return new ApiRequest(http, segments, sender);
   }
 
   /** It is decoded to bytes first, since Netty would turn all that is not UTF-8 into one name. */

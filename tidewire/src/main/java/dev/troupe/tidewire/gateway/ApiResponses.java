@@ -9,6 +9,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static io.netty.handler.codec.http.HttpResponseStatus.TOO_MANY_REQUESTS;
 
+import dev.troupe.tidewire.chat.OvertakenException;
 import dev.troupe.tidewire.chat.TooManyRoomsException;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.TopicUnavailableException;
@@ -18,6 +19,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -86,6 +88,8 @@ final class ApiResponses {
           ofFailure(cause);
       case Inbound.Invalid _ -> error(BAD_REQUEST, "invalid", message);
       case TooManyRoomsException _ -> error(CONFLICT, "too_many_rooms", message);
+      case OvertakenException _ -> unavailable(message);
+      case CancellationException _ -> unconfirmed("The connection has closed");
       case TopicUnavailableException _ ->
           unavailable("The room, or a node with its members, is out of reach");
       case TimeoutException _ -> unconfirmed("The user or the room has not answered in time");

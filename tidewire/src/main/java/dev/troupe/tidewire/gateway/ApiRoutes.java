@@ -9,6 +9,8 @@ import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.gateway.Inbound.Invalid;
 import dev.troupe.topics.Receipt;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -16,7 +18,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import tools.jackson.databind.util.RawValue;
@@ -48,17 +52,18 @@ final class ApiRoutes {
   }
 
   /** It never fails, and has read the request when it returns. */
-  CompletableFuture<FullHttpResponse> answer(FullHttpRequest http) {
+  CompletableFuture<FullHttpResponse> answer(FullHttpRequest http, ApiRequest.Sender sender) {
     try {
-      return route(http).exceptionally(ApiResponses::ofFailure);
+      return route(http, sender).exceptionally(ApiResponses::ofFailure);
     } catch (Invalid | RuntimeException failure) {
       return completedFuture(ApiResponses.ofFailure(failure));
     }
   }
 
-  private CompletableFuture<FullHttpResponse> route(FullHttpRequest http) throws Invalid {
+  private CompletableFuture<FullHttpResponse> route(FullHttpRequest http, ApiRequest.Sender sender)
+      throws Invalid {
     for (var path : OPERATIONS.entrySet()) {
-      if (ApiRequest.matching(path.getKey(), http) instanceof ApiRequest request) {
+      if (ApiRequest.matching(path.getKey(), http, sender) instanceof ApiRequest request) {
         String method = http.method().name();
         Operation operation = path.getValue().get(method.equals("HEAD") ? "GET" : method);
         if (operation == null) {
@@ -136,14 +141,39 @@ final class ApiRoutes {
   }
 
   private CompletableFuture<FullHttpResponse> addMember(ApiRequest request) throws Invalid {
-    return backend
-        .addMember(request.name("user"), request.name("room"), TO_CHANGE_A_MEMBER)
-        .thenApply(_ -> ApiResponses.done());
+    return setMember(request, true);
   }
 
   private CompletableFuture<FullHttpResponse> removeMember(ApiRequest request) throws Invalid {
-    return backend
-        .removeMember(request.name("user"), request.name("room"), TO_CHANGE_A_MEMBER)
+    return setMember(request, false);
+  }
+
+  /**
+   * It begins after the loop's next look at its sockets, which finds a close that has come with it.
+   */
+  private CompletableFuture<FullHttpResponse> setMember(ApiRequest request, boolean isMember)
+      throws Invalid {
+    String user = request.name("user");
+    String room = request.name("room");
+    Channel channel = request.sender().channel();
+    var looked = new CompletableFuture<Boolean>();
+    var _ =
+        channel
+            .eventLoop()
+            .schedule(() -> looked.complete(channel.isActive()), 1, TimeUnit.MILLISECONDS);
+    return looked
+        .thenCompose(
+            isOpen -> {
+              if (!isOpen) {
+                throw new CancellationException();
+              }
+              var change =
+                  backend.setMember(
+                      user, room, isMember, TO_CHANGE_A_MEMBER, request.sender().arrivedAt());
+              ChannelFutureListener cancel = _ -> change.cancel(false);
+              channel.closeFuture().addListener(cancel);
+              return change.whenComplete((_, _) -> channel.closeFuture().removeListener(cancel));
+            })
         .thenApply(_ -> ApiResponses.done());
   }
 

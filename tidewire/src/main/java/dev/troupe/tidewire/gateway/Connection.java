@@ -160,6 +160,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
     Optional<Map<String, Position>> positions = message.positions(positionsSoFar);
     Optional<Map<String, Position>> left = message.left(leftSoFar);
     boolean hasMore = message.hasMore();
+    long since = message.since();
     positionsSoFar = hasMore ? positions : Optional.empty();
     leftSoFar = hasMore ? left : Optional.empty();
     Consumer<Tokens.Grant> onGranted =
@@ -167,7 +168,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
           adopt(granted);
           tokenOfParts = hasMore ? token : null;
           if (!hasMore) {
-            admit(channel, granted.user(), positions, left);
+            admit(channel, granted.user(), positions, left, since);
           }
         };
     if (token.equals(tokenOfParts)) {
@@ -203,13 +204,14 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
       Channel channel,
       String user,
       Optional<Map<String, Position>> positions,
-      Optional<Map<String, Position>> left) {
+      Optional<Map<String, Position>> left,
+      long since) {
     if (!service.chat().takesClients()) {
       outbox.close(Farewell.TRY_ELSEWHERE);
     } else if (service.roster().signIn(channel, user, outbox) instanceof Farewell refusal) {
       outbox.close(refusal);
     } else {
-      client = new SocketClient(user, positions, left, service, outbox);
+      client = new SocketClient(user, positions, left, since, service, outbox);
       var unused =
           service
               .chat()

@@ -112,6 +112,15 @@ final class Inbound {
     return json.path("more").isBoolean() && json.path("more").booleanValue();
   }
 
+  /** The {@code time} of the client's first {@code signed_in}, or 0. */
+  long since() throws Invalid {
+    JsonNode since = json.path("since");
+    if (json.hasNonNull("since") && !(since.isIntegralNumber() && since.canConvertToLong())) {
+      throw new Invalid("'since' must be the 'time' of a signed_in");
+    }
+    return since.longValue(0);
+  }
+
   /** Its positions, added to those of earlier messages. Nothing if the client is new. */
   Optional<Map<String, Position>> positions(Optional<Map<String, Position>> earlier)
       throws Invalid {

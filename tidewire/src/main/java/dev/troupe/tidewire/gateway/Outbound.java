@@ -16,7 +16,11 @@ final class Outbound {
     JsonObject message =
         switch (notice) {
           case Notice.SignedIn(var rooms) ->
-              typed("signed_in").put("user", self).put("node", node).putTexts("rooms", rooms);
+              typed("signed_in")
+                  .put("user", self)
+                  .put("node", node)
+                  .putTexts("rooms", rooms)
+                  .put("time", System.currentTimeMillis());
           case Notice.Interrupted(var reason) -> typed("interrupted").put("reason", word(reason));
           case Notice.Left(var room) -> typed("left").put("room", room);
           // A client that does not know 'rejoined' sees what it would have seen while connected.

@@ -18,6 +18,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Serves the chat over HTTP to a deployment's own servers, as {@code docs/chat.md} describes. It
@@ -42,6 +43,7 @@ public final class ServerApi implements AutoCloseable {
   private final LongPauses pauses = new LongPauses(loop.next());
   private final byte[] key;
   private final ApiRoutes routes;
+  private final Arrivals arrivals;
   private final URI uri;
 
   /**
@@ -54,6 +56,10 @@ public final class ServerApi implements AutoCloseable {
    */
   public ServerApi(Chat chat, Path keyFile, InetSocketAddress address) {
     routes = new ApiRoutes(chat);
+    arrivals = new Arrivals(chat::nanoTime);
+    var _ =
+        loop.scheduleWithFixedDelay(
+            arrivals::tick, 0, Arrivals.BETWEEN_TICKS.toMillis(), TimeUnit.MILLISECONDS);
     try {
       key = SecretFile.read(keyFile);
       var bootstrap =
@@ -85,7 +91,7 @@ public final class ServerApi implements AutoCloseable {
   }
 
   private void greet(Channel channel) {
-    var connection = new ApiConnection(key, routes, pauses);
+    var connection = new ApiConnection(key, routes, pauses, arrivals);
     channel
         .pipeline()
         .addLast(

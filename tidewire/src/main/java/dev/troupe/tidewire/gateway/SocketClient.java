@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SocketClient implements Client {
   private final String user;
+  private final long since;
   private final Service service;
   private final Outbox outbox;
   private volatile @Nullable Pid<SessionMessage> session;
@@ -33,11 +34,13 @@ final class SocketClient implements Client {
       String user,
       Optional<Map<String, Position>> positions,
       Optional<Map<String, Position>> left,
+      long since,
       Service service,
       Outbox outbox) {
     this.user = user;
     this.positions = positions;
     this.left = left;
+    this.since = since;
     this.service = service;
     this.outbox = outbox;
   }
@@ -55,6 +58,11 @@ final class SocketClient implements Client {
   @Override
   public Optional<Map<String, Position>> left() {
     return left;
+  }
+
+  @Override
+  public long since() {
+    return since;
   }
 
   @Override

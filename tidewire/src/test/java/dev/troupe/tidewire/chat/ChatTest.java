@@ -229,12 +229,13 @@ class ChatTest {
     close(away);
     other.send(new Request.Leave(1, "salon"));
     other.next(Done.class);
-    host.say("salon", "not for outsiders");
+    var outside = (Accepted) host.say("salon", "not for outsiders");
     other.send(new Request.Join(2, "salon"));
     other.next(Done.class);
     host.say("salon", "welcome back");
     away.signIn(chat);
-    assertThat(away.hearUpTo("welcome back")).containsExactly("Gap", "welcome back");
+    assertThat(away.hearUpTo("welcome back")).containsExactly("welcome back");
+    assertThat(away.next(Notice.Rejoined.class).position()).isEqualTo(outside.position());
   }
 
   @Test
@@ -247,6 +248,7 @@ class ChatTest {
 
     uli.session().send(new FromUser.Rooms(Map.of()));
     uli.next(Notice.Left.class);
+    assertThat(uli.hearUpTo("Gap")).as("since no end is stored").containsExactly("Gap");
     uli.session().send(new FromUser.Rooms(Map.of("attic", joinedAgainAt)));
     host.say("attic", "third");
 
@@ -276,8 +278,11 @@ class ChatTest {
     // The user gets the join before shared state has shown it the leave.
     var _ =
         user.<Answer>ask(
-            reply -> new UserMessage.Save(tom.session(), 1, "yard", null, reply), PATIENCE);
-    user.<Answer>ask(reply -> new UserMessage.Save(tom.session(), 2, "yard", head, reply), PATIENCE)
+            reply -> new UserMessage.Save(tom.session(), 1, "yard", null, head, false, reply),
+            PATIENCE);
+    user.<Answer>ask(
+            reply -> new UserMessage.Save(tom.session(), 2, "yard", head, null, false, reply),
+            PATIENCE)
         .join();
 
     assertThat(chat.storedRoomsOf("tom").at("yard").read().join()).containsExactly(head);

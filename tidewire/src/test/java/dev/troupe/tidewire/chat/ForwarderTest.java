@@ -115,8 +115,8 @@ class ForwarderTest {
     chat.storedRoomsOf("ada").remove("hall").join();
 
     assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Interrupted(Reason.TIMEOUT));
-    assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Left("hall"));
     assertThat(ada.next(Notice.class)).isEqualTo(new Notice.SignedIn(List.of()));
+    assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Left("hall"));
   }
 
   private Node withMuteReplicas() {

@@ -108,7 +108,9 @@ class LateLeaveTest {
   private CompletableFuture<Answer> joinAgain() {
     CompletableFuture<Answer> answer =
         user.ask(
-            reply -> new UserMessage.Save(ada.session(), 1, ROOM, joinedAgainAt, reply), PATIENCE);
+            reply ->
+                new UserMessage.Save(ada.session(), 1, ROOM, joinedAgainAt, null, false, reply),
+            PATIENCE);
     await().until(joinsMade::tryAcquire);
     return answer;
   }

@@ -220,7 +220,7 @@ class NotesTest {
     Pid<SessionMessage> session =
         node.spawn(
             (self, message) -> {
-              if (message instanceof FromUser.Rooms(var joinedAt)) {
+              if (message instanceof FromUser.Rooms(var joinedAt, var _)) {
                 rooms.complete(List.copyOf(joinedAt.keySet()));
                 self.stop();
               }

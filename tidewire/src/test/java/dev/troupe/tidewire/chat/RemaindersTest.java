@@ -7,6 +7,7 @@ import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.State;
+import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -108,7 +109,7 @@ class RemaindersTest {
   }
 
   @Test
-  void aUserWhoWasRemovedGetsNothingMore() {
+  void aUserWhoWasRemovedGetsOnlyAGap() {
     host.say(ROOM, "secret");
     chat.storedRoomsOf("ada").remove(ROOM).join();
     desk.next(Notice.Left.class);
@@ -116,7 +117,7 @@ class RemaindersTest {
     phone.signIn(chat);
     phone.next(Notice.Left.class);
 
-    assertThat(phone.events).isEmpty();
+    assertThat(phone.events).singleElement().isInstanceOf(Event.Gap.class);
   }
 
   /** W411. */
@@ -128,10 +129,13 @@ class RemaindersTest {
 
     phone.signIn(chat);
     phone.send(new Request.Leave(2, ROOM));
+    phone.next(Notice.Left.class);
+    assertThat(phone.events).hasSize(1);
+    assertThat(phone.hearUpTo("late")).containsExactly("late");
     phone.next(Notice.Done.class);
     homesAgree.complete(true);
-    phone.next(Notice.Left.class);
 
+    assertThat(phone.say(ROOM, "hello?")).isInstanceOf(Notice.Refused.class);
     assertThat(phone.events).isEmpty();
   }
 

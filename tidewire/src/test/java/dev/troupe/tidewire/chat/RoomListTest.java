@@ -3,6 +3,7 @@ package dev.troupe.tidewire.chat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.topics.Position;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,7 @@ class RoomListTest {
 
   private final Map<String, Position> before = Map.of("a", EARLY, "b", EARLY, "c", EARLY);
   private final Map<String, Position> after = Map.of("a", EARLY, "b", LATE, "d", EARLY);
-  private final FromUser.Changed change = RoomList.difference(before, after);
+  private final FromUser.Changed change = RoomList.difference(before, after, List.of());
 
   @Test
   void aChangeHoldsOnlyTheRoomsThatDifferAndGivesTheWholeList() {

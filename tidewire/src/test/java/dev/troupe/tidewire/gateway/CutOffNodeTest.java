@@ -33,6 +33,23 @@ class CutOffNodeTest {
     }
   }
 
+  /** W695. The node is removed long before it has sent them away. */
+  @Test
+  void itSendsItsOldClientsAwayTooAndNoDisconnectIsConfirmedBefore(@TempDir Path folder)
+      throws Exception {
+    try (var servers = new StallingServers(folder, 5, Hooks.none(), Duration.ofSeconds(10))) {
+      Talker eve = servers.signIn(4, "eve", "hall");
+      var backend = servers.server(1).chat().backend();
+
+      servers.stall(PATIENCE.multipliedBy(2), 4, 0, 1, 2, 3);
+      await().atMost(PATIENCE).until(() -> backend.disconnect("eve").join().isEmpty());
+
+      assertThat(eve.isOpen()).isFalse();
+      assertThat(eve.closeCode()).isEqualTo(1013);
+      servers.server(4).close(); // Or else it would learn of its removal, and fail.
+    }
+  }
+
   @Test
   void twoNodesOfThreeSignInAndDeliverAndAChangeThatTheyRefuseInterruptsNobody(@TempDir Path folder)
       throws Exception {

@@ -103,7 +103,8 @@ class ProtocolTest {
 
     assertThat(cleo.first("signed_in"))
         .hasToString(
-            "{\"type\":\"signed_in\",\"user\":\"cleo\",\"node\":\"n2\",\"rooms\":[\"club\"]}");
+            "{\"type\":\"signed_in\",\"user\":\"cleo\",\"node\":\"n2\",\"rooms\":[\"club\"],\"time\":%d}",
+            cleo.first("signed_in").required("time").asLong());
     assertThat(members(dan, "club")).containsExactlyInAnyOrder("cleo", "dan");
     assertThat(type(cleo.ask("leave", "club"))).isEqualTo("done");
     assertThat(cleo.first("left").path("room").asString()).isEqualTo("club");

@@ -1,0 +1,64 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.tidewire.lease.Lease;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a session may go by its list of rooms, however far behind its mailbox is. A session
+ * extends it, which spares each delivery an object.
+ *
+ * <p><b>Invariant: once the end of a membership has been answered, no list from before it is
+ * trusted for that room.</b> See {@link dev.troupe.tidewire.lease}.
+ */
+abstract class Trust {
+  final Chat chat;
+
+  /** When the check began that the list is from. */
+  private long checkedAt;
+
+  /** Null unless the list was found good for all rooms, under that version of this lease. */
+  private @Nullable Lease lease;
+
+  private int version;
+
+  Trust(Chat chat) {
+    this.chat = chat;
+  }
+
+  abstract String user();
+
+  final void setCheckedAt(long time) {
+    checkedAt = time;
+    lease = null;
+  }
+
+  /** For a request, or for what has been read on its behalf. */
+  final boolean trusts(String room) {
+    return (lease instanceof Lease last
+            && last.isHeldAt(chat.nanoTime())
+            && last.version() == version)
+        || examine(room);
+  }
+
+  /** The same for a delivery, and cheaper. */
+  final boolean trusts(String room, Object post) {
+    return (lease instanceof Lease last
+            && chat.leases().wasHeldWith(last, post)
+            && last.version() == version)
+        || examine(room);
+  }
+
+  private boolean examine(String room) {
+    Lease present = chat.leases().of(user());
+    boolean isHeld = present.isHeldAt(chat.nanoTime());
+    version = present.version();
+    lease = null;
+    if (isHeld
+        && present.covers(checkedAt)
+        && chat.forwarders().endsOf(user()) instanceof HeardEnds ends) {
+      lease = ends.areAllBefore(checkedAt) ? present : null;
+      return lease != null || ends.areBefore(checkedAt, room);
+    }
+    return false;
+  }
+}

@@ -1,0 +1,44 @@
+package dev.troupe.tidewire.gateway;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * Dates the requests that an event loop reads. Those that it reads just after it has stood still
+ * may have lain in their sockets all that time. It runs on that loop.
+ */
+final class Arrivals {
+  static final Duration BETWEEN_TICKS = Duration.ofMillis(20);
+
+  private static final long A_STANDSTILL = Duration.ofMillis(500).toNanos();
+
+  /** Between two ticks the loop accepts 16 connections, and reads those that it has. */
+  private static final int TICKS_TO_CATCH_UP = ServerApi.MAX_CONNECTIONS / 16 + 4;
+
+  private final LongSupplier clock;
+  private long tickedAt;
+  private long stoodStillSince;
+  private int ticksBehind;
+
+  Arrivals(LongSupplier clock) {
+    this.clock = clock;
+    tickedAt = clock.getAsLong();
+  }
+
+  void tick() {
+    long now = clock.getAsLong();
+    if (now - tickedAt > A_STANDSTILL) {
+      stoodStillSince = ticksBehind > 0 ? stoodStillSince : tickedAt;
+      ticksBehind = TICKS_TO_CATCH_UP;
+    } else if (ticksBehind > 0) {
+      ticksBehind--;
+    }
+    tickedAt = now;
+  }
+
+  /** The earliest time at which a request that is read now may have reached this machine. */
+  long earliest() {
+    long now = clock.getAsLong();
+    return ticksBehind > 0 ? stoodStillSince : now - tickedAt > A_STANDSTILL ? tickedAt : now;
+  }
+}

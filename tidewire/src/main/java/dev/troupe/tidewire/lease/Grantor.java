@@ -1,0 +1,164 @@
+package dev.troupe.tidewire.lease;
+
+import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
+import dev.troupe.tidewire.lease.LeaseMessage.Due;
+import dev.troupe.tidewire.lease.LeaseMessage.Grant;
+import dev.troupe.tidewire.lease.LeaseMessage.Renew;
+import dev.troupe.tidewire.lease.LeaseMessage.Tally;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Grants to every node that asks, and passes ends on to them.
+ *
+ * <p>Invariant: it confirms an end only when each lessee whose term may be running has noted it.
+ */
+final class Grantor {
+  /** The clocks' rates may differ by 1%. */
+  private static final long LONGEST_TERM = Lease.TERM + Lease.TERM / 50;
+
+  /** A lessee that has missed no more ends than these need not check all its copies. */
+  private static final int KEPT_FOR_THE_ABSENT = 4096;
+
+  /** For each lessee. So a grantor sends at most a thousand pushes a second. */
+  private static final long BETWEEN_PUSHES = Duration.ofMillis(1).toNanos();
+
+  private static final class Term {
+    long askedAt;
+    long endsAt;
+    long heard;
+    long sent;
+  }
+
+  private final Context<LeaseMessage> self;
+  private final Leases leases;
+  private final long startedAt;
+  private final Map<Pid<LeaseMessage>, Term> terms = new HashMap<>();
+
+  /** Oldest first. The last of them are those that are {@link #unconfirmed}. */
+  private final List<End> ends = new ArrayList<>();
+
+  private final Queue<Pid<Tally>> unconfirmed = new ArrayDeque<>();
+  private long forgotten;
+  private long admissions;
+  private long pushedAt;
+  private boolean isPushDue;
+
+  /** Not while a term may be running that this node granted before it restarted. */
+  private boolean knowsAllTerms;
+
+  Grantor(Context<LeaseMessage> self, Leases leases) {
+    this.self = self;
+    this.leases = leases;
+    startedAt = leases.nanoTime();
+    pushedAt = startedAt;
+  }
+
+  void renew(Renew request) {
+    Term term = terms.get(request.lessee());
+    if (term == null) {
+      admissions++;
+      term = new Term();
+      terms.put(request.lessee(), term);
+      term.heard = self.pid().equals(request.grantor()) ? request.heard() : confirmed();
+    } else if (self.pid().equals(request.grantor())) {
+      term.heard = Math.max(term.heard, request.heard());
+    }
+    term.askedAt = request.askedAt();
+    term.endsAt = leases.nanoTime() + LONGEST_TERM;
+    grant(request.lessee(), term);
+    confirm();
+  }
+
+  void onNoted(Pid<LeaseMessage> lessee, long heard) {
+    if (terms.get(lessee) instanceof Term term) {
+      term.heard = Math.max(term.heard, heard);
+      if (term.sent < count()) {
+        pushSoon();
+      }
+      confirm();
+    }
+  }
+
+  void release(Pid<LeaseMessage> lessee) {
+    terms.remove(lessee);
+    confirm();
+  }
+
+  void spread(End end, Pid<Tally> reply) {
+    ends.add(end);
+    unconfirmed.add(reply);
+    pushSoon();
+  }
+
+  /** A lessee has one push on its way at most. What is lost comes with its next grant. */
+  void push() {
+    isPushDue = false;
+    pushedAt = leases.nanoTime();
+    terms.forEach(
+        (lessee, term) -> {
+          if (term.sent <= term.heard && term.heard < count()) {
+            grant(lessee, term);
+          }
+        });
+  }
+
+  void expire(Set<String> members) {
+    long now = leases.nanoTime();
+    knowsAllTerms =
+        knowsAllTerms
+            || now - startedAt > LONGEST_TERM
+            || terms.keySet().stream().map(it -> it.node().name()).toList().containsAll(members);
+    terms.values().removeIf(term -> now - term.endsAt > 0);
+    confirm();
+  }
+
+  Tally tally() {
+    return new Tally(leases.viewNumber(), admissions);
+  }
+
+  private void grant(Pid<LeaseMessage> lessee, Term term) {
+    long after = Math.max(term.heard, forgotten);
+    List<End> news = List.copyOf(ends.subList((int) (after - forgotten), ends.size()));
+    term.sent = count();
+    lessee.send(new Grant(self.pid(), leases.viewNumber(), term.askedAt, after, news));
+  }
+
+  private void pushSoon() {
+    if (!isPushDue) {
+      isPushDue = true;
+      long wait = pushedAt + terms.size() * BETWEEN_PUSHES - leases.nanoTime();
+      self.sendAfter(Duration.ofNanos(Math.max(0, wait)), Due.PUSH);
+    }
+  }
+
+  private void confirm() {
+    if (unconfirmed.isEmpty() || !knowsAllTerms) {
+      return;
+    }
+    long byAll = terms.values().stream().mapToLong(term -> term.heard).min().orElse(count());
+    while (confirmed() < byAll) {
+      unconfirmed.remove().send(tally());
+    }
+    int spare = (int) (confirmed() - forgotten) - KEPT_FOR_THE_ABSENT;
+    if (spare >= KEPT_FOR_THE_ABSENT) {
+      ends.subList(0, spare).clear();
+      forgotten += spare;
+    }
+  }
+
+  private long count() {
+    return forgotten + ends.size();
+  }
+
+  private long confirmed() {
+    return count() - unconfirmed.size();
+  }
+}

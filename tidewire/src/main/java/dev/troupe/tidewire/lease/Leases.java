@@ -1,0 +1,226 @@
+package dev.troupe.tidewire.lease;
+
+import dev.troupe.cluster.Factory;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.View;
+import dev.troupe.node.Node;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.WorkClass;
+import dev.troupe.process.supervision.ChildSpec;
+import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.process.supervision.Strategy;
+import dev.troupe.process.supervision.SupervisorSpec;
+import dev.troupe.tidewire.lease.LeaseMessage.Due;
+import dev.troupe.tidewire.lease.LeaseMessage.Renew;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One node's part in the leases. Thread-safe. */
+public final class Leases {
+  /** The type of the messages that cross nodes. */
+  public static final Class<?> MESSAGES = LeaseMessage.class;
+
+  private static final Factory<Renew, Boolean> GREETER =
+      new Factory<>("chat/lease", Renew.class, Boolean.class);
+
+  private static final Duration BETWEEN_TICKS = Duration.ofMillis(50);
+  private static final Duration TO_GREET = Duration.ofSeconds(3);
+
+  private static final int SLOTS = 128;
+
+  /** Each slot has a cache line to itself. */
+  private static final int SLOT_WIDTH = 16;
+
+  private final Node node;
+  private final String prefix;
+  private final Predicate<End> listener;
+  private final long startedAt;
+  private final RecentViews views = new RecentViews();
+  private final Map<String, Pid<LeaseMessage>> grantors = new ConcurrentHashMap<>();
+
+  /** By thread, the last thing that was there while all leases were held. */
+  private final AtomicReferenceArray<Object> dated = new AtomicReferenceArray<>(SLOTS * SLOT_WIDTH);
+
+  private volatile List<Lease> byShard = List.of();
+  private volatile long allHeldUntil;
+
+  /**
+   * Holds no lease until {@link #start}.
+   *
+   * @param prefix makes a user's name the key of its shard
+   * @param listener takes note of an end, and says whether this node has a copy that it concerns
+   */
+  public Leases(Node node, String prefix, Predicate<End> listener) {
+    this.node = node;
+    this.prefix = prefix;
+    this.listener = listener;
+    startedAt = node.nanoTime();
+    allHeldUntil = startedAt;
+  }
+
+  /** The leases are given back when the node closes, after the trees that are started later. */
+  public void start() {
+    node.supervise(
+        SupervisorSpec.of("leases", Strategy.ONE_FOR_ONE, ChildSpec.worker("warden", Warden::new))
+            .withLimit(new RestartLimit(0, Duration.ofSeconds(1))));
+  }
+
+  /** That of the user's shard. Before this node has a view, it is one that is never held. */
+  public Lease of(String user) {
+    return node.cluster().view().orElse(null) instanceof View view
+        ? all(view).get(view.shardOf(prefix + user))
+        : new Lease(startedAt);
+  }
+
+  /**
+   * Whether the lease was held at some time when {@code post} was there. A thread that delivers one
+   * post to many sessions reads the clock once.
+   */
+  public boolean wasHeldWith(Lease lease, Object post) {
+    int slot = (int) (Thread.currentThread().threadId() & (SLOTS - 1)) * SLOT_WIDTH;
+    if (dated.getAcquire(slot) == post) {
+      return true;
+    }
+    long now = node.nanoTime();
+    if (allHeldUntil - now > 0) {
+      dated.setRelease(slot, post);
+    }
+    return lease.isHeldAt(now);
+  }
+
+  /**
+   * Outdates every node's copy of a membership. Call it once every new copy would lack that.
+   *
+   * @return completes within 4 s, with false if some copy may still pass for good
+   */
+  public CompletableFuture<Boolean> revoke(String user, String room) {
+    var done = new CompletableFuture<Boolean>();
+    var end = new End(user, room, ThreadLocalRandom.current().nextLong());
+    WorkClass.LIVE.run(() -> node.spawn(new Revocation(this, end, done)));
+    return done;
+  }
+
+  List<Lease> all(View view) {
+    if (byShard.isEmpty()) {
+      synchronized (this) {
+        if (byShard.isEmpty()) {
+          byShard =
+              Stream.generate(() -> new Lease(startedAt)).limit(view.groups().size()).toList();
+        }
+      }
+    }
+    return byShard;
+  }
+
+  void holdAllUntil(long end) {
+    allHeldUntil = end;
+  }
+
+  void onEnd(End end) {
+    if (listener.test(end)) {
+      of(end.user()).outdate();
+    }
+  }
+
+  /** Sends the request to a grantor whose pid is not known. */
+  void greet(String other, Renew request) {
+    var _ = node.cluster().launch(other, GREETER, request, TO_GREET);
+  }
+
+  void onMet(Pid<LeaseMessage> grantor) {
+    grantors.put(grantor.node().name(), grantor);
+  }
+
+  @Nullable Pid<LeaseMessage> grantorOn(String other) {
+    return grantors.get(other);
+  }
+
+  List<Group> recentGroupsOf(String user) {
+    if (node.cluster().view().orElse(null) instanceof View view) {
+      views.note(view, node.nanoTime());
+      return views.groupsOf(view.shardOf(prefix + user));
+    }
+    return List.of();
+  }
+
+  long viewNumber() {
+    return node.cluster().view().map(View::number).orElse(-1L);
+  }
+
+  long nanoTime() {
+    return node.nanoTime();
+  }
+
+  /** Passes a first request on as it starts. */
+  private record Greeter(Pid<LeaseMessage> warden, Renew request) implements Behavior<Boolean> {
+    @Override
+    public void onStart(Context<Boolean> self) {
+      warden.send(request);
+      self.pid().send(true);
+    }
+
+    @Override
+    public void onMessage(Context<Boolean> self, Boolean end) {
+      self.stop();
+    }
+  }
+
+  /** Runs the grantor and the lessee, for as long as the node does. */
+  @SuppressWarnings("NullAway.Init") // The context comes with onStart.
+  private final class Warden implements Behavior<LeaseMessage> {
+    private Grantor grantor;
+    private Lessee lessee;
+
+    @Override
+    public void onStart(Context<LeaseMessage> self) {
+      grantor = new Grantor(self, Leases.this);
+      lessee = new Lessee(self, Leases.this);
+      Pid<LeaseMessage> pid = self.pid();
+      node.cluster().define(GREETER, request -> new Greeter(pid, request));
+      self.sendEvery(BETWEEN_TICKS, Due.TICK);
+      pid.send(Due.TICK);
+    }
+
+    @Override
+    public void onMessage(Context<LeaseMessage> self, LeaseMessage message) {
+      if (!(node.cluster().view().orElse(null) instanceof View view)) {
+        return;
+      }
+      switch (message) {
+        case Renew request -> grantor.renew(request);
+        case LeaseMessage.Grant grant -> lessee.onGrant(grant);
+        case LeaseMessage.Noted(var other, long heard) -> grantor.onNoted(other, heard);
+        case LeaseMessage.Release(var other) -> grantor.release(other);
+        case LeaseMessage.Spread(var end, var reply) -> grantor.spread(end, reply);
+        case LeaseMessage.Recount(var reply) -> reply.send(grantor.tally());
+        case Due.PUSH -> grantor.push();
+        case Due.COUNT -> lessee.count(view);
+        case Due.TICK -> {
+          views.note(view, node.nanoTime());
+          grantor.expire(view.members().keySet());
+          var nodes = new ArrayList<>(node.cluster().reachable());
+          nodes.add(node.cluster().self());
+          nodes.removeIf(it -> !view.members().containsKey(it.name()));
+          lessee.renewWith(nodes);
+        }
+      }
+    }
+
+    @Override
+    public void onStop(Context<LeaseMessage> self, Reason reason) {
+      node.cluster().view().ifPresent(lessee::release);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package dev.troupe.tidewire.lease;
+
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.View;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The views under which a lease that still runs may have been counted. Thread-safe. */
+final class RecentViews {
+  private record Seen(View view, long at) {}
+
+  /** Oldest first. */
+  private final List<Seen> views = new ArrayList<>();
+
+  synchronized void note(View view, long now) {
+    if (views.isEmpty() || views.getLast().view().number() < view.number()) {
+      views.add(new Seen(view, now));
+    }
+    while (views.size() > 1 && now - views.get(1).at() > Lease.TERM) {
+      views.removeFirst();
+    }
+  }
+
+  synchronized List<Group> groupsOf(int shard) {
+    return views.stream().map(it -> it.view().group(shard)).toList();
+  }
+}

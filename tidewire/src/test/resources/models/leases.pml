@@ -1,0 +1,72 @@
+/*
+ * The leases on a node's copies of memberships: one lessee, three seats and one end.
+ *
+ * Time is left out. A grant may run out at any moment, and a seat ends a term only after that.
+ * A grant arrives at once or is lost. Seats forget an end that they have confirmed, and one restarts.
+ * Each WITHOUT leaves out one rule, and must be caught.
+ */
+#ifndef WITHOUT
+#define WITHOUT 0
+#endif
+#define RECOUNT 1
+#define WAIT_AFTER_A_RESTART 2
+#define CHECK_AFTER_A_LAPSE 3
+#define MAJORITY 4
+
+#define MOST(a) (a[0] + a[1] + a[2] >= 2)
+#define MOST_WHOLE ((granted[0] & whole[0]) + (granted[1] & whole[1]) + (granted[2] & whole[2]) >= 2)
+
+/* The seats. */
+bit term[3];    /* It counts the lessee's term as running. */
+bit oldTerm[3]; /* Only its earlier run did. */
+bit has[3];     /* It passes the end on with each grant. */
+bit lacks[3];   /* It has restarted or forgotten the end since the lessee last heard from it. */
+
+/* The lessee. */
+bit granted[3];
+bit whole[3] = 1; /* The seat has passed on every end since the lease was last held. */
+bit trusts = 1;   /* Whenever its lease is held, it goes by a copy from before the end. */
+
+/* The revocation. */
+bit confirmed[3], hasAdmitted[3], recounting[3], stands[3];
+
+inline admit() {
+  hasAdmitted[_pid] = hasAdmitted[_pid] || (confirmed[_pid] && !term[_pid]);
+  term[_pid] = 1;
+  oldTerm[_pid] = 0
+}
+
+active [3] proctype Seat() {
+  do
+  :: d_step { trusts -> admit() }
+  :: d_step { trusts ->
+       admit();
+       trusts = !has[_pid];
+       whole[_pid] = MOST(granted) || (whole[_pid] && !lacks[_pid]);
+       granted[_pid] = 1;
+       lacks[_pid] = 0;
+       if
+       :: MOST(granted) ->
+            trusts = trusts && (MOST_WHOLE || WITHOUT == CHECK_AFTER_A_LAPSE);
+            whole[0] = 1; whole[1] = 1; whole[2] = 1
+       :: else
+       fi }
+  :: d_step { trusts -> granted[_pid] = 0 }
+  :: d_step { trusts && !granted[_pid] -> term[_pid] = 0; oldTerm[_pid] = 0 }
+  :: d_step { trusts && _pid == 0 -> /* A restart. */
+       oldTerm[_pid] = oldTerm[_pid] || term[_pid];
+       term[_pid] = 0; has[_pid] = 0; lacks[_pid] = 1; hasAdmitted[_pid] = confirmed[_pid] }
+  :: d_step { trusts && !confirmed[_pid] -> has[_pid] = 1 }
+  :: d_step { trusts && has[_pid] && !term[_pid] && (!oldTerm[_pid] || WITHOUT == WAIT_AFTER_A_RESTART) ->
+       confirmed[_pid] = 1 }
+  :: d_step { trusts && confirmed[_pid] && has[_pid] -> has[_pid] = 0; lacks[_pid] = 1 }
+  :: d_step { trusts && recounting[_pid] && (!hasAdmitted[_pid] || WITHOUT == RECOUNT) -> stands[_pid] = 1 }
+  od
+}
+
+active proctype Revocation() {
+  d_step { MOST(confirmed) || WITHOUT == MAJORITY ->
+    recounting[0] = confirmed[0]; recounting[1] = confirmed[1]; recounting[2] = confirmed[2] }
+  MOST(stands) || (WITHOUT == MAJORITY && stands[0]);
+  assert(!(MOST(granted) && trusts))
+}
