@@ -22,6 +22,8 @@ Every running node has the same disk and gets the same messages in both. So a re
 | Count the empty disk as one of the two that P4 allows to be lost, as `CatchUp` does after a power cut | It is within P4, and a few lines. But it gives that wrong answer, the horizon would then make the last copy stale, and two fault tests would have to go |
 | Keep each store's count of commits in memory that outlives the process, which proves that a folder was not rolled back | It helps when processes are killed, but not after a power cut |
 
+**Looked at again.** The first option is the mistake of [D600](D600-four-of-five-go-on-without-the-only-copy.md): a volume that is merely not mounted, or a replaced machine beyond a cut, would count as a lost disk. Two rollbacks beside it would then lose a write within the promise. So only waiting is safe, and `status` gives the whole command. The same holds if three nodes crash and two come back empty.
+
 **Changed.** `status` now lists this as a problem, with the id to give up, where it had only a general warning. The checker's rule was not changed.
 
 **Test.** `FormerMembersTest#aCrashOfAllWithOneLostDiskLeavesAgreedReadsSure` is marked. `RestartInDoubtTest` checks the problem.

@@ -74,8 +74,11 @@ final class Reconfigurer {
     Set<String> declared = new HashSet<>(conditions.declared());
     var replacements = new Replacements(current, view.number() + 1);
     replacements.review(conditions, heartbeats);
-    if (!leaving.isEmpty() && staying(members, leaving, declared).count() < Group.HOMES) {
-      // The third copy has nowhere else to go. They go on asking, and leave when there is room.
+    long heirs =
+        staying(members, leaving, declared).filter(it -> !conditions.isGone(it.name())).count();
+    if (!leaving.isEmpty() && heirs < Group.HOMES) {
+      // The third copy has nowhere else to go. They go on asking, and any for whom there is room
+      // leave.
       return view.followedBy(
           view.number() + 1,
           members,

@@ -37,13 +37,16 @@ final class Standing {
   private final Handover handover;
   private final Consumer<View> views;
   private final Consumer<String> removed;
-  private final CompletableFuture<Void> left = new CompletableFuture<>();
+  private CompletableFuture<Void> left = new CompletableFuture<>();
   private long published;
 
   /** Its request to leave. It is done once that is granted, and null after a refusal. */
   private @Nullable CompletableFuture<Void> request;
 
   private boolean wantsToLeave;
+
+  /** Whether a view has had it as leaving since it last meant to stay. */
+  private boolean wasLetGo;
 
   /** Whether the last view that was handed on had it as leaving, and with no seat left. */
   private boolean wasAboutToGo;
@@ -104,6 +107,7 @@ final class Standing {
 
   /** Grants the request to leave once the leader has, and refuses it if the leader cannot. */
   void reviewRequest(View view) {
+    failIfCalledBack(view);
     CompletableFuture<Void> asked = request;
     if (asked == null || asked.isDone()) {
       return;
@@ -114,6 +118,22 @@ final class Standing {
       asked.complete(null);
     } else if (others(view).filter(peers::reaches).count() < Group.HOMES) {
       refuse(asked, tooFew());
+    }
+  }
+
+  /** The leader calls a node back if one of the three that were to stay has gone meanwhile. */
+  private void failIfCalledBack(View view) {
+    boolean isLeaving = view.leaving().contains(self.name());
+    wasLetGo = (wasLetGo || isLeaving) && (wantsToLeave || request != null);
+    if (stage() == Stage.LEAVING
+        && wasLetGo
+        && !isLeaving
+        && view.holds(self)
+        && others(view).count() < Group.HOMES) {
+      CompletableFuture<Void> failed = left;
+      left = new CompletableFuture<>();
+      wantsToLeave = false;
+      refuse(failed, tooFew());
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -92,6 +93,26 @@ class CopiesStoriesTest extends RecordsStories {
     cluster.machine(1).crash();
 
     assertThat(read(cluster.machine(2), log.tip())).isEqualTo(numbers(1, 40));
+  }
+
+  @Test
+  @KnownBug("D610")
+  void soundVolumesThatComeBackOnOtherMachinesKeepTheEpoch() {
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    post(log, 3, 1);
+
+    List<Machine> former = List.copyOf(simulation.machines());
+    former.forEach(Machine::crash);
+    for (Machine machine : former) {
+      Machine successor = simulation.replace(machine);
+      successor.restoreSnapshotOf(machine);
+      successor.start();
+      successor.node().part(Membership.class).confirm();
+    }
+    cluster.awaitReady();
+
+    assertThat(open(cluster.machine(0), ID).tip().epoch()).isEqualTo(log.tip().epoch());
   }
 
   private void startFiveAndLoseAllBut(int left) {

@@ -93,13 +93,14 @@ public final class ClusterSurvey {
         "If one of them is in fact running behind a cut, there may be two clusters, and two"
             + " holders of one name.");
     if (view.number() == 0) {
-      warnings.add("This node has no view yet, so it cannot tell what data only they have.");
+      warnings.add(
+          "This node has no view yet, so it cannot tell what data only they have: SUCH DATA MAY BE LOST.");
       return new Risk(names, warnings);
     }
     Predicate<Group> theirs = group -> !Collections.disjoint(group.homes(), names);
     int last = countShards(shard -> theirs.test(view.group(shard)) && copies(shard) == 0);
     warnings.add(
-        "They store %d of the %d shards. %s"
+        "They store the shared state of %d of the %d shards. %s"
             .formatted(
                 count(theirs),
                 view.groups().size(),
@@ -107,10 +108,13 @@ public final class ClusterSurvey {
                     ? "Each of those has another home in reach, which has caught up."
                     : last + " of those have no current copy in reach: THEIR DATA MAY BE LOST."));
     int unsaved =
-        count(group -> !Collections.disjoint(group.seats(), names) && mayHaveLostSaves(group));
+        countShards(
+            shard ->
+                !Collections.disjoint(view.group(shard).seats(), names) && mayHaveLostSaves(shard));
     if (view.logs().since() > 0 && unsaved > 0) {
       warnings.add(
-          unsaved + " shards have three seats away or catching up: SAVED STATE MAY BE LOST.");
+          unsaved
+              + " shards have too many seats away or catching up: SAVED STATE AND DURABLE POSTS MAY BE LOST.");
     }
     List<NodeId> earlier =
         membership.removed().stream()
@@ -249,12 +253,13 @@ public final class ClusterSurvey {
     return staying < Group.SEATS ? 0 : count(group -> group.seats().size() < Group.SEATS);
   }
 
-  /** A save is on any three seats, and one that has yet to merge may have an old disk. */
-  private boolean mayHaveLostSaves(Group group) {
-    return group.seats().stream()
+  /** A commit is on any quorum of seats, and one that has yet to merge may have an old disk. */
+  private boolean mayHaveLostSaves(int shard) {
+    long unsure =
+        view.group(shard).seats().stream()
             .filter(seat -> !(answers.get(seat) instanceof Vitals it && it.savedMerging() == 0))
-            .count()
-        >= Group.HOMES;
+            .count();
+    return view.roster(shard).mayBeAllCopies((int) unsure);
   }
 
   static List<String> ailments(Vitals vitals) {

@@ -260,8 +260,28 @@ class MembershipStoriesTest {
 
     assertThat(view().members()).containsOnlyKeys("n0", "n1", "n3");
     assertThat(view().groups()).allMatch(group -> group.homes().contains("n3"));
+    assertThat(leave.exceptionNow()).hasMessageContaining("Add one first");
     simulation.join();
-    simulation.runUntil(ofSeconds(60), leave::isDone);
+    simulation.runFor(ofSeconds(5));
+    CompletableFuture<Void> again = membership(simulation.machine(3)).leave();
+    simulation.runUntil(ofSeconds(55), again::isDone);
+    assertThat(again).isCompleted();
+  }
+
+  /** D609. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void aLeaveFailsAndTheDeadNodeIsRemovedIfItWasOneOfTheThreeThatWereToStay(int nodes) {
+    form(nodes);
+    List<CompletableFuture<Void>> leaves =
+        simulation.machines().stream().skip(3).map(machine -> membership(machine).leave()).toList();
+    simulation.runUntil(ofSeconds(5), () -> view().leaving().size() == nodes - 3);
+    simulation.machine(2).retire();
+    simulation.runFor(ofSeconds(150));
+
+    assertThat(view().members()).hasSize(3).doesNotContainKey("n2");
+    assertThat(leaves).allMatch(CompletableFuture::isDone);
+    assertThat(leaves).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
   }
 
   @Test
