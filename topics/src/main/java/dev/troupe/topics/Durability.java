@@ -8,7 +8,8 @@ import java.util.Objects;
  *
  * @param age after which a message is deleted
  * @param bytes for each topic. Beyond that its oldest messages are deleted.
- * @param numbering where a new topic's offsets begin
+ * @param numbering where a new topic's offsets begin. After a restore they go on from there or from
+ *     the backup's last, whichever is higher
  */
 public record Durability(Duration age, long bytes, Numbering numbering) {
   /** A day, and 64 MiB for each topic. */

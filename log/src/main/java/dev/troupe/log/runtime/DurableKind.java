@@ -48,7 +48,10 @@ public final class DurableKind<S> {
         () -> logContext.protocol.retention.declare(bytesOf(HeldLog.nameOf(kind, "")), kept));
   }
 
-  /** Opens the log of a name that was won. A new log's first record will follow {@code start}. */
+  /**
+   * Opens the log of a name that was won. The first record of a new log or epoch will be above
+   * {@code start}.
+   */
   public HeldLog open(Ownership ownership, long start, HeldLog.Listener listener) {
     var log =
         new HeldLog(logContext, kind, ownership, new Tail(start, keptMillis, keptBytes, listener));
@@ -66,19 +69,23 @@ public final class DurableKind<S> {
    */
   public CompletableFuture<Records> read(
       String id, Tip tip, long after, long through, int enoughBytes) {
-    return read(id, tip, after, Math.min(through, tip.last()), enoughBytes, false);
+    long last = Math.min(through, tip.last());
+    return read(id, tip, tip.stored(after), tip.stored(last), enoughBytes, false)
+        .thenApply(found -> found.asShown(tip, after, last));
   }
 
   /**
    * The records whose keys may be needed, oldest first and without payloads. It stops reading once
-   * it has {@code enough}.
+   * it has {@code enough}. Their offsets count back from the tip's without a leap; see {@link
+   * Tip#earlierBy}.
    */
   public CompletableFuture<List<LogRecord>> recentKeys(String id, Tip tip, int enough) {
     return new RecentKeys(
             (after, through) -> keysBetween(id, tip, after, through, new ArrayList<>()),
             keyMillis,
             enough)
-        .readBackFrom(tip.last());
+        .readBackFrom(tip.end.offset())
+        .thenApply(all -> all.stream().map(it -> it.shiftedBy(tip.epoch.shift())).toList());
   }
 
   /** None until the cluster has agreed to use logs. */
@@ -135,10 +142,11 @@ public final class DurableKind<S> {
     byte[] name = found.entry().name().toArray();
     Chain chain = Objects.requireNonNull(found.entry().head().chain());
     Block newest = chain.newest();
+    var tip = new Tip(chain, found.isDecided() ? newest.end() : newest.start());
     return new Listed(
         new String(name, prefixBytes, name.length - prefixBytes, UTF_8),
-        new Tip(chain, found.isDecided() ? newest.end() : newest.start()),
-        newest.last());
+        tip,
+        tip.shownAfter(newest.last()));
   }
 
   private static Bytes bytesOf(String name) {

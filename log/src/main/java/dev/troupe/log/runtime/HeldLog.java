@@ -91,7 +91,8 @@ public final class HeldLog implements Resource {
 
   /** Stages a copy of a record, and returns its offset. A key of 0 is none. */
   public synchronized long append(long key, byte[] bytes, int from, int length) {
-    return requireNonNull(tail).append(key, bytes, from, length);
+    return requireNonNull(tail).append(key, bytes, from, length)
+        + requireNonNull(acknowledged).epoch().shift();
   }
 
   /** Has the staged records committed together. If a save is staged, they go with that. */
@@ -112,7 +113,7 @@ public final class HeldLog implements Resource {
 
   /** Raises {@link Tip#mark}, with the next commit or within about a second. */
   public synchronized void mark(long offset) {
-    requireNonNull(tail).mark(offset);
+    requireNonNull(tail).mark(tip().stored(offset));
     if (!isMarkDue) {
       isMarkDue = true;
       logContext.post(steps::awaitMark);
@@ -268,7 +269,7 @@ public final class HeldLog implements Resource {
 
     private void commitMark() {
       synchronized (HeldLog.this) {
-        isMarkDue = requireNonNull(tail).bookmark() > tip().mark();
+        isMarkDue = requireNonNull(tail).bookmark() > requireNonNull(acknowledged).bookmark();
         if (isMarkDue) {
           commitSoon();
           awaitMark();
@@ -318,7 +319,7 @@ public final class HeldLog implements Resource {
         long before = requireNonNull(acknowledged).newest().last();
         acknowledged = chain;
         if (chain.newest().last() > before) {
-          tail.listener.onAcknowledged(chain.newest().last());
+          tail.listener.onAcknowledged(chain.newest().last() + chain.epoch().shift());
         }
       }
       if (hasMore()) {

@@ -13,4 +13,18 @@ public record Records(long after, List<LogRecord> all) {
   public long last() {
     return after + all.size();
   }
+
+  /**
+   * With the offsets that readers see, within those that were asked for and up to the first leap.
+   */
+  Records asShown(Tip tip, long askedAfter, long askedThrough) {
+    long from = Math.max(askedAfter, Math.min(askedThrough, tip.shownAfter(after)));
+    long shift = from - after;
+    return new Records(
+        from,
+        all.stream()
+            .takeWhile(it -> tip.shown(it.offset()) == it.offset() + shift)
+            .map(it -> it.shiftedBy(shift))
+            .toList());
+  }
 }

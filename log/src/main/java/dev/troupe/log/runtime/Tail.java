@@ -41,7 +41,7 @@ final class Tail {
     }
     Epoch epoch = found.epoch();
     if (epoch.era() != era) {
-      epoch = epoch.next(random.nextLong(), era, found.newest().last());
+      epoch = epoch.next(random.nextLong(), era, found.newest().last(), last);
     }
     return new Chain(
         epoch, found.keySeed(), keptMillis, keptBytes, found.bookmark(), found.newest());

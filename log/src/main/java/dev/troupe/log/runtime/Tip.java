@@ -5,7 +5,10 @@ import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Mark;
 import java.util.OptionalLong;
 
-/** How far a log's records are acknowledged. Whoever has one may read up to it. */
+/**
+ * How far a log's records are acknowledged. Whoever has one may read up to it. Its offsets are
+ * those that readers see, which may leap ahead where an epoch begins.
+ */
 public final class Tip {
   final Epoch epoch;
   final Mark end;
@@ -26,13 +29,13 @@ public final class Tip {
 
   /** The offset before the epoch's first record. Those of earlier epochs can still be read. */
   public long began() {
-    return epoch.began();
+    return epoch.began() + epoch.shift();
   }
 
   /** The epoch in which the record at an offset was appended. */
   public long epochAt(long offset) {
     for (Epoch.Ended ended : epoch.earlier()) {
-      if (offset <= ended.last()) {
+      if (offset <= ended.last() + ended.shift()) {
         return ended.id();
       }
     }
@@ -43,12 +46,12 @@ public final class Tip {
   public OptionalLong endOf(long earlierEpoch) {
     return epoch.earlier().stream()
         .filter(it -> it.id() == earlierEpoch)
-        .mapToLong(Epoch.Ended::last)
+        .mapToLong(it -> it.last() + it.shift())
         .findAny();
   }
 
   public long last() {
-    return end.offset();
+    return shownAfter(end.offset());
   }
 
   /** A random number that stays for as long as the log does. */
@@ -58,7 +61,43 @@ public final class Tip {
 
   /** An offset that was given to {@link HeldLog#mark}, or else the one before the log's first. */
   public long mark() {
-    return mark;
+    return shownAfter(mark);
+  }
+
+  /** The offset just before the next record. It differs only at the end of an epoch. */
+  public long beforeNext(long offset) {
+    return shownAfter(stored(offset));
+  }
+
+  /** The offset of the record that lies so many below the last of the earlier epochs. */
+  public long earlierBy(long records) {
+    return shown(epoch.began() - records);
+  }
+
+  /** What readers see of a record's stored offset. */
+  long shown(long stored) {
+    for (Epoch.Ended ended : epoch.earlier()) {
+      if (stored <= ended.last()) {
+        return stored + ended.shift();
+      }
+    }
+    return stored + epoch.shift();
+  }
+
+  long shownAfter(long stored) {
+    return shown(stored + 1) - 1;
+  }
+
+  /** The stored offset of the last record up to one that readers see. */
+  long stored(long shown) {
+    long began = 0;
+    for (Epoch.Ended ended : epoch.earlier()) {
+      if (shown <= ended.last() + ended.shift()) {
+        return Math.max(began, shown - ended.shift());
+      }
+      began = ended.last();
+    }
+    return Math.max(began, shown - epoch.shift());
   }
 
   @Override

@@ -123,7 +123,8 @@ final class LogLayout {
 
   /** Without its block. */
   private static int sizeOf(Chain chain) {
-    return CHAIN_BYTES + 2 * Long.BYTES * chain.epoch().earlier().size();
+    int earlier = chain.epoch().earlier().size();
+    return CHAIN_BYTES + (earlier == 0 ? 0 : (1 + 3 * earlier) * Long.BYTES);
   }
 
   static int sizeOf(Bytes bytes) {
@@ -148,7 +149,10 @@ final class LogLayout {
       out.putLong(chain.keySeed()).putLong(chain.keptMillis()).putLong(chain.keptBytes());
       put(out.putLong(chain.bookmark()), chain.newest());
       for (Epoch.Ended ended : epoch.earlier()) {
-        out.putLong(ended.id()).putLong(ended.last());
+        out.putLong(ended.id()).putLong(ended.last()).putLong(ended.shift());
+      }
+      if (!epoch.earlier().isEmpty()) {
+        out.putLong(epoch.shift());
       }
     }
   }
@@ -187,9 +191,10 @@ final class LogLayout {
       return chain;
     }
     var earlier = new Epoch.Ended[epochs - 1];
-    Arrays.setAll(earlier, _ -> new Epoch.Ended(in.getLong(), in.getLong()));
+    Arrays.setAll(earlier, _ -> new Epoch.Ended(in.getLong(), in.getLong(), in.getLong()));
     return chain.with(
-        new Epoch(last.id(), last.era(), last.number(), last.began(), List.of(earlier)));
+        new Epoch(
+            last.id(), last.era(), last.number(), last.began(), in.getLong(), List.of(earlier)));
   }
 
   static Block block(ByteBuffer in) {

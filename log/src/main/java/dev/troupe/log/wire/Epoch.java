@@ -12,28 +12,33 @@ import java.util.List;
  * @param number rises with each epoch of a name. A log's first has its ballot's minute, since a
  *     seat may still have an abandoned log of that name
  * @param began the offset before its first record
+ * @param shift what readers see added to its offsets, which are stored without a break
  * @param earlier the last few epochs before it, the oldest first. Their records keep their ids
  */
-public record Epoch(long id, long era, int number, long began, List<Ended> earlier) {
+public record Epoch(long id, long era, int number, long began, long shift, List<Ended> earlier) {
   /** Every commit carries them. */
   private static final int MOST_EARLIER = 16;
 
   /** An epoch, and the last of its offsets that is still in the log. */
-  public record Ended(long id, long last) {}
+  public record Ended(long id, long last, long shift) {}
 
   /** A log's first. */
   public Epoch(long id, long era, int number, long began) {
-    this(id, era, number, began, List.of());
+    this(id, era, number, began, 0, List.of());
   }
 
-  /** The one that follows this, if this ends at an offset. */
-  public Epoch next(long nextId, long nextEra, long last) {
+  /**
+   * The one that follows this, if this ends at {@code last}. Readers see its records above {@code
+   * start}.
+   */
+  public Epoch next(long nextId, long nextEra, long last, long start) {
     List<Ended> all = new ArrayList<>(earlier);
-    all.add(new Ended(id, last));
+    all.add(new Ended(id, last, shift));
     if (all.size() > MOST_EARLIER) {
       all.removeFirst();
     }
-    return new Epoch(nextId, nextEra, number + 1, last, List.copyOf(all));
+    return new Epoch(
+        nextId, nextEra, number + 1, last, Math.max(shift, start - last), List.copyOf(all));
   }
 
   /** Up to this offset the two have the same records. */

@@ -88,7 +88,7 @@ class FastPathTest {
             : head.version().next();
     Epoch epoch =
         happens(rarity)
-            ? chain.epoch().next(random.nextLong(), 0, newest.after() - 1)
+            ? chain.epoch().next(random.nextLong(), 0, newest.after() - 1, 50)
             : chain.epoch();
     int count = happens(rarity) ? 0 : random.nextInt(1, 4);
     Block block =

@@ -69,6 +69,11 @@ public final class OwnedTopic implements Resource, Outlet {
       return tip == null ? after : tip.endOf(epoch).orElse(after);
     }
 
+    /** Keys are counted back from the head, as if no epoch had begun with a leap. */
+    Position ofAKey(long offset) {
+      return at(tip != null && offset <= after ? tip.earlierBy(after - offset) : offset);
+    }
+
     /** A message keeps the position that it was accepted at, also in later epochs. */
     Position at(long offset) {
       return new Position(tip == null ? head.epoch() : tip.epochAt(offset), offset);
@@ -167,7 +172,12 @@ public final class OwnedTopic implements Resource, Outlet {
     lock.lock();
     try {
       Position position = openLog().find(key);
-      return position == null && durable != null ? durable.findPending(key) : position;
+      if (durable == null) {
+        return position;
+      }
+      return position == null
+          ? durable.findPending(key)
+          : spanOf(openLog()).ofAKey(position.offset());
     } finally {
       lock.unlock();
     }
@@ -282,7 +292,7 @@ public final class OwnedTopic implements Resource, Outlet {
     lock.run(
         () -> {
           if (log != null && durable != null) {
-            durable.onExported(through);
+            durable.onExported(durable.held().tip().beforeNext(through));
           }
         });
   }

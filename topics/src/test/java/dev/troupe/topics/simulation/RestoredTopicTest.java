@@ -9,6 +9,8 @@ import dev.troupe.topics.Durability;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
 import dev.troupe.topics.History;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Topic;
@@ -22,15 +24,54 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A durable topic in a cluster that was restored from a backup. */
+@ParameterizedClass
+@EnumSource(Numbering.class)
 class RestoredTopicTest {
   private final TopicCluster cluster = TopicCluster.startDurable(1, 5, TopicCluster.AMPLE);
   private final Map<Machine, Topics<String>> kinds = new LinkedHashMap<>();
 
+  private final Numbering numbering;
+
+  RestoredTopicTest(Numbering numbering) {
+    this.numbering = numbering;
+  }
+
   @BeforeEach
   void declare() {
     restartAs(cluster.name);
+  }
+
+  /** T643. */
+  @Test
+  void numbersByTheTimeOfDayAreNotGivenAgain() {
+    long kept = publish("a").getFirst().offset();
+    cluster.simulation().machines().forEach(Machine::backUpDisk);
+    long lost = publish("b", "c").getLast().offset();
+    cluster.simulation().machines().forEach(Machine::kill);
+    cluster.simulation().machines().forEach(Machine::restoreOldDisk);
+    restartAs("second");
+
+    assertThat(publish("d").getFirst().offset())
+        .matches(it -> numbering == Numbering.FROM_ONE ? it == kept + 1 : it > lost);
+    assertThat(all(9)).map(Event.Published::message).containsExactly("a", "d");
+  }
+
+  /** T634. */
+  @Test
+  void aRetryGetsThePositionOfItsFirstTry() {
+    var key = new Key("ada", "1");
+    var first = (Receipt.Accepted) cluster.await(hall().publish(key, "a"));
+    publish("b");
+    restartAs("second");
+    publish("c");
+    restartAs("third");
+
+    assertThat(cluster.await(hall().publish(key, "a")))
+        .isEqualTo(new Receipt.Accepted(first.position(), true));
   }
 
   /** T632, S633. */
@@ -85,7 +126,8 @@ class RestoredTopicTest {
     From fromA = From.after(first.getFirst());
 
     assertThat(heard(fromA)).isEqualTo("b c Gap d e Gap f g Live");
-    assertThat(heard(From.after(new Position(first.getFirst().epoch(), 4))))
+    assertThat(
+            heard(From.after(new Position(first.getFirst().epoch(), first.getLast().offset() + 1))))
         .isEqualTo("Gap d e Gap f g Live");
     assertThat(heard(fromA.notBefore(first.get(1)))).isEqualTo("Gap c Gap d e Gap f g Live");
     assertThat(heard(fromA.notBefore(second.getFirst()))).isEqualTo("Gap e Gap f g Live");
@@ -142,6 +184,6 @@ class RestoredTopicTest {
         machine,
         TopicsNode.of(machine.node())
             .service
-            .durableTopics("minutes", String.class, Durability.DEFAULT));
+            .durableTopics("minutes", String.class, Durability.DEFAULT.withNumbering(numbering)));
   }
 }

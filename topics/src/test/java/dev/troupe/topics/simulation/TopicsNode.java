@@ -54,7 +54,7 @@ final class TopicsNode {
             () -> node.part(LogService.class),
             cluster.retention,
             cluster.simulation().random()::nextLong,
-            () -> 0);
+            () -> cluster.simulation().now() / 1_000_000);
     whole
         .cluster()
         .register(Room.Request.class, Forwarder.Request.class, ForwardedReader.Message.class);
