@@ -47,6 +47,7 @@ final class Assembly {
 
   final Scheduler scheduler;
   final Engine engine;
+  final String clusterName;
   final RemoteProcesses remote;
   final StateService state;
   final NamesService names;
@@ -66,6 +67,7 @@ final class Assembly {
       @Nullable ObservationRegistry observations,
       Lifetime lifetime)
       throws IOException {
+    clusterName = settings.network().map(Settings.Network::cluster).orElse("");
     DataFolder folder = lifetime.own(openFolder(settings));
     StateService.checkUsable(folder.store());
     Path urlFile = folder.resolve(Endpoint.URL_FILE);
@@ -114,10 +116,7 @@ final class Assembly {
                 hosts,
                 LogService.storageIn(folder.resolve("logs"), folder.disk),
                 folder.disk,
-                new LogSettings(
-                    settings.copies(),
-                    settings.logDiskBytes(),
-                    settings.network().map(Settings.Network::cluster).orElse("")),
+                new LogSettings(settings.copies(), settings.logDiskBytes(), clusterName),
                 remote.codec(),
                 engine,
                 names,

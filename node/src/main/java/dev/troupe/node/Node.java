@@ -56,6 +56,12 @@ public interface Node extends Processes, Names, Persistence, PubSub, AutoCloseab
   /** The other nodes. */
   Cluster cluster();
 
+  /**
+   * The setting {@code cluster}, which each restore changes. It is empty for a node that runs
+   * alone.
+   */
+  String clusterName();
+
   /** The cluster's shared state. */
   State state();
 

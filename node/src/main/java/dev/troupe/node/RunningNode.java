@@ -94,6 +94,11 @@ final class RunningNode implements Node {
   }
 
   @Override
+  public String clusterName() {
+    return parts.clusterName;
+  }
+
+  @Override
   public IoEventLoopGroup newEventLoops(String name, int count) {
     IoEventLoopGroup loops = SharedEventLoop.newGroup(name, count, parts.scheduler);
     Runnable onEnded = parts.topics.admitByTheWaitOf(loops);

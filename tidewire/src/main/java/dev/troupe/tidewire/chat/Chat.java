@@ -106,6 +106,7 @@ public final class Chat {
   private final AdmissionControl admission;
   private final WatchBudget watchBudget = new WatchBudget();
 
+  private final WaitingPages waitingPages = new WaitingPages();
   private final Blockages blockages;
 
   private final EntityTopics<Room.Publish, Post> rooms;
@@ -293,7 +294,7 @@ public final class Chat {
 
   /**
    * Completes once lists of members can be complete. That takes a moment in a new cluster, and a
-   * pass over all users on data folders from before those lists were stored.
+   * pass over all users on data folders from before those lists were stored, or from a backup.
    */
   public CompletableFuture<Void> whenMembersAreListed() {
     return memberLists.backfilled().copy();
@@ -404,6 +405,14 @@ public final class Chat {
 
   Blockages blockages() {
     return blockages;
+  }
+
+  WaitingPages waitingPages() {
+    return waitingPages;
+  }
+
+  String clusterName() {
+    return node.clusterName();
   }
 
   WatchBudget watchBudget() {

@@ -16,6 +16,8 @@ import java.util.concurrent.TimeUnit;
  * rooms, which each user keeps for itself; see {@link Listing}. Thread-safe.
  */
 final class MemberLists {
+  static final String MEMBERS_OF = "members/";
+
   /** The homes of a room that many are joining may never agree. One of them then has to do. */
   private static final Duration FOR_AGREEMENT = Duration.ofSeconds(1);
 
@@ -37,7 +39,7 @@ final class MemberLists {
   }
 
   SharedSet<String> of(String room) {
-    return chat.state().set("members/" + room, String.class);
+    return chat.state().set(MEMBERS_OF + room, String.class);
   }
 
   /** See {@link Backfill}. No list is complete before. */

@@ -10,9 +10,13 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One session's requests for history. It reads one page at a time, so a slow client holds one. */
+/**
+ * One session's requests for history. It reads one page at a time, which waits among the node's
+ * {@link WaitingPages}.
+ */
 final class Scrollback {
   private static final int MOST_WAITING = 64;
 
@@ -49,19 +53,26 @@ final class Scrollback {
     var unavailable = new Refused(request.tag(), Refusal.UNAVAILABLE);
     if (joinedAt.apply(request.room()) instanceof Position since) {
       self.onComplete(
-          chat.history(request.room(), request.before(), request.limit(), since),
-          page ->
+          chat.history(request.room(), request.before(), request.limit(), since)
+              .thenApply(page -> chat.waitingPages().add(cut(request, page))),
+          number ->
               answer(
-                  since.equals(joinedAt.apply(request.room())) ? cut(request, page) : unavailable),
-          _ -> answer(unavailable));
+                  () -> {
+                    Notice.History page = chat.waitingPages().take(number);
+                    if (!since.equals(joinedAt.apply(request.room()))) {
+                      return unavailable;
+                    }
+                    return page != null ? page : new Refused(request.tag(), Refusal.OVERLOADED);
+                  }),
+          _ -> answer(() -> unavailable));
     } else {
-      answer(unavailable);
+      answer(() -> unavailable);
     }
   }
 
-  private void answer(Notice.Answer answer) throws Exception {
+  private void answer(Supplier<Notice.Answer> answer) throws Exception {
     client.awaitCapacity();
-    client.onNotice(answer);
+    client.onNotice(answer.get());
     waiting.remove();
     if (waiting.peek() instanceof Request.History next) {
       read(next);

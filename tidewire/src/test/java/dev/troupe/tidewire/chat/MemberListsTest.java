@@ -58,6 +58,24 @@ class MemberListsTest {
     assertThat(started).isLessThan(2);
   }
 
+  /** W638. */
+  @Test
+  void afterARestoreTheFirstCompleteListFitsTheUsersRooms() {
+    node.state().flag("members-are-listed").enable().join(); // Format 7.
+    node.state().register("members-are-listed-in", String.class).set("before the restore").join();
+    node.state()
+        .map("rooms/ada", String.class, Joins.KIND)
+        .at("hall")
+        .add(new Position(1, 1))
+        .join();
+    node.state()
+        .set("members/hall", String.class)
+        .addAll(IntStream.range(0, 100).mapToObj(it -> "gone " + it).toList())
+        .join();
+
+    assertThat(membersOf(new Chat(node, RestartLimit.DEFAULT), "hall")).containsExactly("ada");
+  }
+
   @Test
   void theListsHaveADeploymentsChangesOnceTheyAreDone() {
     var chat = new Chat(node, RestartLimit.DEFAULT);

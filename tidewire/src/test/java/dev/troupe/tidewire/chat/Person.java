@@ -30,6 +30,7 @@ final class Person implements Client {
   final CompletableFuture<Reason> failure = new CompletableFuture<>();
   final CompletableFuture<Long> dismissedAt = new CompletableFuture<>();
   volatile CompletableFuture<?> reading = CompletableFuture.completedFuture(true);
+  volatile Runnable beforeCapacity = () -> {};
   volatile Duration forEachReplayedPost = Duration.ZERO;
 
   private final String name;
@@ -88,6 +89,7 @@ final class Person implements Client {
 
   @Override
   public void awaitCapacity() {
+    beforeCapacity.run();
     LockSupport.parkNanos(forEachReplayedPost.toNanos());
   }
 
