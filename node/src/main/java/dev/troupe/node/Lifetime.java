@@ -199,6 +199,9 @@ final class Lifetime {
       }
     } finally {
       try {
+        if (failure.equals(outOfMemory) && onFailure instanceof Exit exit) {
+          exit.atOnce(outOfMemory.orElseThrow());
+        }
         if (brokenDown) {
           tryToCloseParts();
         } else {

@@ -3,7 +3,6 @@ package dev.troupe.node;
 import dev.troupe.node.settings.Setting;
 import dev.troupe.node.settings.Settings;
 import dev.troupe.node.settings.SettingsSheet;
-import dev.troupe.node.stall.SideLog;
 import io.micrometer.observation.ObservationRegistry;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,14 +18,13 @@ import org.jspecify.annotations.Nullable;
  * earlier one. A node with an {@link #address} belongs to a cluster; any other is on its own.
  */
 public final class NodeBuilder {
-  private static final int FAILED_STATUS = 70;
 
   private final SettingsSheet sheet = new SettingsSheet();
   private final List<Class<?>> messages = new ArrayList<>();
   private @Nullable ObservationRegistry observations;
   private int founders;
   private boolean shutdownHook = true;
-  private Consumer<NodeFailedException> onFailure = NodeBuilder::exit;
+  private Consumer<NodeFailedException> onFailure = new Exit();
 
   NodeBuilder() {}
 
@@ -155,7 +153,10 @@ public final class NodeBuilder {
     return this;
   }
 
-  /** Runs once the node has failed and stopped. By default the JVM exits with status 70. */
+  /**
+   * Runs once the node has failed and stopped. By default the JVM exits with status 70, and runs no
+   * shutdown hooks if it is out of memory.
+   */
   public NodeBuilder onFailure(Consumer<NodeFailedException> handler) {
     onFailure = handler;
     return this;
@@ -203,22 +204,6 @@ public final class NodeBuilder {
    */
   public void markRestored() {
     FolderOwnership.markRestored(Settings.from(sheet));
-  }
-
-  /** Prints as well, since an application may have no logger. */
-  private static void exit(NodeFailedException failure) {
-    try {
-      SideLog.write(
-          () -> {
-            System.err.println(failure.getMessage());
-            if (failure.getCause() != null) {
-              failure.getCause().printStackTrace();
-            }
-          });
-      System.exit(FAILED_STATUS);
-    } catch (OutOfMemoryError _) {
-      Runtime.getRuntime().halt(FAILED_STATUS);
-    }
   }
 
   private NodeBuilder set(Setting setting, Object value) {

@@ -86,7 +86,7 @@ final class ServeCommand implements Callable<Integer> {
     Hooks hooks = hooks();
     Server server =
         Server.start(
-            Node.fromFile(settings).onFailure(_ -> {}),
+            Node.fromFile(settings),
             tokens.tokens(),
             socket(listen),
             Limits.DEFAULT.withFramesPerSecond(framesPerSecond),
