@@ -13,7 +13,7 @@ open module dev.troupe.node {
   requires info.picocli;
   requires io.netty.buffer;
   requires io.netty.codec;
-  requires io.netty.codec.http;
+  requires transitive io.netty.codec.http;
   requires io.netty.common;
   requires java.management;
   requires jdk.jfr;
@@ -23,5 +23,6 @@ open module dev.troupe.node {
   requires tools.jackson.databind;
 
   exports dev.troupe.node;
+  exports dev.troupe.node.http;
   exports dev.troupe.node.picture;
 }

@@ -2,8 +2,9 @@ package dev.troupe.node.admin;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.troupe.cluster.OpenFiles;
 import dev.troupe.cluster.view.Address;
+import dev.troupe.node.http.FewHeaders;
+import dev.troupe.node.http.Lobby;
 import dev.troupe.node.inspect.InspectedNode;
 import dev.troupe.node.settings.Settings;
 import io.netty.bootstrap.ServerBootstrap;
@@ -15,7 +16,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -38,7 +38,7 @@ public final class Endpoint implements AutoCloseable {
   private static final int PATIENCE_SECONDS = 30;
 
   private final HttpRoutes routes;
-  private final Strangers strangers = new Strangers(OpenFiles.ofThisJvm().forStrangers());
+  private final Strangers strangers = new Strangers(Lobby.placesFor(3 * Exchange.MAX_HEADER_BYTES));
   private final EventLoopGroup loop;
   private final InetSocketAddress address;
   private final Path urlFile;
@@ -57,6 +57,7 @@ public final class Endpoint implements AutoCloseable {
         new ServerBootstrap()
             .group(loop)
             .channel(NioServerSocketChannel.class)
+            .handler(strangers.mute)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
@@ -82,7 +83,7 @@ public final class Endpoint implements AutoCloseable {
    */
   private void serve(Channel channel) {
     var limits =
-        new HttpDecoderConfig()
+        FewHeaders.decoding()
             .setMaxInitialLineLength(Exchange.MAX_LINE_BYTES)
             .setMaxHeaderSize(Exchange.MAX_HEADER_BYTES);
     channel.pipeline().addLast(new HttpServerCodec(limits), new Exchange(routes, strangers));

@@ -2,6 +2,7 @@ package dev.troupe.node.admin;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.troupe.node.http.FewHeaders;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -48,7 +49,6 @@ final class Exchange extends SimpleChannelInboundHandler<HttpRequest> {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    strangers.onConnected(context.channel());
     setDeadline(context.channel());
   }
 
@@ -84,7 +84,13 @@ final class Exchange extends SimpleChannelInboundHandler<HttpRequest> {
       case TooLongHttpLineException _ ->
           AdminReply.error(414, "The request's first line may take " + MAX_LINE_BYTES + " bytes");
       case TooLongHttpHeaderException _ ->
-          AdminReply.error(431, "The headers may take " + MAX_HEADER_BYTES + " bytes");
+          AdminReply.error(
+              431,
+              "The headers may take "
+                  + MAX_HEADER_BYTES
+                  + " bytes, and be "
+                  + FewHeaders.MOST
+                  + " in number");
       default -> AdminReply.error(400, "That is not HTTP");
     };
   }

@@ -148,6 +148,13 @@ class EndpointTest {
     }
   }
 
+  /** D783. */
+  @Test
+  void aRequestHasFewHeadersHoweverShortTheyAre() throws IOException {
+    assertThat(exchange("GET /live", "a:\r\n".repeat(199) + "Host: a")).startsWith("HTTP/1.1 200");
+    assertThat(exchange("GET /live", "a:\r\n".repeat(200) + "Host: a")).contains(" 431 ");
+  }
+
   @Test
   void aClientThatClosesItsSideAfterTheRequestIsAnswered() throws Exception {
     try (var socket = new Socket(url.getHost(), url.getPort())) {

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.troupe.topics.Receipt;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -20,6 +22,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpContentException;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +60,6 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private final LongPauses pauses;
   private final Arrivals arrivals;
   private final long openedAt = System.nanoTime();
-  private boolean hasShownKey;
   private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
 
   ApiConnection(byte[] key, ApiRoutes routes, LongPauses pauses, Arrivals arrivals) {
@@ -67,8 +69,21 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
     this.routes = routes;
   }
 
-  boolean hasShownKey() {
-    return hasShownKey;
+  /** A handler that tells of each head with the key, however long its body may take. */
+  ChannelHandler onKey(Runnable listener) {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object part) {
+        if (part instanceof HttpRequest head && hasKey(head)) {
+          listener.run();
+        }
+        if (context.channel().isOpen()) {
+          context.fireChannelRead(part);
+        } else {
+          ReferenceCountUtil.release(part);
+        }
+      }
+    };
   }
 
   @Override
@@ -107,7 +122,6 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
       refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
       return last(refusal);
     }
-    hasShownKey = true;
     if (request.method().equals(HttpMethod.POST) && mayBeGivenUp(readAt)) {
       return last(ApiResponses.overloaded(new Receipt.Overloaded().retryAfterMillis()));
     }

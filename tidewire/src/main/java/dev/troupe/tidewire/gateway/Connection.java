@@ -132,6 +132,16 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
       service.roster().freePlace(client.user(), outbox);
     }
     signOut();
+    forgetParts();
+  }
+
+  /** The sweep and a token's check keep a closed connection for a while. */
+  private void forgetParts() {
+    positionsSoFar = Optional.empty();
+    leftSoFar = Optional.empty();
+    if (heldBack != null) {
+      heldBack.clear();
+    }
   }
 
   /** The client may yet be reading its last posts, but it needs no session for that. */
@@ -161,14 +171,18 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
     Optional<Map<String, Position>> left = message.left(leftSoFar);
     boolean hasMore = message.hasMore();
     long since = message.since();
-    positionsSoFar = hasMore ? positions : Optional.empty();
-    leftSoFar = hasMore ? left : Optional.empty();
+    positionsSoFar = positions;
+    leftSoFar = left;
     Consumer<Tokens.Grant> onGranted =
         granted -> {
           adopt(granted);
           tokenOfParts = hasMore ? token : null;
-          if (!hasMore) {
-            admit(channel, granted.user(), positions, left, since);
+          if (hasMore) {
+            SignInBudget.onToken(channel, granted.user());
+          } else {
+            admit(channel, granted.user(), positionsSoFar, leftSoFar, since);
+            positionsSoFar = Optional.empty();
+            leftSoFar = Optional.empty();
           }
         };
     if (token.equals(tokenOfParts)) {
@@ -211,6 +225,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
     } else if (service.roster().signIn(channel, user, outbox) instanceof Farewell refusal) {
       outbox.close(refusal);
     } else {
+      SignInBudget.onSignedIn(channel);
       client = new SocketClient(user, positions, left, since, service, outbox);
       var unused =
           service

@@ -40,6 +40,7 @@ public final class Gateway implements AutoCloseable {
   private static final int CLOSING_MILLIS = 3000;
 
   private final Service service;
+  private final SignInBudget signIns = new SignInBudget(Limits.SIGN_IN_BYTES);
   private final Map<EventExecutor, Sweep> sweeps = new HashMap<>();
   final EventLoopGroup loops;
   private final Listener listener;
@@ -131,6 +132,7 @@ public final class Gateway implements AutoCloseable {
 
   private void greet(Channel channel) {
     service.roster().setDeadline(channel, service.limits().signInWithin());
+    signIns.onConnected(channel);
     channel
         .pipeline()
         .addLast(

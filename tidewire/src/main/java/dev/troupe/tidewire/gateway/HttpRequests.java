@@ -1,9 +1,6 @@
 package dev.troupe.tidewire.gateway;
 
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpHeadersFactory;
+import dev.troupe.node.http.FewHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -21,9 +18,6 @@ final class HttpRequests {
   /** A browser sends all the cookies of the domain, also those of other applications. */
   private static final int MAX_HEADER_BYTES = 64 << 10;
 
-  /** A header takes some 150 bytes of heap, however short it is. */
-  private static final int MAX_HEADERS = 200;
-
   /** A connection with more unanswered requests is closed. */
   private static final int MAX_PIPELINED = 128;
 
@@ -32,38 +26,13 @@ final class HttpRequests {
   /** Why a request could not be read. */
   record Fault(HttpResponseStatus status, String message) {}
 
-  private static final class FewHeaders extends DefaultHttpHeaders {
-    @Override
-    public HttpHeaders add(CharSequence name, Object value) {
-      if (size() >= MAX_HEADERS) {
-        throw new TooLongHttpHeaderException();
-      }
-      return super.add(name, value);
-    }
-  }
-
-  private static final HttpHeadersFactory FEW_HEADERS =
-      new HttpHeadersFactory() {
-        @Override
-        public HttpHeaders newHeaders() {
-          return new FewHeaders();
-        }
-
-        @Override
-        public HttpHeaders newEmptyHeaders() {
-          return new FewHeaders();
-        }
-      };
-
   private HttpRequests() {}
 
   static HttpServerCodec codec() {
     return new HttpServerCodec(
-        new HttpDecoderConfig()
+        FewHeaders.decoding()
             .setMaxInitialLineLength(MAX_LINE_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES)
-            .setHeadersFactory(FEW_HEADERS)
-            .setTrailersFactory(FEW_HEADERS),
+            .setMaxHeaderSize(MAX_HEADER_BYTES),
         MAX_PIPELINED);
   }
 
@@ -78,7 +47,7 @@ final class HttpRequests {
           new Fault(
               HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
               "A request may have "
-                  + MAX_HEADERS
+                  + FewHeaders.MOST
                   + " headers of "
                   + MAX_HEADER_BYTES
                   + " bytes in all.");

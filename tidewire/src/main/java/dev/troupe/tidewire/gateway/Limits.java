@@ -33,6 +33,10 @@ public record Limits(
   /** The longest post fits even if all that is not ASCII is escaped, at 12 bytes for an emoji. */
   static final int MAX_MESSAGE_BYTES = 64 << 10;
 
+  /** Of each budget for sign-ins. Once parsed, bytes take up to five times their number. */
+  static final int SIGN_IN_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 32, 2 << 20, 1 << 30);
+
   static final int MAX_STRANGERS = 2000;
   static final int SOCKETS_FOR_REFUSALS = 256;
   static final int MAX_CONNECTIONS = 250_000;

@@ -2,6 +2,7 @@ package dev.troupe.tidewire.gateway;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.troupe.node.http.Lobby;
 import dev.troupe.tidewire.chat.Chat;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -16,8 +17,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -28,6 +29,9 @@ public final class ServerApi implements AutoCloseable {
   /** They come out of the node's reserve of open files. */
   static final int MAX_CONNECTIONS = 128;
 
+  /** Each can make the node hold a head and a body. */
+  static final int MAX_STRANGERS = Lobby.placesFor(2 * Limits.MAX_MESSAGE_BYTES);
+
   /** Longer than load balancers keep an idle connection. */
   private static final int IDLE_SECONDS = 120;
 
@@ -37,8 +41,10 @@ public final class ServerApi implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
 
-  /** Oldest first. Only the loop uses it. */
-  private final Map<Channel, ApiConnection> connections = new LinkedHashMap<>();
+  private final Lobby strangers = new Lobby(MAX_STRANGERS);
+
+  /** The connections that have shown the key. Only the loop uses it. */
+  private final Set<Channel> callers = new HashSet<>();
 
   private final LongPauses pauses = new LongPauses(loop.next());
   private final byte[] key;
@@ -66,6 +72,7 @@ public final class ServerApi implements AutoCloseable {
           new ServerBootstrap()
               .group(loop)
               .channel(NioServerSocketChannel.class)
+              .handler(strangers)
               .childHandler(
                   new ChannelInitializer<>() {
                     @Override
@@ -97,21 +104,19 @@ public final class ServerApi implements AutoCloseable {
         .addLast(
             new IdleStateHandler(0, IDLE_SECONDS, 0),
             HttpRequests.codec(),
+            connection.onKey(() -> admit(channel)),
             new HttpServerKeepAliveHandler(),
             new ApiConnection.Bodies(),
             connection);
-    connections.put(channel, connection);
-    channel.closeFuture().addListener(_ -> connections.remove(channel));
-    if (connections.size() > MAX_CONNECTIONS) {
-      oldestStranger(channel).close();
-    }
   }
 
-  private Channel oldestStranger(Channel newest) {
-    return connections.entrySet().stream()
-        .filter(each -> !each.getValue().hasShownKey())
-        .map(Map.Entry::getKey)
-        .findFirst()
-        .orElse(newest);
+  private void admit(Channel channel) {
+    if (callers.add(channel)) {
+      strangers.release(channel);
+      channel.closeFuture().addListener(_ -> callers.remove(channel));
+      if (callers.size() > MAX_CONNECTIONS) {
+        channel.close();
+      }
+    }
   }
 }

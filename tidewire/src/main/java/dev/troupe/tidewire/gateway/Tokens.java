@@ -20,6 +20,9 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +43,7 @@ public final class Tokens {
   /** The signer's clock may be so far ahead, and a token is often used as soon as it is made. */
   private static final int LEEWAY_SECONDS = 60;
 
+  private static final int BYTES_OF_A_CHECK = 2 << 10;
   private static final Duration LOG_EVERY = Duration.ofSeconds(10);
 
   /**
@@ -69,6 +73,12 @@ public final class Tokens {
   private final String userClaim;
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
   private final AtomicLong loggedAt = new AtomicLong(System.nanoTime() - LOG_EVERY.toNanos());
+
+  /** The ids of keys that have signed a good token. Their tokens seldom wait for the provider. */
+  private final Set<String> provenKeys = ConcurrentHashMap.newKeySet();
+
+  private final Semaphore roomForProvenKeys = new Semaphore(Limits.SIGN_IN_BYTES);
+  private final Semaphore roomForOtherKeys = new Semaphore(Limits.SIGN_IN_BYTES);
 
   private Tokens(Issuer issuer, String audience, String userClaim) {
     this.issuer = issuer;
@@ -160,7 +170,7 @@ public final class Tokens {
   private Map<String, Object> verifiedClaims(String text) throws Refused {
     try {
       SignedJWT token = SignedJWT.parse(text);
-      processor.process(token, null);
+      verify(token, text.length());
       return Objects.requireNonNull(token.getPayload().toJSONObject());
     } catch (BadJWTException wrongClaim) { // Claims are looked at after the signature.
       throw new Refused(
@@ -171,6 +181,26 @@ public final class Tokens {
       throw new Refused("its type, algorithm, key or signature is not one that this server trusts");
     } catch (ParseException | RuntimeException _) { // The parser has more than one way to say so.
       throw new Refused("it is not a well-formed, signed JWT");
+    }
+  }
+
+  /** A check may wait for the provider long after its connection has closed. */
+  private void verify(SignedJWT token, int length) throws Refused, BadJOSEException, JOSEException {
+    if (!mayBlock()) {
+      processor.process(token, null);
+      return;
+    }
+    String key = String.valueOf(token.getHeader().getKeyID());
+    Semaphore room = provenKeys.contains(key) ? roomForProvenKeys : roomForOtherKeys;
+    int bytes = length + BYTES_OF_A_CHECK;
+    if (!room.tryAcquire(bytes)) {
+      throw new Refused("too many tokens wait for the identity provider's keys", true);
+    }
+    try {
+      processor.process(token, null);
+      provenKeys.add(key);
+    } finally {
+      room.release(bytes);
     }
   }
 

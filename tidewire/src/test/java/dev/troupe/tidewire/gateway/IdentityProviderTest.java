@@ -20,6 +20,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +97,21 @@ class IdentityProviderTest {
 
     assertThat(tokens.check(token(rsa, GOOD)).user()).isEqualTo("u1");
     assertThat(provider.fetches).hasValueBetween(2, 100);
+  }
+
+  /** W781. */
+  @Test
+  void tokensThatWaitForTheProviderAreBoundedAndLeaveRoomForKnownKeys() throws Exception {
+    JWK unknown = new ECKeyGenerator(Curve.P_256).keyID("unknown").generate();
+    String huge = token(unknown, "'x':'" + "x".repeat(Limits.SIGN_IN_BYTES / 2) + "'");
+    tokens.check(token(rsa, GOOD));
+    provider.gate = new CompletableFuture<>();
+
+    Thread.startVirtualThread(new FutureTask<>(() -> tokens.check(huge)));
+    await().atMost(PATIENCE).until(() -> provider.fetches.get() == 2);
+
+    assertThatThrownBy(() -> tokens.check(huge)).hasMessageContaining("too many tokens wait");
+    assertThat(tokens.check(token(rsa, GOOD)).user()).isEqualTo("u1");
   }
 
   @Test

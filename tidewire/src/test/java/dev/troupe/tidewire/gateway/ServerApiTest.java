@@ -242,7 +242,7 @@ class ServerApiTest {
   @Test
   void idleStrangersKeepNoCallerOut() throws IOException {
     var strangers = new ArrayList<Socket>();
-    while (strangers.size() <= ServerApi.MAX_CONNECTIONS) {
+    while (strangers.size() <= ServerApi.MAX_STRANGERS) {
       strangers.add(connect());
     }
 
@@ -250,6 +250,20 @@ class ServerApiTest {
     assertThat(strangers.getFirst().getInputStream().read()).isEqualTo(-1);
     for (Socket stranger : strangers) {
       stranger.close();
+    }
+  }
+
+  /** W782. */
+  @Test
+  void norDoTheyCloseOneWhoseBodyIsStillOnItsWay() throws IOException {
+    try (Socket caller = connect()) {
+      String head = "POST /" + WITH_KEY + "Content-Length: 2\r\n" + LAST;
+      caller.getOutputStream().write(head.getBytes(UTF_8));
+
+      idleStrangersKeepNoCallerOut();
+      caller.getOutputStream().write("{}".getBytes(UTF_8));
+
+      assertThat(new String(caller.getInputStream().readAllBytes(), UTF_8)).contains(" 404 ");
     }
   }
 

@@ -14,18 +14,36 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.UnaryOperator;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 
 /** Real JVMs that run {@code bin/tidewire serve}. Node 0 lets its clients send very fast. */
 final class Servers implements AutoCloseable {
-  /** The nodes' hooks, which keep everybody out of one room. */
+  /** The nodes' hooks, which keep everybody out of one room, and fill the heap for another. */
   public static final class Rules implements Hooks {
+    private static final Queue<long[]> LEAK = new ConcurrentLinkedQueue<>();
+
     @Override
     public CompletableFuture<Boolean> mayJoin(String user, String room) {
+      if (room.equals("leak")) {
+        Runtime.getRuntime().addShutdownHook(new Thread(new CompletableFuture<>()::join));
+        Thread.ofPlatform().start(Rules::fillTheHeap);
+      }
       return CompletableFuture.completedFuture(!room.equals("vault"));
+    }
+
+    private static void fillTheHeap() {
+      while (true) {
+        try {
+          LEAK.add(new long[128]);
+        } catch (OutOfMemoryError _) {
+          // It also takes what the node lets go of.
+        }
+      }
     }
   }
 
