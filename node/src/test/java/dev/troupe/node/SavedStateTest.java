@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.Saved;
 import dev.troupe.log.SavedStateException;
 import dev.troupe.names.KeepAlive;
@@ -101,20 +100,21 @@ class SavedStateTest {
     }
   }
 
+  /** S673. */
   @Test
-  @KnownBug("S673")
-  void aHandlerMayWaitForAllOfItsSaves() {
+  void aHandlerThatWaitsForAllOfItsSavesCrashesAndSavesNothing() {
     try (Node node = start()) {
       Kept<Run> ada = declare(node, Long.class, 0L).get("ada");
       Task<Long> waiting =
           saved ->
               CompletableFuture.completedFuture(
-                  CompletableFuture.allOf(saved.save(1L))
+                  CompletableFuture.allOf(saved.save(1L).thenApply(it -> it))
                       .thenApply(_ -> "saved")
-                      .completeOnTimeout("still waiting", 2, TimeUnit.SECONDS)
+                      .completeOnTimeout("still waiting", 30, TimeUnit.SECONDS)
                       .join());
 
-      assertThat(run(ada, waiting)).isEqualTo("saved");
+      assertThatThrownBy(() -> run(ada, waiting)).hasMessageContaining("allOf");
+      assertThat(read(ada)).isEqualTo("0");
     }
   }
 

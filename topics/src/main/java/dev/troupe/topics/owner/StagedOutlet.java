@@ -4,6 +4,7 @@ import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.spi.Caller;
 import dev.troupe.process.spi.StagedEffects;
+import dev.troupe.process.spi.StagedFuture;
 import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
@@ -31,6 +32,7 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   private final List<CompletableFuture<Position>> waiting = new ArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
   private final WriteBudget writes;
+  private StagedFuture.@Nullable Batch futures;
   private long bytes;
   private boolean isLarge;
 
@@ -77,6 +79,13 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   }
 
   @Override
+  public CompletableFuture<Position> newFuture() {
+    requireEntity();
+    futures = futures == null ? new StagedFuture.Batch(engine, StagedEffects::flush) : futures;
+    return futures.newFuture();
+  }
+
+  @Override
   public void whenDurable(CompletableFuture<Position> future) {
     requireEntity();
     request();
@@ -116,6 +125,10 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   private void clear() {
     if (isLarge) {
       writes.largeHandlers.add(-writes.ofAHandler);
+    }
+    if (futures != null) {
+      futures.close();
+      futures = null;
     }
     isLarge = false;
     bytes = 0;
