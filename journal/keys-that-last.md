@@ -15,7 +15,7 @@ Keys were a column of the index of messages, which has a row for every offset. S
 
 A key takes 24 bytes in a table that is two thirds full, and 6 to 12 in its hash: about 45. A message's row shrank from 32 to 24 bytes.
 By reckoning, `steady` at 500,000 messages a second makes about 45,000 posts a second on each node. In memory that is 35 s of keys, or 71 MB. Durable, it is 75 s, or 152 MB.
-Busy topics may use 15% of the heap, and quiet ones up to 20%. So those loads meet no refusal from 0.5 and 1 GiB on. One topic's million keys allow 30,000 keyed posts a second, or 14,000 durable ones. That bound keeps a move's header at 20 MiB.
+Busy topics may use 15% of the heap, and quiet ones up to 20%. With room to grow, a key needs about 60 bytes of that, so those loads meet no refusal from 0.7 and 1.4 GiB on. One node of 3 GiB, in memory, took 44,400 posts a second for 50 s and set none back. One topic's million keys allow 30,000 keyed posts a second, or 14,000 durable ones. That bound keeps a move's header at 20 MiB.
 
 ## A try has an age
 
