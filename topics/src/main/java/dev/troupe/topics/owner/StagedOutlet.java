@@ -1,10 +1,10 @@
 package dev.troupe.topics.owner;
 
+import dev.troupe.log.runtime.StagedFuture;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.spi.Caller;
 import dev.troupe.process.spi.StagedEffects;
-import dev.troupe.process.spi.StagedFuture;
 import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;

@@ -1,5 +1,6 @@
-package dev.troupe.process.spi;
+package dev.troupe.log.runtime;
 
+import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.process.time.Alarm;
 import java.time.Duration;
 import java.util.Queue;
