@@ -29,6 +29,7 @@ public final class Machine {
   private @Nullable SimulatedNode alias;
   private long slowDiskUntil;
   private long hungDiskUntil;
+  private long busyDiskUntil = Long.MIN_VALUE;
   private int starts;
   private int generation;
   private int boots;
@@ -244,6 +245,11 @@ public final class Machine {
     hungDiskUntil = simulation.now() + duration.toNanos();
   }
 
+  /** Gives the disk work that takes so long, after what it has. Offloaded work waits for it. */
+  public void occupyDisk(Duration duration) {
+    busyDiskUntil = Math.max(busyDiskUntil, simulation.now()) + duration.toNanos();
+  }
+
   Machine makeSuccessor() {
     replaced = true;
     retired = true;
@@ -278,6 +284,9 @@ public final class Machine {
   long diskDelay() {
     if (hasHungDisk()) {
       return hungDiskUntil - simulation.now();
+    }
+    if (simulation.now() < busyDiskUntil) {
+      return busyDiskUntil - simulation.now();
     }
     return hasSlowDisk()
         ? simulation.between(Duration.ofMillis(10), Duration.ofMillis(500))

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * last of its ballot. If a majority holds that very head and has promised no more, no commit is on
  * its way, and the holder starts without a write. If it is only the highest that they hold, the
  * reader first repeats its commit, as the one who made it could.
+ *
+ * <p>An opening is not given up for being slow, since the next one would have all its work to do
+ * again. It fails only if too few seats work on it.
  */
 public final class OpenLog {
   /** Whoever holds the name. It is called in steps of the protocol. */
@@ -59,6 +62,7 @@ public final class OpenLog {
   private Version version = Version.NONE;
   private Head head = Head.NONE;
   private @Nullable QuorumRound round;
+  private Openings.@Nullable Turn turn;
   private long deadline;
   private int shard = -1;
 
@@ -119,11 +123,12 @@ public final class OpenLog {
   }
 
   public void open() {
-    holder.openings.add(
-        () -> {
-          deadline = holder.now() + LogTiming.COMMIT.toNanos();
-          bid();
-        });
+    turn =
+        holder.openings.toPromise(
+            () -> {
+              deadline = holder.now() + LogTiming.COMMIT.toNanos();
+              askForPromises();
+            });
   }
 
   /** In place of {@link #open}. It opens the log only if that may not be empty, or to commit. */
@@ -151,6 +156,9 @@ public final class OpenLog {
   public void commit(Head next, boolean saves) {
     deadline = holder.now() + LogTiming.COMMIT.toNanos();
     disks = isBeside ? 1 : saves && !holdsNotes ? holder.copies : holder.copiesOfRecords();
+    if (saves && !isBeside) {
+      holder.openings.onHead(next.weight());
+    }
     if (isOpen) {
       version = version.next();
       propose(next, disks);
@@ -162,6 +170,7 @@ public final class OpenLog {
 
   public void close() {
     isClosed = true;
+    endTurn();
     if (round != null) {
       round.cancel();
       round = null;
@@ -178,6 +187,7 @@ public final class OpenLog {
 
   void onAgreed(LogOperation operation, Head highest, boolean headsDiffer) {
     round = null;
+    endTurn();
     switch (operation) {
       case LogOperation.Read _ when headsDiffer && highest.isBlank() -> {
         version = highest.version();
@@ -226,6 +236,7 @@ public final class OpenLog {
   }
 
   void onOutbid(LogOperation operation, boolean hasRival) {
+    endTurn();
     if (isOpen && !hasRival && operation instanceof LogOperation.Commit) {
       isOpen = false; // Only a sweep has overtaken its ballot, so it takes a new one.
       deferred = proposed;
@@ -237,28 +248,60 @@ public final class OpenLog {
     }
   }
 
-  void giveUpIfOverdue(long now) {
-    if (now - deadline >= 0) {
+  void giveUpIfOverdue(QuorumRound late, long now) {
+    if (isOpening() && late.isWorkedOn(now)) {
+      return;
+    }
+    endTurn(); // A group that is down must not hold up the others.
+    if (now - (isOpening() ? late.began + LogTiming.COMMIT.toNanos() : deadline) >= 0) {
       fail("too few of its seats have answered within " + LogTiming.COMMIT.toSeconds() + " s");
+    }
+  }
+
+  /** Whether a process waits for it to start. Notes and peeks have callers with deadlines. */
+  boolean isOpening() {
+    return !isLoaded && !isBeside && !onlyReads;
+  }
+
+  private void endTurn() {
+    if (turn != null) {
+      turn.end();
+      turn = null;
     }
   }
 
   private void bid() {
     if (onlyReads) {
       fail("it may not be empty");
-      return;
+    } else if (isOpening()) {
+      turn = holder.openings.toPromise(this::askForPromises);
+    } else {
+      askForPromises();
     }
+  }
+
+  private void askForPromises() {
     version = new Version(holder.nextBallot(), 0);
     start(new LogOperation.Promise(key, version.ballot()), 1);
   }
 
   private void propose(Head next, int needed) {
     proposed = next.with(version);
+    if (isOpening()) {
+      turn = holder.openings.toCommit(proposed.weight(), () -> askToStore(needed));
+    } else {
+      askToStore(needed);
+    }
+  }
+
+  private void askToStore(int needed) {
     start(holder.encoder.pack(key, proposed), needed);
   }
 
   private void start(LogOperation operation, int disks) {
-    if (!isClosed) {
+    if (isClosed) {
+      endTurn();
+    } else {
       round = new QuorumRound(holder, this, operation, disks);
       holder.start(round);
     }

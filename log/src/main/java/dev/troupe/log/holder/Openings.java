@@ -6,40 +6,111 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Begins about 30,000 openings a second at most. A dead node's names come all at once, and at the
- * seats the commits of all other logs would wait behind them.
+ * Gives the rounds of openings their turns. A dead node's names come all at once, and at the seats
+ * the commits of all other logs would wait behind them, be late, and become openings too.
+ *
+ * <p><b>Invariant:</b> the rounds that seats work on weigh little more than {@link #MOST_BYTES},
+ * however many wait, and an opening that has begun goes before those that have not. About 30,000
+ * begin in a second at most.
  */
 final class Openings {
   private static final int AT_ONCE = 128;
   private static final Duration BETWEEN_BATCHES = Duration.ofMillis(4);
+  private static final int MOST_BYTES = 1 << 20;
+
+  /** What a round costs a seat apart from its head. */
+  private static final int ROUND_BYTES = 256;
+
+  /** So a few huge heads do not make the small ones open singly. */
+  private static final int MOST_EXPECTED_BYTES = MOST_BYTES / 8;
 
   private final Host<?> host;
 
-  /** One for each name of this node at most. */
-  private final Queue<Runnable> waiting = new ArrayDeque<>();
+  /** These two have one turn for each opening at most. */
+  private final Queue<Turn> promises = new ArrayDeque<>();
 
+  private final Queue<Turn> commits = new ArrayDeque<>();
   private int begun;
+  private long bytes;
+  private int expectedBytes;
+  private boolean isDue;
 
   Openings(Host<?> host) {
     this.host = host;
   }
 
-  void add(Runnable opening) {
-    waiting.add(opening);
-    beginMore();
+  /** A promise is answered with a head of unknown size, so it counts as recent heads do. */
+  Turn toPromise(Runnable start) {
+    return add(promises, new Turn(start, 0));
+  }
+
+  Turn toCommit(int headBytes, Runnable start) {
+    onHead(headBytes);
+    return add(commits, new Turn(start, headBytes));
+  }
+
+  /** A head of this size was found or saved. */
+  void onHead(int headBytes) {
+    expectedBytes += (Math.min(headBytes, MOST_EXPECTED_BYTES) - expectedBytes) / 16;
+  }
+
+  private Turn add(Queue<Turn> queue, Turn turn) {
+    queue.add(turn);
+    beginSoon();
+    return turn;
+  }
+
+  private void beginSoon() {
+    if (!isDue && !(promises.isEmpty() && commits.isEmpty())) {
+      isDue = true;
+      host.execute(this::beginMore);
+    }
   }
 
   private void beginMore() {
-    while (begun < AT_ONCE && waiting.poll() instanceof Runnable next) {
+    isDue = false;
+    while (bytes < MOST_BYTES && commits.poll() instanceof Turn next) {
+      next.begin(0);
+    }
+    while (bytes < MOST_BYTES && begun < AT_ONCE && promises.poll() instanceof Turn next) {
       if (begun++ == 0) {
         host.schedule(BETWEEN_BATCHES, this::beginBatch);
       }
-      next.run();
+      next.begin(expectedBytes);
     }
   }
 
   private void beginBatch() {
     begun = 0;
-    beginMore();
+    beginSoon();
+  }
+
+  /** One round's place in the line, and then its share of the bytes. It begins in a later step. */
+  final class Turn {
+    private final Runnable start;
+    private final int sentBytes;
+    private int share;
+    private boolean isOver;
+
+    private Turn(Runnable start, int sentBytes) {
+      this.start = start;
+      this.sentBytes = sentBytes;
+    }
+
+    /** It may be called again. */
+    void end() {
+      isOver = true;
+      bytes -= share;
+      share = 0;
+      beginSoon();
+    }
+
+    private void begin(int answerBytes) {
+      if (!isOver) {
+        share = ROUND_BYTES + sentBytes + answerBytes;
+        bytes += share;
+        start.run();
+      }
+    }
   }
 }

@@ -36,6 +36,7 @@ final class QuorumRound {
   private int agreed;
   private int outbid;
   private int declined;
+  private int everDeclined;
 
   private Head highest = Head.NONE;
   private boolean headsDiffer;
@@ -60,6 +61,10 @@ final class QuorumRound {
     return log.shard();
   }
 
+  boolean isOfOpening() {
+    return log.isOpening();
+  }
+
   boolean isOver() {
     return isOver;
   }
@@ -80,7 +85,7 @@ final class QuorumRound {
     }
     if (roster == null || roster.number() != newest.number()) {
       roster = newest;
-      asked = agreed = outbid = declined = 0;
+      asked = agreed = outbid = declined = everDeclined = 0;
       highest = Head.NONE;
       headsDiffer = false;
     }
@@ -99,6 +104,7 @@ final class QuorumRound {
       }
     }
     asked &= ~declined;
+    everDeclined |= declined;
     declined = 0;
     asksAll = true;
     lookAt = now + Math.min(now - began, LogTiming.SLOWEST_RETRY.toNanos());
@@ -160,7 +166,24 @@ final class QuorumRound {
   }
 
   void giveUpIfOverdue(long now) {
-    log.giveUpIfOverdue(now);
+    log.giveUpIfOverdue(this, now);
+  }
+
+  /** Whether enough seats have agreed, or have it in a queue that moves and have not declined. */
+  boolean isWorkedOn(long now) {
+    if (roster == null) {
+      return false;
+    }
+    int willing = Integer.bitCount(agreed);
+    int silent = asked & ~agreed & ~outbid & ~declined & ~everDeclined;
+    for (int position = 0; position < roster.seats().size(); position++) {
+      if ((silent >> position & 1) != 0
+          && holder.links.to(roster.seats().get(position).node()) instanceof Link link
+          && link.isMoving(now)) {
+        willing++;
+      }
+    }
+    return willing >= needed(roster);
   }
 
   private int needed(Roster under) {

@@ -2,6 +2,7 @@ package dev.troupe.log.holder;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Answers;
 import dev.troupe.log.wire.LogMessage.Request;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's requests to each seat. All that gather during a step travel in one message, and so
- * share a sync. A window bounds what one seat has not answered, and the rest waits here.
+ * share a sync. A window bounds what one seat has not answered, and the rest waits here. Openings
+ * take turns with the others, so that a crowd of either does not stop the other.
  */
 final class SeatLinks {
   private static final int WINDOW_BYTES = 1 << 20;
@@ -60,12 +62,16 @@ final class SeatLinks {
           .flatMap(List::stream)
           .forEach(ticket -> ticket.round().onVerdict(ticket, NOT_NOW));
       link.unsent.forEach(ticket -> ticket.round().onVerdict(ticket, NOT_NOW));
+      link.unsentOpenings.forEach(ticket -> ticket.round().onVerdict(ticket, NOT_NOW));
     }
   }
 
   void onAnswers(NodeId from, Answers answers) {
     if (links.get(from) instanceof Link link
         && link.unanswered.remove(answers.first()) instanceof List<Ticket> tickets) {
+      if (link.unanswered.isEmpty() || link.unanswered.firstKey() > answers.first()) {
+        link.movedAt = host.nanoTime();
+      }
       int count = answers.all().size();
       if (count < tickets.size()) {
         link.unanswered.put(answers.first() + count, tickets.subList(count, tickets.size()));
@@ -87,6 +93,7 @@ final class SeatLinks {
   final class Link {
     private final NodeId node;
     private final Deque<Ticket> unsent = new ArrayDeque<>();
+    private final Deque<Ticket> unsentOpenings = new ArrayDeque<>();
 
     /** By the number of their first. */
     private final SortedMap<Long, List<Ticket>> unanswered = new TreeMap<>();
@@ -94,13 +101,17 @@ final class SeatLinks {
     private long unansweredBytes;
     private long lastSent;
     private long lateUntil;
+    private boolean isOpeningNext;
+
+    /** Since when it has had its oldest request. A seat with a hung disk answers some others. */
+    private long movedAt;
 
     private Link(NodeId node) {
       this.node = node;
     }
 
     void ask(Ticket ticket) {
-      unsent.add(ticket);
+      (ticket.round().isOfOpening() ? unsentOpenings : unsent).add(ticket);
       sendSoon();
     }
 
@@ -113,8 +124,19 @@ final class SeatLinks {
       return !unanswered.isEmpty() && unanswered.firstKey() <= lateUntil;
     }
 
+    boolean isMoving(long now) {
+      return unanswered.isEmpty() || now - movedAt < LogTiming.COMMIT.toNanos();
+    }
+
+    /** Empty only if both are. */
+    private Deque<Ticket> nextQueue() {
+      return unsent.isEmpty() || (isOpeningNext && !unsentOpenings.isEmpty())
+          ? unsentOpenings
+          : unsent;
+    }
+
     private void sendSoon() {
-      if (!unsent.isEmpty() && due.add(this) && due.size() == 1) {
+      if (!nextQueue().isEmpty() && due.add(this) && due.size() == 1) {
         host.execute(SeatLinks.this::flush);
       }
     }
@@ -122,7 +144,7 @@ final class SeatLinks {
     private void send() {
       List<Request> batch = new ArrayList<>();
       List<Ticket> tickets = new ArrayList<>();
-      while (unsent.peek() instanceof Ticket ticket) {
+      while (nextQueue().peek() instanceof Ticket ticket) {
         QuorumRound round = ticket.round();
         if (round.wants(ticket)) {
           if (unansweredBytes >= WINDOW_BYTES) {
@@ -134,12 +156,16 @@ final class SeatLinks {
         } else {
           round.onDropped(ticket);
         }
-        unsent.remove();
+        nextQueue().remove();
+        isOpeningNext = !isOpeningNext;
       }
       if (!batch.isEmpty()) {
         long first = lastId + 1;
         lastId += batch.size();
         lastSent = lastId;
+        if (unanswered.isEmpty()) {
+          movedAt = host.nanoTime();
+        }
         unanswered.put(first, tickets);
         groupCommit.onSent(batch.size());
         // If that fails, the stream's end is yet to be told.

@@ -19,7 +19,7 @@ public final class LogTiming {
   /** The longest pause before a round that was refused tries again. */
   public static final Duration SLOWEST_RETRY = Duration.ofMillis(250);
 
-  /** So long an opening or a commit may take. */
+  /** So long a commit may take, and an opening on which too few seats work. */
   public static final Duration COMMIT = Duration.ofSeconds(5);
 
   /** So often a holder tells a seat of the commits that it has missed. */

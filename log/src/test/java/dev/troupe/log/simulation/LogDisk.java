@@ -12,12 +12,14 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +32,17 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   private @Nullable Entries recovered;
   private long recoveredVersion;
   private boolean isNearlyFull;
+  private IntConsumer onWritten = _ -> {};
 
   /** The one of a machine. */
   public static LogDisk of(Machine machine) {
     return machine.store(LogDisk.class, LogDisk::new);
+  }
+
+  /** From now on a machine's writes take time by their size. */
+  static void limit(Machine machine, int bytesASecond) {
+    of(machine).onWritten =
+        bytes -> machine.occupyDisk(Duration.ofSeconds(bytes).dividedBy(bytesASecond));
   }
 
   @Override
@@ -82,6 +91,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
       }
       cache.commit(changes);
       written.putAll(changes);
+      changes.forEach((_, value) -> onWritten.accept(value == null ? 0 : value.length));
     }
 
     @Override
