@@ -16,3 +16,4 @@ At 40 ms a sync that is about eight shards a second, so the next stall came firs
 On 8 cores, starved for 93% of the time, seed 51206 was then whole after 36, 62 and 3 s. It failed further on, by [S431](S431-a-slow-disk-keeps-a-node-from-becoming-ready.md).
 
 **What is left.** While some node stalls every second or two, as cold JVMs on starved cores do, some node has hints.
+Seed 63104 with five nodes on four cores, starved for 92% of the time, was not whole within 120 s: the node that it named had 90 shards to hand over, and none short of copies. No answer was wrong, but no post came for 15 s, which was not traced. `StallingHomesTest#thereIsAMomentWithoutHintsAlthoughOneNodeAfterAnotherStalls` is marked. No fix has been tried.
