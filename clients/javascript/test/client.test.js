@@ -34,6 +34,23 @@ test("a new connection goes to the next URL and brings the positions", async con
   assert.notEqual(stage.sockets[0].url, stage.sockets[1].url);
 });
 
+test("a new client that is cut off before a room is live tells none of its old posts", async context => {
+  const stage = new Stage(context);
+  stage.rooms = ["hall", "attic"];
+  await settle();
+  stage.tell({type: "live", room: "hall", position: "a-1"});
+  stage.drop();
+  await stage.pass(300);
+  stage.tell({type: "post", room: "hall", position: "a-2"}, {type: "post", room: "attic", position: "b-1"});
+  assert.deepEqual(stage.chat.snapshot().pending, ["attic"]);
+  stage.tell({type: "live", room: "attic", position: "b-1"}, {type: "post", room: "attic", position: "b-2"});
+
+  assert.deepEqual(
+    stage.eventsOf("post").map(post => post.position),
+    ["a-2", "b-2"],
+  );
+});
+
 test("a snapshot with the most and longest rooms is resumed in parts that fit", async context => {
   const rooms = mark =>
     range(1000).map(index => [mark.repeat(60) + index, "0123456789abcdef-1799076543210987"]);

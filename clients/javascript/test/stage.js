@@ -15,6 +15,7 @@ export class Stage {
   events = [];
   isReachable = true;
   user = "ada";
+  rooms = [];
   /** Returns the server's answer to a request, or nothing for silence. */
   answer = ({type}) => ({type: type === "post" ? "accepted" : "done"});
 
@@ -71,7 +72,7 @@ export class Stage {
     if (message.type !== "ping") this.sent.push(message);
     queueMicrotask(() => {
       if (message.type === "sign_in" && !message.more)
-        this.tell({type: "signed_in", user: this.user, rooms: []});
+        this.tell({type: "signed_in", user: this.user, rooms: this.rooms});
       const answer = message.id && this.answer(message);
       if (answer) this.tell({...answer, id: message.id});
     });

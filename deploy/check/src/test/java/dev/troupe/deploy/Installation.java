@@ -54,8 +54,10 @@ final class Installation implements AutoCloseable {
         .forEachEntry(
             (key, value) ->
                 secret.put(key, new String(Base64.getDecoder().decode(value.asString()), UTF_8)));
+    // With no node to ask, a Job that tried to found the cluster would fail.
+    assertThat(jobAfter("pre-rollback").start().waitFor()).as("a rollback's Job").isZero();
     startUpTo(find("StatefulSet").at("/spec/replicas").asInt());
-    Pod job = podOf(find("Job"), NAME + "-found", "", release.folder.resolve("job"));
+    Pod job = jobAfter("pre-install");
     try {
       await()
           .atMost(Release.PATIENCE)
@@ -155,9 +157,22 @@ final class Installation implements AutoCloseable {
     manifests = new YAMLMapper().readerFor(JsonNode.class).<JsonNode>readValues(yaml).readAll();
   }
 
+  private Pod jobAfter(String hook) throws IOException {
+    Pod job = podOf(find("Job"), NAME + "-found", "", release.folder.resolve("job"));
+    JsonNode source = find("Job").at("/spec/template/spec/containers/0/envFrom/0/configMapRef/name");
+    manifests.stream()
+        .filter(each -> hookOf(each).equals(hook) && each.at("/metadata/name").equals(source))
+        .forEach(job::takeEnvironmentFrom);
+    return job;
+  }
+
+  private static String hookOf(JsonNode manifest) {
+    return manifest.at("/metadata/annotations").path("helm.sh/hook").asString("");
+  }
+
   private JsonNode find(String kind) {
     return manifests.stream()
-        .filter(each -> each.path("kind").asString().equals(kind))
+        .filter(each -> each.path("kind").asString().equals(kind) && hookOf(each).isEmpty())
         .findAny()
         .orElseThrow();
   }

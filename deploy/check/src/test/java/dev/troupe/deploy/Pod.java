@@ -78,6 +78,10 @@ final class Pod {
     environment.putAll(overrides);
   }
 
+  void takeEnvironmentFrom(JsonNode configMap) {
+    configMap.path("data").forEachEntry((key, value) -> environment.put(key, value.asString()));
+  }
+
   Process start() throws IOException {
     process =
         exec(expandAll(container.path("command")))

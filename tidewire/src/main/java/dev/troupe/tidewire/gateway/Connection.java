@@ -102,7 +102,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
       if (client == null) {
         mayBeAPart = message.hasMore();
         signIn(channel, message);
-      } else if (allowance.isOverdrawn()) {
+      } else if (allowance.isOverdrawn() && !message.isUntagged()) {
         outbox.send(Outbound.error(id, "too_fast", "Slow down, or the connection will be closed"));
       } else if (message.isPing()) {
         outbox.send(Outbound.done(message.tag()));
@@ -112,6 +112,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
         outbox.send(Outbound.error(id, "too_early", "Wait for signed_in"));
       }
     } catch (Inbound.Invalid mistake) {
+      id = id.isPresent() ? id : Inbound.idOf(bytes);
       outbox.send(Outbound.error(id, "invalid", String.valueOf(mistake.getMessage())));
       if (mayBeAPart) { // The rest is on its way, and would sign in without this part's positions.
         outbox.close(Farewell.NOT_SIGNED_IN);

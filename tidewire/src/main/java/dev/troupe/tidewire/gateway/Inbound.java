@@ -1,5 +1,8 @@
 package dev.troupe.tidewire.gateway;
 
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamReadConstraints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.tidewire.chat.Chat;
@@ -50,6 +53,21 @@ final class Inbound {
           .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS) // No number in data is rounded.
           .build();
 
+  /** Skims a message that is past the parser's limits. It builds no value, and does not recurse. */
+  private static final JsonMapper SKIMMER =
+      new JsonMapper(
+          JsonFactory.builder()
+              .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxNestingDepth(Limits.MAX_MESSAGE_BYTES)
+                      .maxNumberLength(Limits.MAX_MESSAGE_BYTES)
+                      .maxNameLength(Limits.MAX_MESSAGE_BYTES)
+                      .build())
+              .build());
+
+  private static final List<String> UNTAGGED = List.of("watch", "unwatch", "unlisten");
+
   /** The client's mistake, in words for it. */
   static final class Invalid extends Exception {
     Invalid(String message) {
@@ -78,6 +96,21 @@ final class Inbound {
       // The parser's own words would tell of our classes and settings.
     }
     throw new Invalid("A message is one JSON object, with no repeated name and no byte order mark");
+  }
+
+  /** The id of a message that cannot be parsed, so that its refusal can be told from others. */
+  static OptionalLong idOf(byte[] bytes) {
+    try (JsonParser parser = SKIMMER.createParser(new String(bytes, UTF_8))) {
+      parser.nextToken();
+      for (String name; (name = parser.nextName()) != null; parser.skipChildren()) {
+        if (parser.nextToken() == JsonToken.VALUE_NUMBER_INT && name.equals("id")) {
+          return OptionalLong.of(Long.parseLong(parser.getString()));
+        }
+      }
+    } catch (JacksonException | NumberFormatException _) {
+      // It has none that can be read.
+    }
+    return OptionalLong.empty();
   }
 
   /** JSON can spell half of a surrogate pair, which has no UTF-8 and could not be passed on. */
@@ -166,6 +199,11 @@ final class Inbound {
   /** A browser can neither send WebSocket's pings nor see them. */
   boolean isPing() throws Invalid {
     return string("type").equals("ping");
+  }
+
+  /** Whether its kind has no id, so that a client could not tell which one was too fast. */
+  boolean isUntagged() {
+    return UNTAGGED.contains(json.path("type").stringValueOpt().orElse(""));
   }
 
   boolean isRefresh() throws Invalid {

@@ -26,7 +26,6 @@ sealed interface Issuer {
     public void configure(ConfigurableJWTProcessor<SecurityContext> processor, String audience) {
       var keys = List.of(new SecretKeySpec(bytes, "HMAC"));
       var addressed = new Addressed(audience, new JWTClaimsSet.Builder().build());
-      processor.setJWSTypeVerifier((_, _) -> {});
       processor.setJWSKeySelector(
           (header, _) ->
               JWSAlgorithm.Family.HMAC_SHA.contains(header.getAlgorithm()) ? keys : List.of());
@@ -45,12 +44,6 @@ sealed interface Issuer {
     public void configure(ConfigurableJWTProcessor<SecurityContext> processor, String audience) {
       var algorithms = new HashSet<>(JWSAlgorithm.Family.RSA);
       algorithms.addAll(JWSAlgorithm.Family.EC);
-      processor.setJWSTypeVerifier(
-          new DefaultJOSEObjectTypeVerifier<>(
-              JOSEObjectType.JWT,
-              new JOSEObjectType("at+jwt"),
-              new JOSEObjectType("application/at+jwt"),
-              null));
       processor.setJWSKeySelector(new JWSVerificationKeySelector<>(algorithms, keys));
       processor.setJWTClaimsSetVerifier(
           new Addressed(audience, new JWTClaimsSet.Builder().issuer(name).build()));

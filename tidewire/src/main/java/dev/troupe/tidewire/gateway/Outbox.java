@@ -1,5 +1,7 @@
 package dev.troupe.tidewire.gateway;
 
+import java.util.Deque;
+import io.netty.channel.socket.ChannelOutputShutdownEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -79,7 +81,7 @@ final class Outbox {
   private static final String NOT_LISTENING = "not listening";
 
   private static final class Backlog {
-    final Queue<Frame> frames = new ArrayDeque<>();
+    final Deque<Frame> frames = new ArrayDeque<>();
 
     /** How much of the first frame has been written, or given to Netty. */
     int written;
@@ -197,10 +199,18 @@ final class Outbox {
   synchronized void close(Farewell why) {
     if (!isClosing) {
       isClosing = true;
+      // A client that misses any other reason does the right thing: it connects again.
+      boolean mustArrive = why == Farewell.DISCONNECTED;
+      while (mustArrive && backlog != null && backlog.frames.size() > 1) {
+        release(backlog.frames.removeLast());
+      }
       append(why.frame());
-      onEventLoop(
-          () -> channel.eventLoop().schedule(this::onLingered, LINGER_SECONDS, TimeUnit.SECONDS));
+      onEventLoop(() -> linger(mustArrive ? LONGEST_HALF_CLOSED.toSeconds() / LINGER_SECONDS : 1));
     }
+  }
+
+  private void linger(long times) {
+    channel.eventLoop().schedule(() -> onLingered(times - 1), LINGER_SECONDS, TimeUnit.SECONDS);
   }
 
   /** Closes without waiting for the client's farewell, since that has come. */
@@ -279,7 +289,13 @@ final class Outbox {
    * The kernel goes on delivering after a close, but a pong would then reset the connection. So if
    * it has taken everything and pings are unanswered, only this direction is closed for now.
    */
-  private synchronized void onLingered() {
+  private synchronized void onLingered(long timesLeft) {
+    if (backlog != null && timesLeft > 0) {
+      // For the session, the output has ended.
+      channel.pipeline().fireUserEventTriggered(ChannelOutputShutdownEvent.INSTANCE);
+      linger(timesLeft);
+      return;
+    }
     boolean mayBeReading = backlog == null && pongsDue > 0 && channel.isActive();
     if (mayBeReading && service.roster().keepHalfClosed(channel)) {
       listenForLastPongs();

@@ -1,5 +1,11 @@
 package dev.troupe.tidewire.gateway;
 
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.util.Resource;
+import com.nimbusds.jose.util.ResourceRetriever;
 import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.proc.SecurityContext;
@@ -31,7 +37,26 @@ final class ProviderKeys {
   private ProviderKeys() {}
 
   static JWKSource<SecurityContext> at(URI address) {
-    var retriever = new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES);
+    var http = new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES);
+    var isDown = new AtomicBoolean();
+    ResourceRetriever retriever =
+        url -> {
+          Resource fetched = http.retrieveResource(url);
+          isDown.set(false);
+          return fetched;
+        };
+    JWKSource<SecurityContext> cached = cached(address, retriever, () -> isDown.set(true));
+    return (selector, context) -> {
+      List<JWK> keys = cached.get(selector, context);
+      if (keys.isEmpty() && isDown.get()) {
+        throw new KeySourceException("The key may be newer than the last that were fetched");
+      }
+      return keys;
+    };
+  }
+
+  private static JWKSource<SecurityContext> cached(
+      URI address, ResourceRetriever retriever, Runnable onOutage) {
     return JWKSourceBuilder.<SecurityContext>create(secure(address), retriever)
         .cache(CACHE_MILLIS, 2L * TIMEOUT_MILLIS)
         // The library's own thread would keep the JVM from exiting.
@@ -44,7 +69,7 @@ final class ProviderKeys {
             false)
         .rateLimited(RATE_LIMIT_MILLIS)
         .outageTolerant(
-            OUTAGE_MILLIS, _ -> LOG.warn("Cannot fetch {}, so its last keys are used", address))
+            OUTAGE_MILLIS, _ -> { onOutage.run(); LOG.warn("Cannot fetch {}, so its last keys are used", address); })
         .healthReporting(
             report -> {
               if (report.getException() instanceof Exception failure) {

@@ -99,6 +99,17 @@ class IdentityProviderTest {
     assertThat(provider.fetches).hasValueBetween(2, 100);
   }
 
+  /** W788. */
+  @Test
+  void aKeyThatCannotBeLookedUpMayBeGood() throws Exception {
+    String fresh = token(new ECKeyGenerator(Curve.P_256).keyID("next").generate(), GOOD);
+    tokens.check(token(rsa, GOOD));
+    provider.isDown = true;
+
+    assertThatThrownBy(() -> tokens.check(fresh))
+        .isInstanceOfSatisfying(Tokens.Refused.class, it -> assertThat(it.isUndecided).isTrue());
+  }
+
   /** W781. */
   @Test
   void tokensThatWaitForTheProviderAreBoundedAndLeaveRoomForKnownKeys() throws Exception {

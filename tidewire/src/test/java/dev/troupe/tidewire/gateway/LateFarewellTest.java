@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.gateway;
 
+import java.util.List;
 import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -46,6 +47,24 @@ class LateFarewellTest {
       await().atMost(PATIENCE).until(() -> server.gateway().clientCount() == 1);
 
       assertThat(readUpTo("too_big", socket, true)).isTrue();
+    }
+  }
+
+  /** W787. More waits than the kernels hold. */
+  @Test
+  void aDisconnectReachesOneThatHasABacklog() throws Exception {
+    try (var server = start();
+        var socket = new Socket()) {
+      fallBehind(server, socket);
+      for (String user : List.of("bob", "cy")) {
+        Talker poster = Talker.signIn(server.gateway().uri(), tokens(), user, "hall");
+        IntStream.range(0, 10).forEach(_ -> poster.say("hall", "🌊".repeat(4000)));
+      }
+
+      var _ = server.chat().backend().disconnect("ada");
+      await().atMost(PATIENCE).until(() -> server.gateway().clientCount() == 2);
+
+      assertThat(readUpTo("disconnected", socket, true)).isTrue();
     }
   }
 

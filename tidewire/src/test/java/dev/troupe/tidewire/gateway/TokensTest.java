@@ -1,5 +1,7 @@
 package dev.troupe.tidewire.gateway;
 
+import com.nimbusds.jose.JOSEObjectType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nimbusds.jose.JOSEException;
@@ -84,6 +86,20 @@ class TokensTest {
     String claims = "'sub':'ada','nbf':" + (Instant.now().getEpochSecond() + seconds) + FOR_GOOD;
 
     assertThat(userOf(tokens(SECRET), SECRET, claims).isPresent()).isEqualTo(isValid);
+  }
+
+  /** W790. */
+  @Test
+  void aTokenOfAnotherTypeIsNoSignIn() throws Exception {
+    Tokens tokens = tokens(SECRET);
+
+    assertThat(tokens.check(ofType("JWT")).user()).isEqualTo("ada");
+    assertThatThrownBy(() -> tokens.check(ofType("logout+jwt"))).isInstanceOf(Tokens.Refused.class);
+  }
+
+  private static String ofType(String type) throws JOSEException {
+    var header = new JWSHeader.Builder(JWSAlgorithm.HS256).type(new JOSEObjectType(type));
+    return MockProvider.sign(header.build(), new MACSigner(SECRET), "'sub':'ada'" + FOR_GOOD);
   }
 
   /** D54. */

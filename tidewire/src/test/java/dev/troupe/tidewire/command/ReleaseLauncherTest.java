@@ -1,0 +1,27 @@
+package dev.troupe.tidewire.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** D791. The JVM prints its flags before it finds that there is nothing to run. */
+class ReleaseLauncherTest {
+  @ParameterizedTest
+  @CsvSource({"troupe, status, 16", "tidewire, token, 16", "tidewire, serve, 64"})
+  void onlyANodeTakesTheHeapOfItsContainer(String name, String command, int megabytes, @TempDir Path home) throws IOException {
+    Path launcher = Files.createDirectory(home.resolve("bin")).resolve(name);
+    Files.copy(Path.of("../deploy/launcher"), launcher);
+    Files.createFile(Files.createDirectory(home.resolve("lib")).resolve("collector.options"));
+    var run = new ProcessBuilder("sh", launcher.toString(), command).redirectErrorStream(true);
+    run.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    run.environment().put("JAVA_OPTS", "-XX:+PrintFlagsFinal");
+    run.environment().put("JDK_JAVA_OPTIONS", "-Xms64m -Xmx64m -XX:+AlwaysPreTouch");
+
+    assertThat(run.start().inputReader().readAllAsString()).containsPattern(" InitialHeapSize += " + (megabytes << 20));
+  }
+}
