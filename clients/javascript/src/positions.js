@@ -25,6 +25,7 @@ export class Positions {
    * @type {number | undefined}
    */
   #since;
+  /**
    * Rooms of a new client's first sign-in that have no position yet. They begin at their `live`.
    * @type {Set<string>}
    */
@@ -48,7 +49,11 @@ export class Positions {
   snapshot() {
     if (this.user === undefined) return undefined;
     const snapshot = {user: this.user, positions: [...this.#rooms], left: [...this.#left]};
-    return {...snapshot, ...(this.#since ? {since: this.#since} : {}), ...(this.#pending.size > 0 ? {pending: [...this.#pending]} : {})};
+    return {
+      ...snapshot,
+      ...(this.#since ? {since: this.#since} : {}),
+      ...(this.#pending.size > 0 ? {pending: [...this.#pending]} : {}),
+    };
   }
 
   /**

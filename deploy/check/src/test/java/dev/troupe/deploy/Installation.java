@@ -159,7 +159,8 @@ final class Installation implements AutoCloseable {
 
   private Pod jobAfter(String hook) throws IOException {
     Pod job = podOf(find("Job"), NAME + "-found", "", release.folder.resolve("job"));
-    JsonNode source = find("Job").at("/spec/template/spec/containers/0/envFrom/0/configMapRef/name");
+    JsonNode source =
+        find("Job").at("/spec/template/spec/containers/0/envFrom/0/configMapRef/name");
     manifests.stream()
         .filter(each -> hookOf(each).equals(hook) && each.at("/metadata/name").equals(source))
         .forEach(job::takeEnvironmentFrom);

@@ -8,8 +8,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.util.AttributeKey;
+import io.netty.util.NetUtil;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +27,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Lobby extends ChannelInboundHandlerAdapter {
   private static final long TO_SPEAK = MILLISECONDS.toNanos(200);
+  private static final long TO_ACCEPT = MILLISECONDS.toNanos(5);
+  private static final AttributeKey<Long> WAIT = AttributeKey.valueOf(Lobby.class, "wait");
+  private static final int ACCEPTED_AT_ONCE = 16;
 
+  private final ServerChannelRecvByteBufAllocator batches = new ServerChannelRecvByteBufAllocator();
+
+  /** When the wait began, and each accept since, but no more of them than the kernel can queue. */
+  private final Deque<Long> accepts = new ArrayDeque<>();
+
+  private @Nullable Future<?> endOfWait;
   private final int places;
   private final SequencedMap<Channel, Long> arrivals = new LinkedHashMap<>();
   private @Nullable Channel listener;
@@ -45,28 +60,48 @@ public final class Lobby extends ChannelInboundHandlerAdapter {
     return Math.clamp(affordable, 2, OpenFiles.ofThisJvm().forStrangers());
   }
 
+  /** For how many nanoseconds a lobby may have left this connection waiting in the kernel. */
+  public static long longestWaitOf(Channel connection) {
+    return Objects.requireNonNullElse(connection.attr(WAIT).get(), 0L);
+  }
+
   /** Frees the place of a connection that has said who it is. */
   public void release(Channel connection) {
     if (arrivals.remove(connection) != null && listener != null) {
-      listener.config().setAutoRead(arrivals.size() < places);
+      offerFreePlaces(listener);
     }
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     listener = context.channel();
-    listener
-        .config()
-        .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1));
+    listener.config().setRecvByteBufAllocator(batches);
+    offerFreePlaces(listener);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     var connection = (Channel) accepted;
-    arrivals.put(connection, context.executor().ticker().nanoTime());
+    long now = context.executor().ticker().nanoTime();
+    arrivals.put(connection, now);
+    connection.attr(WAIT).set(accepts.isEmpty() ? 0 : now - accepts.getFirst());
+    noteAccept(now);
     connection.closeFuture().addListener(_ -> release(connection));
     context.fireChannelRead(connection);
     makeRoom(context);
+  }
+
+  private void noteAccept(long now) {
+    if (endOfWait != null) {
+      endOfWait.cancel(false);
+      endOfWait = null;
+    }
+    if (arrivals.size() >= places || !accepts.isEmpty()) {
+      accepts.add(now);
+    }
+    if (accepts.size() > NetUtil.SOMAXCONN + 1 + ACCEPTED_AT_ONCE) {
+      accepts.remove();
+    }
   }
 
   private void makeRoom(ChannelHandlerContext context) {
@@ -80,7 +115,17 @@ public final class Lobby extends ChannelInboundHandlerAdapter {
         var _ = arrivals.pollFirstEntry().getKey().close();
       }
     }
-    context.channel().config().setAutoRead(arrivals.size() < places);
+    offerFreePlaces(context.channel());
+  }
+
+  private void offerFreePlaces(Channel port) {
+    int free = places - arrivals.size();
+    batches.maxMessagesPerRead(Math.clamp(free, 1, ACCEPTED_AT_ONCE));
+    port.config().setAutoRead(free > 0);
+    if (free > 0 && endOfWait == null && !accepts.isEmpty()) {
+      // A place that stays free shows that nobody waits.
+      endOfWait = port.eventLoop().schedule(accepts::clear, TO_ACCEPT, NANOSECONDS);
+    }
   }
 
   private void lookAgain(ChannelHandlerContext context) {

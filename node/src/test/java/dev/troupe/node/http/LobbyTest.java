@@ -42,6 +42,20 @@ class LobbyTest {
     assertThat(second.isOpen()).isTrue();
   }
 
+  @Test
+  void aNewcomerIsKnownToHaveWaitedOnlyWhileThePlacesWereTaken() {
+    var queued = new EmbeddedChannel();
+    var later = new EmbeddedChannel();
+
+    pass(200);
+    listener.writeInbound(queued);
+    pass(2000);
+    listener.writeInbound(later);
+
+    assertThat(Lobby.longestWaitOf(queued)).isEqualTo(MILLISECONDS.toNanos(200));
+    assertThat(Lobby.longestWaitOf(later)).isZero();
+  }
+
   private void pass(int millis) {
     listener.advanceTimeBy(millis, MILLISECONDS);
     listener.runPendingTasks();

@@ -2,6 +2,7 @@ package dev.troupe.tidewire.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.troupe.node.http.Lobby;
 import dev.troupe.topics.Receipt;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -122,10 +123,11 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
       refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
       return last(refusal);
     }
-    if (request.method().equals(HttpMethod.POST) && mayBeGivenUp(readAt)) {
+    long queued = readAt - openedAt < TO_ACCEPT ? Lobby.longestWaitOf(channel) : 0;
+    if (request.method().equals(HttpMethod.POST) && mayBeGivenUp(readAt - queued)) {
       return last(ApiResponses.overloaded(new Receipt.Overloaded().retryAfterMillis()));
     }
-    return routes.answer(request, new ApiRequest.Sender(channel, arrivals.earliest()));
+    return routes.answer(request, new ApiRequest.Sender(channel, arrivals.earliest() - queued));
   }
 
   /** Nothing tells how long a request has waited in a connection that is older than a pause. */

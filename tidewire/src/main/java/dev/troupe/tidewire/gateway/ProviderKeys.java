@@ -1,21 +1,21 @@
 package dev.troupe.tidewire.gateway;
 
-import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.util.Resource;
-import com.nimbusds.jose.util.ResourceRetriever;
 import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.Resource;
+import com.nimbusds.jose.util.ResourceRetriever;
 import java.net.MalformedURLException;
 import java.net.URI;
 import java.net.URL;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,7 +69,11 @@ final class ProviderKeys {
             false)
         .rateLimited(RATE_LIMIT_MILLIS)
         .outageTolerant(
-            OUTAGE_MILLIS, _ -> { onOutage.run(); LOG.warn("Cannot fetch {}, so its last keys are used", address); })
+            OUTAGE_MILLIS,
+            _ -> {
+              onOutage.run();
+              LOG.warn("Cannot fetch {}, so its last keys are used", address);
+            })
         .healthReporting(
             report -> {
               if (report.getException() instanceof Exception failure) {

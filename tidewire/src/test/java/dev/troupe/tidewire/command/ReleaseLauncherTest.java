@@ -13,15 +13,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReleaseLauncherTest {
   @ParameterizedTest
   @CsvSource({"troupe, status, 16", "tidewire, token, 16", "tidewire, serve, 64"})
-  void onlyANodeTakesTheHeapOfItsContainer(String name, String command, int megabytes, @TempDir Path home) throws IOException {
+  void onlyANodeTakesTheHeapOfItsContainer(
+      String name, String command, int megabytes, @TempDir Path home) throws IOException {
     Path launcher = Files.createDirectory(home.resolve("bin")).resolve(name);
     Files.copy(Path.of("../deploy/launcher"), launcher);
-    Files.createFile(Files.createDirectory(home.resolve("lib")).resolve("collector.options"));
+    Path lib = Files.createDirectory(home.resolve("lib"));
+    Files.writeString(lib.resolve("collector.options"), "-XX:+UseG1GC");
     var run = new ProcessBuilder("sh", launcher.toString(), command).redirectErrorStream(true);
     run.environment().put("JAVA_HOME", System.getProperty("java.home"));
     run.environment().put("JAVA_OPTS", "-XX:+PrintFlagsFinal");
     run.environment().put("JDK_JAVA_OPTIONS", "-Xms64m -Xmx64m -XX:+AlwaysPreTouch");
 
-    assertThat(run.start().inputReader().readAllAsString()).containsPattern(" InitialHeapSize += " + (megabytes << 20));
+    assertThat(run.start().inputReader().readAllAsString())
+        .containsPattern(" InitialHeapSize += " + (megabytes << 20));
   }
 }

@@ -18,7 +18,12 @@ class EveryRequestIsAnsweredTest {
 
   EveryRequestIsAnsweredTest(@TempDir Path folder) throws IOException {
     Tokens tokens = Tokens.fromFile(Files.writeString(folder.resolve("secret"), "s".repeat(32)));
-    server = Server.start(Node.builder().unsafeSingleCopy(), tokens, new InetSocketAddress("127.0.0.1", 0), Limits.DEFAULT.withFramesPerSecond(10));
+    server =
+        Server.start(
+            Node.builder().unsafeSingleCopy(),
+            tokens,
+            new InetSocketAddress("127.0.0.1", 0),
+            Limits.DEFAULT.withFramesPerSecond(10));
     server.node().awaitReady(Talker.PATIENCE);
     ada = Talker.signIn(server.gateway().uri(), tokens, "ada");
   }
@@ -33,13 +38,19 @@ class EveryRequestIsAnsweredTest {
   void alsoAWatchThatIsTooFast() {
     ada.send(Map.of("type", "watch", "user", "bob", "padding", "x".repeat(50 << 10)));
 
-    assertThat(Talker.type(ada.first(it -> !Talker.type(it).equals("signed_in")))).isEqualTo("presence");
+    assertThat(Talker.type(ada.first(it -> !Talker.type(it).equals("signed_in"))))
+        .isEqualTo("presence");
   }
 
   /** W786. */
   @Test
   void alsoOneThatIsNestedTooDeeply() {
-    ada.send("{\"type\":\"post\",\"data\":" + "[".repeat(600) + "{\"id\":1}" + "]".repeat(600) + ",\"id\":7}");
+    ada.send(
+        "{\"type\":\"post\",\"data\":"
+            + "[".repeat(600)
+            + "{\"id\":1}"
+            + "]".repeat(600)
+            + ",\"id\":7}");
 
     assertThat(ada.first("error").path("id").longValueOpt()).hasValue(7);
   }
