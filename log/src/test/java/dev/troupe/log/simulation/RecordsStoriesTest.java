@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.Listed;
@@ -110,7 +111,25 @@ class RecordsStoriesTest extends RecordsStories {
     start(3);
     HeldLog log = open(cluster.machine(0), ID);
     post(log, 3, 1);
-    Machine ahead = cluster.machine(2);
+    deleteEarlyOn(cluster.machine(2));
+    simulation.machines().subList(0, 2).forEach(it -> it.hangDisk(ofSeconds(2)));
+
+    assertThat(read(cluster.machine(2), log.tip())).isEqualTo(numbers(1, 3));
+  }
+
+  @Test
+  @KnownBug("S646")
+  void aCopyThatWasDeletedEarlyIsFetchedAgain() {
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    post(log, 3, 1);
+    deleteEarlyOn(cluster.machine(2));
+    simulation.machines().subList(0, 2).forEach(Machine::crash);
+
+    assertThat(read(cluster.machine(2), log.tip())).isEqualTo(numbers(1, 3));
+  }
+
+  private void deleteEarlyOn(Machine ahead) {
     ahead.crash();
     var entries = new Entries(LogDisk.of(ahead), 0);
     entries.writeChanges();
@@ -121,10 +140,6 @@ class RecordsStoriesTest extends RecordsStories {
     assertThat(entries.writeChanges()).isTrue();
     ahead.start();
     simulation.runFor(ofSeconds(15));
-
-    simulation.machines().subList(0, 2).forEach(it -> it.hangDisk(ofSeconds(2)));
-
-    assertThat(read(ahead, log.tip())).isEqualTo(numbers(1, 3));
   }
 
   @Test

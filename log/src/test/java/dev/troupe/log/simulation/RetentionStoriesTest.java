@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.Tip;
 import org.junit.jupiter.api.Test;
@@ -145,6 +146,21 @@ class RetentionStoriesTest extends RecordsStories {
     simulation.runFor(ofSeconds(70));
 
     assertThat(read(cluster.machine(0), tip)).isEqualTo(numbers(1, 3));
+  }
+
+  @Test
+  @KnownBug("S644")
+  void theLongerAgeOfANodeThatIsAwayOutlastsARestartOfTheOthers() {
+    keptFor = ofSeconds(100);
+    Tip tip = startWithRecords(5, 5);
+    keptFor = ofDays(1);
+    restart(0);
+    cluster.machine(0).crash();
+    keptFor = ofSeconds(100);
+    restart(1, 2, 3, 4);
+    simulation.runFor(ofMinutes(3));
+
+    assertThat(read(cluster.machine(1), tip)).isEqualTo(numbers(1, 5));
   }
 
   private Tip startWithRecords(int nodes, int records) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.View;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Pid;
 import dev.troupe.topics.Durability;
 import dev.troupe.topics.Event;
@@ -133,6 +134,16 @@ class RestoredTopicTest {
     assertThat(heard(fromA.notBefore(second.getFirst()))).isEqualTo("Gap e Gap f g Live");
     assertThat(heard(fromA.notBefore(third))).isEqualTo("Gap g Live");
     assertThat(heard(fromA.notBefore(new Position(7, 2)))).isEqualTo("Gap Gap f g Live");
+  }
+
+  @Test
+  @KnownBug("T645")
+  void aPositionOfAnUnknownEpochGetsAllThatIsRetained() {
+    publish("a");
+    restartAs("second");
+    publish("b");
+
+    assertThat(heard(From.after(new Position(7, 2))).split(" ")).contains("a", "b");
   }
 
   private String heard(From from) {
