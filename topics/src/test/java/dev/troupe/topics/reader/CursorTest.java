@@ -7,6 +7,7 @@ import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update.Succession;
 import dev.troupe.topics.wire.TopicMessage;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class CursorTest {
@@ -31,6 +32,28 @@ class CursorTest {
     assertThat(cursor.reached()).contains(brought);
     assertThat(cursor.<String>nextEvent()).isInstanceOf(Event.Gap.class);
     assertThat(cursor.reached()).contains(HEAD);
+  }
+
+  /** T811. That is an imported member whose client has never had the room. */
+  @Test
+  void aReaderThatBeginsAtALimitOfNoEpochGetsAllThatIsRetainedAndNoGap() {
+    var longAgo = new Position(TopicMessage.Attach.NO_EPOCH, 0);
+    Cursor cursor = afterAPageFrom(From.after(longAgo).notBefore(longAgo));
+
+    assertThat(cursor.<String>nextEvent()).isNull();
+    assertThat(cursor.advanceTo(HEAD)).isTrue();
+    cursor.onPageEnd(HEAD.offset());
+    assertThat(cursor.<String>nextEvent()).isEqualTo(new Event.Live<String>("news", HEAD));
+  }
+
+  @Test
+  void anyOtherStartOutsideTheEpochIsAGap() {
+    var longAgo = new Position(TopicMessage.Attach.NO_EPOCH, 0);
+    Cursor forged = afterAPageFrom(From.after(longAgo));
+    Cursor outdated = afterAPageFrom(From.after(new Position(6, 1)).notBefore(longAgo));
+
+    assertThat(forged.<String>nextEvent()).isInstanceOf(Event.Gap.class);
+    assertThat(outdated.<String>nextEvent()).isInstanceOf(Event.Gap.class);
   }
 
   @Test
@@ -136,6 +159,14 @@ class CursorTest {
     Cursor behind = afterAnothersPageUpTo2(new Position(7, 3));
     assertThat(behind.<String>nextEvent()).isNull();
     assertThat(behind.beginFetch()).isEqualTo(new Position(7, 2));
+  }
+
+  private static Cursor afterAPageFrom(From from) {
+    var cursor = new Cursor("news", from);
+    cursor.onHead(HEAD, null);
+    Position asked = Objects.requireNonNull(cursor.beginFetch());
+    assertThat(cursor.onPage(asked, new Position(7, HEAD.offset() - 1), HEAD.offset())).isTrue();
+    return cursor;
   }
 
   private static Cursor afterAnothersPageUpTo2(Position feed) {
