@@ -149,6 +149,9 @@ record DeliveryAudit(
     boolean hasLeft = false;
     for (int i = index - 1; i >= 0 && stretch.last() > stretch.after(); i--) {
       Stretch earlier = timeline.get(i);
+      if (hasAskedForAllAgain(timeline, i)) {
+        return;
+      }
       if (earlier.epoch() != stretch.epoch() || earlier.ended() == Cause.LEFT) {
         hasLeft = true;
       } else if (!hasLeft) {
@@ -162,6 +165,17 @@ record DeliveryAudit(
         return;
       }
     }
+  }
+
+  /**
+   * Whether the client lost its position with its machine here, and signed in once more before it
+   * had another. By the protocol that room then begins at the user's join.
+   */
+  private static boolean hasAskedForAllAgain(List<Stretch> timeline, int index) {
+    return timeline.get(index).began() == Cause.FORGOTTEN
+        && timeline.subList(index, timeline.size()).stream()
+            .takeWhile(stretch -> stretch.last() == Stretch.NO_OFFSET)
+            .anyMatch(stretch -> stretch.ended() == Cause.SIGNING_IN);
   }
 
   private boolean endedInALateSignal(Stretch live) {

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client outlives its sessions, so ending a session excuses nothing. */
@@ -157,6 +158,56 @@ class ReturningClientCheckTest {
     story.client.gap(0, start, Cause.EVICTED);
     story.deliver(post);
     story.live();
+
+    assertThat(story.verdict(folder).findings().count(Count.DUPLICATED)).isOne();
+  }
+
+  /** W812. A room that a sign-in's positions lack begins at the user's join. */
+  @ParameterizedTest
+  @CsvSource({"true, true, 0", "true, false, 1", "false, true, 1"})
+  void postsMayComeAgainOnlyToAClientThatHasLostItsPositionAndAsksWithoutOne(
+      boolean hasForgotten, boolean asks, int repeats) throws IOException {
+    Story story = new Story(KILL);
+    Posted post = story.post();
+    story.deliver(post);
+    story.at(5);
+    story.reconnect();
+    story.client.clear();
+    story.client = new Tally(story.witness, 0, 0, false);
+    if (hasForgotten) {
+      story.client.restoreNothing();
+    }
+    story.at(13);
+    story.client.signingIn();
+    story.client.signedIn(new int[] {0});
+    story.client.suspended(0, Cause.NO_CONNECTION);
+    story.at(14);
+    if (asks) {
+      story.reconnect();
+    }
+    story.deliver(post);
+    story.live();
+
+    assertThat(story.verdict(folder).findings().count(Count.DUPLICATED)).isEqualTo(repeats);
+  }
+
+  /** W812. */
+  @Test
+  void aPostThatIsInNoLedgerIsARepeatUnlessAKilledNodeMayHaveTakenItAlong() throws IOException {
+    Story story = new Story(KILL);
+    story.at(5);
+    story.reconnect();
+    story.client.clear();
+    story.client = new Tally(story.witness, 0, 0, false);
+    story.client.restoreNothing();
+    story.at(13);
+    story.client.signingIn();
+    story.client.signedIn(new int[] {0});
+    story.live();
+    Posted refused = story.fail(Answer.OVERLOADED, Cause.NONE);
+    story.deliver(story.publishUnconfirmed(refused));
+    story.deliver(story.post());
+    story.deliver(story.publishUnconfirmed(refused));
 
     assertThat(story.verdict(folder).findings().count(Count.DUPLICATED)).isOne();
   }
