@@ -30,7 +30,7 @@ Where a membership ended is a separate matter. The room's head is read before th
 ## What it costs
 
 - A delivery reads three more words that are nearly always in the cache. A thread reads the clock once for each post, and not for each delivery.
-- A session has 28 more bytes of fields, and a connected user one small object.
+- A session has about 50 more bytes, and a connected user 30, by counting fields. Neither that nor the throughput was measured.
 - At rest a node sends four small messages a second to each other node.
 - A leave takes three more round trips. Five seats tell every node, in batches, and each sends at most 1,000 of those a second.
 - After a node has died or fallen silent, leaves wait for up to 3 s. One that closes in order gives its leases back.

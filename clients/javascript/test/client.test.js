@@ -51,6 +51,22 @@ test("a new client that is cut off before a room is live tells none of its old p
   );
 });
 
+test("it brings the position of a later join, and the time of its first sign-in", async context => {
+  const stage = new Stage(context);
+  await settle();
+  stage.tell(
+    {type: "signed_in", user: "ada", time: 17},
+    {type: "live", room: "hall", position: "a-1"},
+    {type: "left", room: "hall", rejoined: "a-5"},
+    {type: "signed_in", user: "ada", time: 18},
+  );
+  stage.drop();
+  await stage.pass(300);
+
+  const [, {positions, left, since}] = stage.sentOf("sign_in");
+  assert.deepEqual({positions, left, since}, {positions: {hall: "a-5"}, left: {}, since: 17});
+});
+
 test("a snapshot with the most and longest rooms is resumed in parts that fit", async context => {
   const rooms = mark =>
     range(1000).map(index => [mark.repeat(60) + index, "0123456789abcdef-1799076543210987"]);

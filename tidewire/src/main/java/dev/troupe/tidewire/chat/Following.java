@@ -77,7 +77,7 @@ final class Following {
     if (omitted != null) {
       var back = new HashMap<>(joinedAt);
       back.keySet().removeIf(Predicate.not(omitted::take));
-      findRejoined(back, known);
+      findRejoined(back, known, true);
     }
     follow(joinedAt, known, false);
   }
@@ -123,7 +123,7 @@ final class Following {
     Optional<Map<String, Position>> brought = client.positions();
     Map<String, Position> known = brought.orElse(Map.of());
     listed = joinedAt;
-    findRejoined(joinedAt, known);
+    findRejoined(joinedAt, known, false);
     if (brought.isPresent() && left.areKnown()) {
       unseen =
           new UnseenMemberships(
@@ -156,11 +156,12 @@ final class Following {
   }
 
   /** Notes the rooms that the user has left and joined again while the client was away. */
-  private void findRejoined(Map<String, Position> joinedAt, Map<String, Position> known) {
+  private void findRejoined(
+      Map<String, Position> joinedAt, Map<String, Position> known, boolean wasUnlisted) {
     joinedAt.forEach(
         (room, join) -> {
           if (known.get(room) instanceof Position reached && isBefore(reached, join)) {
-            remainders().add(room, reached);
+            remainders().add(room, reached, wasUnlisted);
           }
         });
   }
@@ -214,14 +215,16 @@ final class Following {
 
   private void onUnseen(UnseenMemberships.Findings found) throws Exception {
     unseen = found.isLast() ? null : unseen;
-    found.owed().forEach((room, start) -> remainders().add(room, start));
+    found
+        .owed()
+        .forEach((room, start) -> remainders().add(room, start, !listed().containsKey(room)));
     readAgain(found.released(), Map.of());
     session.reviewChanges();
   }
 
   private void onLeftWhileAway(String room) {
     if (client.positions().orElse(Map.of()).get(room) instanceof Position reached) {
-      remainders().add(room, reached);
+      remainders().add(room, reached, true);
     }
   }
 

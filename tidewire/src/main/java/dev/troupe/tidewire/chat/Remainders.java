@@ -83,11 +83,11 @@ final class Remainders {
   }
 
   /** The membership in which the client had come so far has ended while it was away. */
-  void add(String room, Position reached) {
+  void add(String room, Position reached, boolean wasUnlisted) {
     if (open.values().stream().noneMatch(it -> it.spans == null)) {
       self.pid().send(new Next(false));
     }
-    open.putIfAbsent(room, new Remainder(room, reached));
+    open.computeIfAbsent(room, _ -> new Remainder(room, reached)).wasUnlisted |= wasUnlisted;
   }
 
   /**

@@ -145,11 +145,7 @@ class NotesTest {
   @Test
   void aUserWithTooManyNotesIsRefusedUntilTheyGoButIsStillPutOut() {
     Person ada = inTheHallSinceLongAgo();
-    for (int from = 0; from < Memberships.MOST_NOTES; from += 100) {
-      IntStream.range(from, from + 100).forEach(room -> ada.send(new Request.Leave(1, "r" + room)));
-      IntStream.range(0, 100)
-          .forEach(_ -> assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Done(1)));
-    }
+    fillHerNotes(ada);
     ada.send(new Request.Join(2, "attic"));
     assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Refused(2, Notice.Refusal.OVERLOADED));
 
@@ -164,6 +160,34 @@ class NotesTest {
               ada.send(new Request.Join(3, "attic"));
               return ada.next(Notice.Answer.class) instanceof Notice.Done;
             });
+  }
+
+  /** W696. */
+  @Test
+  void norDoTheyKeepTheDeploymentFromRemovingIt() {
+    Person ada = inTheHallSinceLongAgo();
+    fillHerNotes(ada);
+
+    chat.backend().removeMember("ada", "hall", PATIENCE).join();
+
+    assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Left("hall"));
+  }
+
+  /** W697. */
+  @Test
+  void aClientThatWasAwayGetsItsLastPostsAndLeft() {
+    var phone = new Person(chat, "ada", "attic");
+    var laptop = new Person(chat, "ada", "attic");
+    laptop.send(new Request.Close());
+    node.whenDown(laptop.session()).join();
+    phone.say("attic", "goodbye");
+    phone.send(new Request.Leave(1, "attic"));
+    phone.next(Notice.Done.class);
+
+    laptop.signIn(chat);
+
+    laptop.next(Notice.Left.class);
+    assertThat(laptop.hearUpTo("goodbye")).containsExactly("goodbye");
   }
 
   @Test
@@ -208,6 +232,14 @@ class NotesTest {
     restartHerUser();
 
     await().during(Duration.ofSeconds(1)).until(() -> herRooms().isEmpty());
+  }
+
+  private static void fillHerNotes(Person ada) {
+    for (int from = 0; from < Memberships.MOST_NOTES; from += 100) {
+      IntStream.range(from, from + 100).forEach(room -> ada.send(new Request.Leave(1, "r" + room)));
+      IntStream.range(0, 100)
+          .forEach(_ -> assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Done(1)));
+    }
   }
 
   private Person inTheHallSinceLongAgo() {

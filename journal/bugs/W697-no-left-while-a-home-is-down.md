@@ -1,0 +1,13 @@
+# W697. A returning client is not told of a leave while a home is down
+
+**Found by** a model's test of the clients on real nodes, at `3cbd999b`.
+
+**How it showed.** With one node of five stopped, most returning clients got neither the last posts nor `left`. If they joined again, they got a gap in place of posts that were on disk.
+
+**Cause.** `Omitted` waited for all three homes, and forgot a room that was joined again.
+
+**Fix.** A stored span that reaches to the client's position shows the leave as well. A room that is joined again gets its remainder first.
+
+**Test.** `NotesTest`.
+
+**Cost.** One more read while a home is away. A client that had read beyond the span's end, or whose span is gone, still waits for all homes.
