@@ -10,4 +10,4 @@
 
 **Test.** `RightsTest`.
 
-**Cost.** With `--keep-posts 0`, and through the server API, a leave also reads the room's head and stores a span. If the room is out of reach, the leave goes on and the user's clients get a gap.
+**Cost.** With `--keep-posts 0`, and through the server API, a leave also reads the room's head and stores a span. If the room is out of reach, a removal goes on and the user's clients get a gap. So does a user's own leave with `--keep-posts 0`, in the 40 s after a node has fallen silent. Otherwise that is refused, since to go on gave gaps in a rolling restart.

@@ -96,6 +96,11 @@ public final class Backend {
     return chat.memberLists().list(room).thenApply(found -> found.toNotice(0));
   }
 
+  /** Whether one has lately, and has not merely stopped. */
+  boolean hasANodeFallenSilent() {
+    return disconnections.hasANodeFallenSilent();
+  }
+
   /** See {@link UserMessage.Relist}. It fails only after minutes. */
   CompletableFuture<Boolean> relist(String user, Set<String> rooms) {
     return Chat.isName(user)

@@ -67,6 +67,11 @@ final class Disconnections {
     node.cluster().subscribe(node.spawn(watcher), event -> event);
   }
 
+  boolean hasANodeFallenSilent() {
+    forgetTheEmpty();
+    return !silentSince.isEmpty();
+  }
+
   private void forgetTheEmpty() {
     silentSince.values().removeIf(since -> node.nanoTime() - since > TO_EMPTY);
   }

@@ -81,7 +81,10 @@ record PastMemberships(Chat chat, Duration keepPosts) {
     return head.copy()
         .orTimeout(TO_FIND_THE_END.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionallyCompose(
-            failure -> chat.reachesAllNodes() ? head : CompletableFuture.failedFuture(failure));
+            failure ->
+                chat.backend().hasANodeFallenSilent()
+                    ? CompletableFuture.failedFuture(failure)
+                    : head);
   }
 
   CompletableFuture<WriteOutcome> add(String user, Span span) {

@@ -100,6 +100,7 @@ final class UnseenMemberships {
       Position start = left.laterOf(span.room(), span.from());
       if (!seen.contains(span.room())
           && !span.isRemoval()
+          && !start.equals(Joins.LONG_AGO) // An import has no join to begin at.
           && span.leftAtMillis() >= client.since()
           && span.until().offset() > start.offset()) {
         owed.merge(span.room(), start, (one, other) -> one.offset() < other.offset() ? one : other);
