@@ -12,4 +12,4 @@
 
 **Cost, and options that lost.** One question to each node for each audit of a shard, and about 100 bytes for each owed name. Keeping the name until the removal is written lost: in an outage, drains, `stop()` and `whereIs()` would all wait for it.
 
-**What is left.** The list is in memory. If fewer than three disks take writes and the entity's node also ends before they are back, the entity runs once more. Its stop was never confirmed then.
+**What is left.** The list is in memory. If fewer than three disks take writes and the entity's node also ends before they are back, the entity runs once more. Its stop was never confirmed then. A later test on real nodes saw four of 3,459 entities run again that had called `self.stop()` just as their node was cut off or paused. By reading, no other node could learn of those ends. That was not traced further.

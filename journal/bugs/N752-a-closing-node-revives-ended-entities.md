@@ -6,7 +6,7 @@
 
 **Cause.** Every death on a closing node counted as a displacement, whatever its reason.
 
-**Fix.** The request to stop records whether it was what ended the process. Any other orderly end retires the entity, and the node waits for that before it closes.
+**Fix.** An orderly end that is [not the closing's own](N762-a-close-retires-linked-entities.md) retires the entity, and the node waits for that before it closes.
 
 **Test.** `StayingStoppedTest#andIfTheirNodeIsClosedDuringTheirLastHandler`.
 

@@ -194,14 +194,11 @@ final class Activation extends KeptName {
     return worker != null && worker.isAlive() && !worker.isInStopHook() && succession == null;
   }
 
-  /**
-   * Whether a death is the end of its work. Even an orderly one is not after a {@code loss}, or if
-   * the process was stopped to run on another node.
-   */
+  /** Whether a death is the end of its work. No move is, and no {@code loss}, however orderly. */
   boolean hasEnded(Reason reason, boolean loss) {
     return reason.isOrderly()
         && !loss
-        && !(phase instanceof EntityDeparture departure && departure.hasDisplacedIt(reason));
+        && !(phase instanceof EntityDeparture && reason.equals(Kept.MOVED));
   }
 
   void onDeath(Reason reason, boolean loss) {

@@ -1,6 +1,5 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.Kept;
 import dev.troupe.names.resource.Release;
 import dev.troupe.names.rpc.Asker;
 import dev.troupe.names.wire.NamesAnswer;
@@ -90,11 +89,6 @@ final class EntityDeparture implements Phase {
   @Override
   public void onHurriedBy(NodeId node) {
     shutdown.onHurriedBy(node);
-  }
-
-  /** Whether the process has died only so as to run on another node. */
-  boolean hasDisplacedIt(Reason death) {
-    return death.equals(Kept.MOVED) || (ending == Ending.CLOSING && shutdown.hasCausedTheStop());
   }
 
   /** One that has {@code ended} by its own wish is not started again. */

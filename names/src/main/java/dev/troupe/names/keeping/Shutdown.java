@@ -137,11 +137,6 @@ final class Shutdown {
     return state == State.COMMITTED;
   }
 
-  /** Whether the process has died because this has asked it to. */
-  boolean hasCausedTheStop() {
-    return request != null && request.hasCausedTheStop();
-  }
-
   void onSenderWaits() {
     if (patience == null && isTrying()) {
       long longest = (isLastTry ? NamesTiming.LAST_TRY : NamesTiming.TRY).toNanos();

@@ -164,7 +164,11 @@ final class KeptRun extends Tenure implements EntityProcess, Author, SendTrail {
 
   @Override
   public boolean diedOfLoss(Reason reason) {
+    // A closing node's SHUTDOWN also comes by way of neighbours, through signals and failed calls.
+    boolean isOfTheClosing =
+        reason == Reason.SHUTDOWN && isNodeClosing() && !AnyPid.of(pid()).hasStoppedOnAMessage();
     return reason == LINK_MOVED
+        || isOfTheClosing
         || RestartBudget.isLoss(pid, reason)
         || (reason.isOrderly() && AnyPid.of(pid()).isVictimOfALink());
   }

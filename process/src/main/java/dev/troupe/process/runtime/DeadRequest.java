@@ -32,9 +32,4 @@ enum DeadRequest implements StopRequest, IdleRequest {
   public long workLeft() {
     return 0;
   }
-
-  @Override
-  public boolean hasCausedTheStop() {
-    return false;
-  }
 }

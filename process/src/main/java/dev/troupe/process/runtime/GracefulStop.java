@@ -18,7 +18,6 @@ final class GracefulStop extends PendingStop implements StopRequest {
   private final int handledBefore;
   private volatile int workLeft = NOT_REACHED;
   private volatile boolean calledOff;
-  private volatile boolean hasCausedTheStop;
   private boolean hasFinished;
 
   /** See {@link HostingEngine#stopWhenFinished}. */
@@ -34,11 +33,6 @@ final class GracefulStop extends PendingStop implements StopRequest {
   public void callOff() {
     calledOff = true;
     submit();
-  }
-
-  @Override
-  public boolean hasCausedTheStop() {
-    return hasCausedTheStop;
   }
 
   @Override
@@ -64,7 +58,6 @@ final class GracefulStop extends PendingStop implements StopRequest {
     RemainingWork work = process.pendingActions().remainingWork();
     workLeft = work.count();
     if (workLeft == 0 && accept()) {
-      hasCausedTheStop |= process.pendingActions().stopReason() == null;
       process.pendingActions().stop(reason, null);
       whenFinished.accept(this);
       return;

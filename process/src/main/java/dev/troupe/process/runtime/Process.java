@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import java.util.Objects;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
@@ -51,6 +52,7 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
   private boolean started;
   private boolean changedBehavior;
   private boolean slow;
+  private boolean stoppedOnAMessage;
   private volatile boolean inStopHook;
 
   /** Wraps around; only differences mean anything. */
@@ -211,6 +213,17 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
   @Override
   public boolean isInStopHook() {
     return inStopHook;
+  }
+
+  /** The handler of {@code entry}, or else a hook, wants the process to stop. */
+  void stopItself(Reason reason, @Nullable MailboxEntry entry, @Nullable Runnable farewell) {
+    stoppedOnAMessage |= entry != null && entry.isMessage() && !(entry.content instanceof CountedNotice);
+    pendingActions().stop(Objects.requireNonNull(reason, "reason"), farewell);
+  }
+
+  @Override
+  public boolean hasStoppedOnAMessage() {
+    return !isAlive() && stoppedOnAMessage;
   }
 
   boolean isInIdleWork() {

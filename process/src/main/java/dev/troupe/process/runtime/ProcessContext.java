@@ -238,17 +238,14 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
 
   @Override
   public void stop(Reason reason) {
-    turn();
-    process.pendingActions().stop(Objects.requireNonNull(reason, "reason"), null);
+    process.stopItself(reason, turn().handling, null);
   }
 
   @Override
   public <R> void stopAndReply(Reason reason, Pid<R> caller, R content) {
     R reply = Messages.frozen(content);
     turn().weigh(reply);
-    process
-        .pendingActions()
-        .stop(Objects.requireNonNull(reason, "reason"), () -> caller.send(reply));
+    process.stopItself(reason, turn().handling, () -> caller.send(reply));
   }
 
   /** The running turn, if this is its thread and the process lives. */

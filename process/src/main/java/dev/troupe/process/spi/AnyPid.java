@@ -129,6 +129,11 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
     return false;
   }
 
+  /** Whether it is a dead, local process that stopped itself in the handler of a message. */
+  public boolean hasStoppedOnAMessage() {
+    return false;
+  }
+
   /** Whether it is a local process that has begun its stop hook. */
   public boolean isInStopHook() {
     return false;

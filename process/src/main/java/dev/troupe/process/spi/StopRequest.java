@@ -25,7 +25,4 @@ public interface StopRequest {
    * #IN_MAILBOX} plus about how many mailbox entries are ahead of the request. It may be stale.
    */
   long workLeft();
-
-  /** Whether the process stops because of this request, and not by a wish of its own. */
-  boolean hasCausedTheStop();
 }

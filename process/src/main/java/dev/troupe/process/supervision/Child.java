@@ -1,5 +1,6 @@
 package dev.troupe.process.supervision;
 
+import java.util.function.Predicate;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
@@ -58,8 +59,11 @@ final class Child {
     }
   }
 
-  /** Returns when the process is gone, and no signal from it is left to be mistaken for news. */
-  void stop(Context<?> supervisor) {
+  /**
+   * Returns when the process is gone, and no signal from it is left to be mistaken for news. But if
+   * it is dead at once and {@code waitsForTheDead} gives up on its signal, another call must follow.
+   */
+  void stop(Context<?> supervisor, Predicate<Monitor> waitsForTheDead) {
     awaited = null;
     Pid<?> stopping = pid;
     if (stopping == null) {
@@ -68,7 +72,20 @@ final class Child {
     // A monitor, since the child may have unlinked. The link stays until the end, so that the child
     // does not outlive a supervisor that is killed meanwhile.
     Monitor monitor = supervisor.monitor(stopping);
-    if (spec.shutdown().isZero() || !obeysShutdown(supervisor, stopping, monitor)) {
+    boolean isBrutal = spec.shutdown().isZero();
+    if (isBrutal) {
+      supervisor.kill(stopping);
+    } else {
+      supervisor.exit(stopping, Reason.SHUTDOWN);
+    }
+    if (stopping.node().equals(supervisor.pid().node()) && !supervisor.processes().isAlive(stopping)) {
+      if (!waitsForTheDead.test(monitor)) {
+        monitor.cancel();
+        return;
+      }
+    } else if (isBrutal) {
+      awaitDown(supervisor, monitor, ProcessTiming.KILL);
+    } else if (!obeysShutdown(supervisor, stopping, monitor)) {
       supervisor.kill(stopping);
       awaitDown(supervisor, monitor, ProcessTiming.KILL);
     }
@@ -80,7 +97,6 @@ final class Child {
   }
 
   private boolean obeysShutdown(Context<?> supervisor, Pid<?> stopping, Monitor monitor) {
-    supervisor.exit(stopping, Reason.SHUTDOWN);
     if (awaitDown(supervisor, monitor, spec.shutdown())) {
       return true;
     }
@@ -92,7 +108,7 @@ final class Child {
     return false;
   }
 
-  private static boolean awaitDown(Context<?> supervisor, Monitor monitor, Duration timeout) {
+  static boolean awaitDown(Context<?> supervisor, Monitor monitor, Duration timeout) {
     return supervisor
         .receiveSignal(
             signal -> signal instanceof Down down && down.monitor().equals(monitor), timeout)

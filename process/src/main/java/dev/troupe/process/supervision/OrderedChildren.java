@@ -1,5 +1,7 @@
 package dev.troupe.process.supervision;
 
+import dev.troupe.process.time.ProcessTiming;
+import dev.troupe.process.Monitor;
 import dev.troupe.process.Context;
 import dev.troupe.process.Exit;
 import dev.troupe.process.Pid;
@@ -64,12 +66,39 @@ final class OrderedChildren {
     Set<Child> members = new HashSet<>(group);
     Predicate<Signal> isMembersExit =
         signal -> signal instanceof Exit && members.contains(byPid.get(signal.pid()));
-    for (Child child : group.reversed()) {
-      if (child.pid != null) {
-        discard(supervisor, isMembersExit);
+    // Beside a fault each dead child's last sends take their whole time, which must not add up.
+    Predicate<Monitor> briefly = new SharedWait(supervisor, ProcessTiming.AFTER_THE_END)::awaitDown;
+    Predicate<Monitor> forGood =
+        monitor -> {
+          Child.awaitDown(supervisor, monitor, ProcessTiming.KILL);
+          return true;
+        };
+    for (Predicate<Monitor> waitsForTheDead : List.of(briefly, forGood)) {
+      for (Child child : group.reversed()) {
+        if (child.pid != null) {
+          discard(supervisor, isMembersExit);
+        }
+        byPid.remove(child.pid);
+        WorkClass.LIVE.run(() -> child.stop(supervisor, waitsForTheDead));
       }
-      byPid.remove(child.pid);
-      WorkClass.LIVE.run(() -> child.stop(supervisor));
+    }
+  }
+
+  /** Several waits with one time limit for their sum. */
+  private static final class SharedWait {
+    private final Context<?> supervisor;
+    private long left;
+
+    SharedWait(Context<?> supervisor, Duration patience) {
+      this.supervisor = supervisor;
+      left = patience.toNanos();
+    }
+
+    boolean awaitDown(Monitor monitor) {
+      long began = supervisor.processes().nanoTime();
+      boolean isDown = Child.awaitDown(supervisor, monitor, Duration.ofNanos(Math.max(0, left)));
+      left -= supervisor.processes().nanoTime() - began;
+      return isDown;
     }
   }
 

@@ -1,0 +1,86 @@
+package dev.troupe.names.keeping;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.names.Kept;
+import dev.troupe.names.Placement;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Exit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Processes;
+import dev.troupe.process.Script;
+import dev.troupe.process.supervision.ChildSpec;
+import dev.troupe.process.supervision.Strategy;
+import dev.troupe.process.supervision.Supervisor;
+import dev.troupe.process.supervision.SupervisorSpec;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Several processes are stopped together. */
+class StoppingBesideOthersTest {
+  private final SimulatedCluster cluster =
+      SimulatedCluster.start(1, 3, node -> node.names().keepAlive("room", _ -> new Follower()));
+
+  /** N761. */
+  @Test
+  void aSupervisorDoesNotWaitForTheLastSendsOfEachChildInTurn() {
+    cluster.simulation().network().isolate(cluster.machine(0));
+    Script<String> worker =
+        self -> {
+          while (true) {
+            room("main").send(self.pid());
+            self.processes().sleep(ofSeconds(1));
+          }
+        };
+    var workers = IntStream.range(0, 10).mapToObj(id -> ChildSpec.worker("" + id, () -> worker));
+    var tree = SupervisorSpec.of("top", Strategy.ONE_FOR_ALL, workers.toArray(ChildSpec[]::new));
+    Processes processes = cluster.node(0).processes();
+    var top = new CompletableFuture<Supervisor>();
+    cluster.run(0, _ -> top.complete(Supervisor.startRoot(processes, tree, _ -> {})));
+    cluster.simulation().runFor(ofSeconds(5));
+    var down = processes.whenDown(top.join().pid());
+
+    var _ = top.join().stop();
+    cluster.simulation().runFor(ofSeconds(8));
+
+    assertThat(down).isCompleted();
+  }
+
+  /** N762. */
+  @Test
+  void anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain() {
+    Pid<?> first = cluster.await(room("first").start(Placement.on("n0")));
+    cluster.await(room("second").start(Placement.on("n0"))).send(first);
+    cluster.simulation().runFor(ofMillis(100));
+
+    cluster.await(cluster.node(0).stopKeptProcesses());
+    cluster.machine(0).crash();
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(cluster.await(cluster.node(1).kept("room", "second").whereIs())).isPresent();
+  }
+
+  private Kept<Pid<?>> room(String id) {
+    return cluster.node(0).kept("room", id);
+  }
+
+  /** It is busy from its first message on, and ends with the process that this names. */
+  private static final class Follower implements Behavior<Pid<?>> {
+    @Override
+    public void onMessage(Context<Pid<?>> self, Pid<?> other) {
+      self.trapExits(true);
+      self.link(other);
+      self.onComplete(new CompletableFuture<String>(), _ -> {});
+    }
+
+    @Override
+    public void onExit(Context<Pid<?>> self, Exit exit) {
+      self.stop(exit.reason());
+    }
+  }
+}
