@@ -199,7 +199,7 @@ final class Lifetime {
       }
     } finally {
       try {
-        if (failure.equals(outOfMemory) && onFailure instanceof Exit exit) {
+        if (failure.equals(outOfMemory) && onFailure instanceof JvmExit exit) {
           exit.atOnce(outOfMemory.orElseThrow());
         }
         if (brokenDown) {

@@ -24,7 +24,7 @@ public final class NodeBuilder {
   private @Nullable ObservationRegistry observations;
   private int founders;
   private boolean shutdownHook = true;
-  private Consumer<NodeFailedException> onFailure = new Exit();
+  private Consumer<NodeFailedException> onFailure = new JvmExit();
 
   NodeBuilder() {}
 

@@ -1,6 +1,5 @@
 package dev.troupe.process.runtime;
 
-import java.util.Objects;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
@@ -26,6 +25,7 @@ import dev.troupe.process.spi.Pause;
 import dev.troupe.process.spi.ProcessInfo;
 import dev.troupe.process.spi.TrackedMessage;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -217,7 +217,8 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
 
   /** The handler of {@code entry}, or else a hook, wants the process to stop. */
   void stopItself(Reason reason, @Nullable MailboxEntry entry, @Nullable Runnable farewell) {
-    stoppedOnAMessage |= entry != null && entry.isMessage() && !(entry.content instanceof CountedNotice);
+    stoppedOnAMessage |=
+        entry != null && entry.isMessage() && !(entry.content instanceof CountedNotice);
     pendingActions().stop(Objects.requireNonNull(reason, "reason"), farewell);
   }
 

@@ -1,6 +1,5 @@
 package dev.troupe.process.supervision;
 
-import java.util.function.Predicate;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
@@ -12,6 +11,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.Children.State;
 import dev.troupe.process.time.ProcessTiming;
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +61,8 @@ final class Child {
 
   /**
    * Returns when the process is gone, and no signal from it is left to be mistaken for news. But if
-   * it is dead at once and {@code waitsForTheDead} gives up on its signal, another call must follow.
+   * it is dead at once and {@code waitsForTheDead} gives up on its signal, another call must
+   * follow.
    */
   void stop(Context<?> supervisor, Predicate<Monitor> waitsForTheDead) {
     awaited = null;
@@ -78,7 +79,8 @@ final class Child {
     } else {
       supervisor.exit(stopping, Reason.SHUTDOWN);
     }
-    if (stopping.node().equals(supervisor.pid().node()) && !supervisor.processes().isAlive(stopping)) {
+    if (stopping.node().equals(supervisor.pid().node())
+        && !supervisor.processes().isAlive(stopping)) {
       if (!waitsForTheDead.test(monitor)) {
         monitor.cancel();
         return;

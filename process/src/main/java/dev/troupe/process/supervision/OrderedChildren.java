@@ -1,12 +1,12 @@
 package dev.troupe.process.supervision;
 
-import dev.troupe.process.time.ProcessTiming;
-import dev.troupe.process.Monitor;
 import dev.troupe.process.Context;
 import dev.troupe.process.Exit;
+import dev.troupe.process.Monitor;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Signal;
 import dev.troupe.process.WorkClass;
+import dev.troupe.process.time.ProcessTiming;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;

@@ -4,7 +4,7 @@ import dev.troupe.node.stall.SideLog;
 import java.util.function.Consumer;
 
 /** Ends the JVM of a node that has failed, unless the application has a handler of its own. */
-final class Exit implements Consumer<NodeFailedException> {
+final class JvmExit implements Consumer<NodeFailedException> {
   private static final int FAILED_STATUS = 70;
 
   @Override
