@@ -4,10 +4,10 @@
 
 **How it showed.** One node of five was given a longer age and went away. The others restarted with the shorter one, and deleted by that.
 
-**Cause.** What a node has asked for is remembered only in the others' memory, and only while it is a member.
+**Cause.** What a node had asked for was remembered only in the others' memory.
 
-**Fix.** None yet. Each node could store the others' last limits, or the view could.
+**Fix.** Each node stores the limits that other members ask for beyond its own, in the file `logs.limits` (`LargerLimits`). They can only make it keep more. An entry goes when that member asks for less, or is a member no more. [S830](S830-an-absent-nodes-retention-can-still-be-forgotten.md) has what is left.
 
-**Test.** `RetentionStoriesTest#theLongerAgeOfANodeThatIsAwayOutlastsARestartOfTheOthers`, marked.
+**Test.** `RetentionStoriesTest#theLongerAgeOfANodeThatIsAwayOutlastsARestartOfTheOthers` failed without the fix. Two more have a crash of all, and a limit that is lowered again.
 
-**Cost.** None.
+**Cost.** One small synced write when the nodes' limits begin or cease to differ.

@@ -46,10 +46,16 @@ final class AgreedLimits {
   }
 
   private final Map<String, Voice> voices = new HashMap<>();
+  private final LargerLimits stored;
   private Set<String> members = Set.of();
+
+  AgreedLimits(LargerLimits stored) {
+    this.stored = stored;
+  }
 
   void onMembers(Set<String> names) {
     members = names;
+    stored.forgetIf((node, _) -> !names.contains(node));
   }
 
   void onSaid(String node, Map<Bytes, KeptLimits> kinds, long now) {
@@ -79,9 +85,21 @@ final class AgreedLimits {
       }
       voice.last.forEach((prefix, kept) -> most.merge(prefix, kept, KeptLimits::max));
     }
+    voices.forEach(this::store);
+    stored.save();
+    stored.forEach((prefix, kept) -> most.computeIfPresent(prefix, (_, said) -> said.max(kept)));
     List<Rule> rules = new ArrayList<>();
     most.forEach((prefix, kept) -> rules.add(ruleOf(prefix, kept, now)));
     return List.copyOf(rules);
+  }
+
+  private void store(String node, Voice voice) {
+    if (members.contains(node)) {
+      voice.last.forEach((prefix, kept) -> stored.onSaid(node, prefix, kept));
+    }
+    if (voice.hasFinished) {
+      stored.forgetIf((name, prefix) -> name.equals(node) && !voice.last.containsKey(prefix));
+    }
   }
 
   private Rule ruleOf(Bytes prefix, KeptLimits most, long now) {

@@ -1,5 +1,6 @@
 package dev.troupe.log.retention;
 
+import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.View;
@@ -29,14 +30,15 @@ public final class RetentionTerms {
 
   private final Host<LogMessage> host;
   private final AgreedTime time;
-  private final AgreedLimits limits = new AgreedLimits();
+  private final AgreedLimits limits;
   private final Set<NodeId> peers = new LinkedHashSet<>();
   private final Map<Bytes, KeptLimits> own = new LinkedHashMap<>();
   private List<Cutoff.Rule> rules = List.of();
   private boolean isStarted;
 
-  public RetentionTerms(Host<LogMessage> host, LongSupplier wallMillis) {
+  public RetentionTerms(Host<LogMessage> host, Disk disk, LongSupplier wallMillis) {
     this.host = host;
+    limits = new AgreedLimits(new LargerLimits(host, disk, own));
     time = new AgreedTime(host::nanoTime, wallMillis);
     peers.add(host.self().id());
   }

@@ -148,8 +148,75 @@ class RetentionStoriesTest extends RecordsStories {
     assertThat(read(cluster.machine(0), tip)).isEqualTo(numbers(1, 3));
   }
 
+  /** S644. Among three, a node that is away stays a member. */
   @Test
-  @KnownBug("S644")
+  void theLongerAgeOfAnAbsentMemberOutlastsRestartsOfTheOthers() {
+    keptFor = ofSeconds(100);
+    Tip tip = startWithRecords(3, 5);
+    keptFor = ofDays(1);
+    restart(0);
+    simulation.machines().forEach(Machine::crash);
+    keptFor = ofSeconds(100);
+    cluster.machine(1).start();
+    cluster.machine(2).start();
+    simulation.runFor(ofSeconds(30));
+    restart(1, 2);
+    simulation.runFor(ofMinutes(3));
+    keptFor = ofDays(1);
+    cluster.machine(0).start();
+    simulation.runFor(ofSeconds(30));
+    assertThat(read(cluster.machine(1), tip)).isEqualTo(numbers(1, 5));
+  }
+
+  /** S644. */
+  @Test
+  void aLongerAgeIsForgottenOnceItsNodeHasLoweredIt() {
+    keptFor = ofSeconds(100);
+    Tip tip = startWithRecords(3, 5);
+    keptFor = ofDays(1);
+    restart(0);
+    keptFor = ofSeconds(100);
+    restart(1, 2, 0);
+    cluster.machine(0).crash();
+    restart(1, 2);
+    simulation.runFor(ofMinutes(2));
+    cluster.machine(0).start();
+    simulation.runFor(ofSeconds(30));
+
+    assertThat(read(cluster.machine(1), tip)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("S830")
+  void aRaiseThatTheOthersTakeBackHoldsWhileANodeIsAway() {
+    keptFor = ofSeconds(100);
+    Tip tip = startWithRecords(5, 5);
+    keptFor = ofDays(1);
+    restart(0, 1, 2, 3, 4);
+    cluster.machine(0).crash();
+    keptFor = ofSeconds(100);
+    restart(1, 2, 3, 4);
+    simulation.runFor(ofMinutes(3));
+
+    assertThat(read(cluster.machine(1), tip)).isEqualTo(numbers(1, 5));
+  }
+
+  @Test
+  @KnownBug("S830")
+  void theLongerAgeOfANodeThatIsAwayOutlastsItsRemoval() {
+    keptFor = ofSeconds(100);
+    Tip tip = startWithRecords(5, 5);
+    keptFor = ofDays(1);
+    restart(0);
+    cluster.machine(0).crash();
+    keptFor = ofSeconds(100);
+    restart(1, 2, 3, 4);
+    simulation.runFor(ofMinutes(12));
+    assertThat(read(cluster.machine(1), tip)).isEqualTo(numbers(1, 5));
+  }
+
+  /** S644. */
+  @Test
   void theLongerAgeOfANodeThatIsAwayOutlastsARestartOfTheOthers() {
     keptFor = ofSeconds(100);
     Tip tip = startWithRecords(5, 5);
