@@ -13,3 +13,5 @@ To use recent round trips instead was rejected: they include the lane's own queu
 A longer delay was tried first, and showed what is left: a burst that 128 KB a round trip cannot carry in 4 s still ends the stream. So it did with 30,000 topics at 400 ms, and one case failed with 50,000 at 280 ms.
 
 **Cost.** TCP also releases much at once after a loss. So on a narrow link that loses packets, a ping can wait behind 128 KB of each full lane, which is a second at 1 Mbit/s. A separate model review pointed that out. It was not measured.
+
+**Still open.** `WaitingInLineTest#aBurstToAPeerThatHasBecomeFarEndsNoStream` is marked. With 30,000 topics at 400 ms a stream ends as too slow, and subscribers are suspended. With 100 topics none is.

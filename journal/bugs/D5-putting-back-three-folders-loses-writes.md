@@ -37,3 +37,5 @@ There is no record of a rollback that goes unnoticed. It can be a false alarm af
 One more field in the vitals that nodes exchange for `status`. After three disks were lost or put back together, `byAllHomes` is false until `bin/troupe down` has been given the ids that `status` lists. That includes a full restore from snapshots of running nodes.
 
 **Review.** By reading only. The new test is stricter than the one that it replaces, which a change of the guide alone would have satisfied.
+
+**Still open.** `FormerMembersTest#aWriteOutlivesTheRollbackOfAllItsHomes` is marked, and demands the write. It loses three disks, which is one more than P4 assumes.

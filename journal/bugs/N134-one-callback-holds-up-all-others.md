@@ -11,3 +11,5 @@
 **Test.** `SenderOutboxTest#aCallbackThatSendsByARegisteredNameHoldsUpNoOther`.
 
 **Cost.** In a callback, a send by pid can still overtake a send by a registered name that is not cached, a monitor of one, or a first publish. An outbox for each callback would keep that order, but lose the order of a chain of callbacks.
+
+**Still open.** `SenderOutboxTest#aCallbacksSendByPidStaysBehindItsSendByARegisteredName` is marked: the receiver gets the second message first. The monitor and the first publish have no test.

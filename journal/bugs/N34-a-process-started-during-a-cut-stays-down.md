@@ -18,3 +18,5 @@
 **Limit.** With two members away, or after a recent restart, such a process still waits until they are back or removed, or for its next message. A stop may then lie only on a node that is away.
 
 **Cost.** The process runs 4 s after the heal at the earliest, not 3 s after the loss. While one member is away, the ledger is read once a second for a name that a few replicas wrongly remember.
+
+**Still open.** `StartedDuringACutTest#thoseThatWereStartedDuringTheCutRunAgainThoughTwoNodesDie` is marked. None of 16 entities runs 40 s after two nodes of five have died. Without the cut, all do.

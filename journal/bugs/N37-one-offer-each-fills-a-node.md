@@ -21,3 +21,5 @@ two stories of `OffersDoNotDeadlockTest`, for the idle receiver and for the cens
 
 **Cost.** Two more fields in that frame. On a new stream, the second heavy offer waits for the first answer. On a node that really holds seven eighths of its budget, a receiver that is never idle gets no heavy offers, so processes that offer to each other in a circle wait until their patience ends.
 A process in a selective `receive` counts as idle, since the offer may be what it waits for. So offers that very many of those leave unread can still fill a node, as can messages that they postpone. No cost was measured.
+
+**Still open.** `OffersDoNotOverflowTest#ifEachOfManyProcessesPostponesOne` is marked. Each of 300 processes postpones one offer of 1 MB, and some die of `MAILBOX_OVERFLOW`.

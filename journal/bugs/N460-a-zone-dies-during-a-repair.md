@@ -12,3 +12,5 @@
 **What is left.** Such a group is stopped until the copy ends, or until the zone has been silent for `repair-after-s`. It waits for an operator if the heir is one of the three that are left, and has not merged yet. Only that is safe: the three dead seats may have had a commit among themselves.
 
 **Test.** `ReplicaPlacementTest`, and `LostZoneStoriesTest` on whole simulated nodes.
+
+**Still open.** `LostZoneStoriesTest#theyDoAlsoIfAnotherZoneDiesAsTheCopyBegins` is marked. Two minutes later, 4 of 32 entities do not run. If the zone dies 20 s later, all do.

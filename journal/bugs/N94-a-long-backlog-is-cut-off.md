@@ -24,3 +24,5 @@ In a second run, six with 40 s of backlog were moved after 41 s, and the node ex
 Stop hooks of 29 and 34 s after a long backlog lost nothing in the simulator, and 120 fresh seeds of seven scenarios passed. With the fixes of N94 to N98 taken out, 19 of the 21 cases of `FinishingWorkTest` failed; the other two check bounds.
 The longer time did not reach senders by a registered name, which is [N107](N107-senders-by-a-registered-name-give-up-in-a-long-move.md).
 Tidewire's nodes, with 240 clients, exited 0.3 to 0.6 s after each of seven SIGTERMs, and the chat's outside checker passed.
+
+**Still open.** `FinishingWorkTest#aBacklogOutlivesTheCloseOfItsNode` is marked. A node closes after a minute's drain, and 6 of 100 jobs of a second each are never handled.

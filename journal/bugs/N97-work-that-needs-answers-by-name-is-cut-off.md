@@ -24,3 +24,5 @@ The need is also missed if the work shrinks only over 25 ms after an answer, as 
 **Review.** On real nodes, twelve such processes with 100 jobs in hand, and new ones for a fifth or a half of their time, lost 11,468 jobs at a SIGTERM without the fix, and none with it. With new jobs for three quarters of their time, four of six still ended as `UNFINISHED`, and 620 jobs were lost.
 In the simulator, of ten loads with five jobs in hand, nine ended so without the fix and three with it. Those three kept the process busy for 60 to 80% of the time, with answers that took 200 ms or more.
 A kill, a stop, a close, a crash or a cut came at eight moments each, spread over the 300 ms for which senders are not recalled. In those 72 runs the drain ended unless its node had crashed, no job was begun twice or out of order, and where jobs were lost a monitor fired with a reason other than `MOVED`.
+
+**Still open.** `FinishingWorkTest#workThatNeedsAnswersAndGrowsForAWhileIsFinished` is marked. For 40 s, jobs come twice as fast as they are done. The drained run ends as `UNFINISHED`, with 72 of 405 done.

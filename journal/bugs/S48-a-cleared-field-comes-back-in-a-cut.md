@@ -18,3 +18,5 @@ If that row was replaced by one that the `set` does not see, the two are concurr
 **Limits.** By the code, a `set` that no home answers, or whose nodes have all missed the `clear`, still copies from what it sees. The spelling of a map's key is still chosen by the traces alone.
 
 **Cost.** One more round of questions for a `set` of a record while the nodes disagree about its rows: in a cut, or while another write to that register is on its way. Speed was not measured. No format has changed.
+
+**Still open.** `HeirsTest#anOwnerThatAClearHasSeenStaysAwayThoughNoHomeAnswersTheNextSet` is marked. The homes' side of a cut clears the register, and an old version on the other side then sets it. After the heal it has `owner=bob`. That `set` has not seen the `clear`, so the two count as concurrent.

@@ -22,3 +22,5 @@ The same late add must be dropped in one and kept in the other. To drop all that
 
 **Mended since** by [the horizon](../the-horizon.md). The proof above assumes that the returning disk is taken in, and with one or two missing it need not be. Fences now go without `down`.
 While three are missing together the proof stands, and fences wait. `ComingBackTest` has both: `fencesGoOnceTheHorizonHasPassedTwoNodesThatNeverComeBack` and `butTheyStayWhileThreeAreMissing`. They replace its two tests of S9.
+
+**Still open.** `ComingBackTest#removedElementsLeaveNothingBehindThoughThreeDisksAreMissing` is marked: 10,000 removals leave 30,000 rows. By the proof above, to drop them would risk an acknowledged write or a remove.

@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.View;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.Saved;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.process.Behavior;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -72,6 +75,36 @@ class LostZoneStoriesTest {
     List.of(2, 5).forEach(node -> cluster.machine(node).retire());
 
     simulation.runUntil(ofMinutes(2), () -> view(cluster).members().size() == 6);
+    countAll(cluster, 1);
+  }
+
+  /** The heirs are among the three seats of six that are left, and have not merged. */
+  @Test
+  @KnownBug("N460")
+  void theyDoAlsoIfAnotherZoneDiesAsTheCopyBegins() {
+    loseAnotherZoneAfter(Duration.ZERO);
+  }
+
+  @Test
+  void control_anotherZoneDiesAfterTheCopy() {
+    loseAnotherZoneAfter(ofSeconds(20));
+  }
+
+  private void loseAnotherZoneAfter(Duration copying) {
+    var simulation = new Simulation(1);
+    var cluster =
+        new SimulatedCluster(simulation, ofSeconds(20), node -> declare(simulation, node));
+    simulation.start(cluster, 9);
+    cluster.awaitReady();
+    countAll(cluster, 0);
+
+    cluster.machine(8).retire();
+    simulation.runUntil(
+        ofMinutes(1), () -> view(cluster).groups().stream().anyMatch(it -> it.seats().size() == 6));
+    simulation.runFor(copying);
+    List.of(0, 3, 6).forEach(node -> cluster.machine(node).retire());
+    simulation.runFor(ofMinutes(2));
+
     countAll(cluster, 1);
   }
 

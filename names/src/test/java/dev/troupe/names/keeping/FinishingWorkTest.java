@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -178,6 +179,29 @@ class FinishingWorkTest {
 
     assertThat(down).isCompletedWithValue(Kept.UNFINISHED);
     cluster.await(stopped);
+  }
+
+  @Test
+  @KnownBug("N97")
+  void workThatNeedsAnswersAndGrowsForAWhileIsFinished() {
+    send(5, Way.ANSWER_BY_NAME, 200, 0);
+    send(400, Way.ANSWER_BY_NAME, 200, 100);
+
+    drainAndExpectAllDone();
+  }
+
+  @Test
+  @KnownBug("N94")
+  void aBacklogOutlivesTheCloseOfItsNode() {
+    send(100, Way.IN_THE_HANDLER, 1000, 0);
+    cluster.simulation().runFor(ofMillis(50));
+    var _ = cluster.node(1).drain();
+    cluster.simulation().runFor(ofSeconds(60));
+
+    cluster.await(cluster.node(1).stopKeptProcesses());
+    cluster.simulation().runFor(ofMinutes(2));
+
+    assertThat(done.size()).as("jobs done").isEqualTo(sent);
   }
 
   private void drainAndExpectAllDone() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.simulation.Network.Damage;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.names.Placement;
@@ -112,6 +113,31 @@ class StartedDuringACutTest {
     cluster.simulation().runFor(ofSeconds(5));
     cluster.await(room.stop());
     assertThat(cluster.await(room.whereIs())).isEmpty();
+  }
+
+  /** Three replicas of five are left, which is a quorum. */
+  @Test
+  @KnownBug("N34")
+  void thoseThatWereStartedDuringTheCutRunAgainThoughTwoNodesDie() {
+    Damage cut = cutOffTwoNodes();
+    startRooms();
+    cluster.machine(0).kill();
+    cluster.machine(1).kill();
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(40));
+
+    assertThat(starts).isEqualTo(2 * ROOMS);
+  }
+
+  @Test
+  void control_thoseThatWereStartedWithNoCutRunAgainThoughTwoNodesDie() {
+    startRooms();
+    cluster.simulation().runFor(ofSeconds(1));
+    cluster.machine(0).kill();
+    cluster.machine(1).kill();
+    cluster.simulation().runFor(ofSeconds(40));
+
+    assertThat(starts).isEqualTo(2 * ROOMS);
   }
 
   private Damage cutOffTwoNodes() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
@@ -140,6 +141,21 @@ class BesideACrowdTest {
     assertThat(Duration.ofNanos(slowest))
         .as("the slowest call, with %d handlers spinning", spinning.get())
         .isLessThan(limit);
+  }
+
+  /** A lane is served from both ends, and these turns are in the middle. */
+  @Test
+  @KnownBug(value = "R11", race = true)
+  void quickTurnsThatComeAmongTheCrowdsOwnDoNotWaitForIt() throws Exception {
+    List<Pid<String>> quick = spawn(WATCHERS, () -> new Session(false));
+    List<Pid<String>> crowd = spawn(CROWD, () -> new Session(false));
+
+    crowd.subList(0, CROWD / 2).forEach(pid -> pid.send("poison"));
+    quick.forEach(pid -> pid.send("harmless"));
+    crowd.subList(CROWD / 2, CROWD).forEach(pid -> pid.send("poison"));
+
+    var _ = untold.await(5, SECONDS);
+    assertThat(untold.getCount()).as("messages that were not handled after 5 s").isZero();
   }
 
   private void assertThatMonitorsFire(Supplier<Session> watcher) throws Exception {

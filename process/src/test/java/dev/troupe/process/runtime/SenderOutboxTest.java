@@ -3,6 +3,7 @@ package dev.troupe.process.runtime;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Context;
@@ -252,6 +253,22 @@ class SenderOutboxTest {
 
     assertThat(first.heard).containsExactly(1, 2);
     assertThat(engine.outboxBytes()).isZero();
+  }
+
+  @Test
+  @KnownBug("N134")
+  void aCallbacksSendByPidStaysBehindItsSendByARegisteredName() {
+    engine.execute(
+        () -> {
+          new ByName(first, false, 1).send();
+          first.pid.send(2);
+        });
+    testbed.settle();
+
+    waiting.forEach(ByName::find);
+    testbed.settle();
+
+    assertThat(first.heard).containsExactly(1, 2);
   }
 
   private Pid<Object> watchedSenderWithAWaitingMessage() {

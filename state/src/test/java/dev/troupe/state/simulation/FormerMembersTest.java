@@ -170,6 +170,15 @@ class FormerMembersTest {
     assertThat(read(others().getFirst()).byAllHomes()).isFalse();
   }
 
+  /** Three disks are lost, which is one more than P4 assumes. */
+  @Test
+  @KnownBug("D5")
+  void aWriteOutlivesTheRollbackOfAllItsHomes() {
+    rollBackAllHomesAfterAWrite();
+
+    assertThat(read(others().getFirst()).value()).containsOnly("hall");
+  }
+
   /** D5. No disk has the write any more, so all that can be done is to say so. */
   @Test
   void theirLossStaysOnRecordUntilAnOperatorAcceptsIt() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
@@ -296,6 +297,36 @@ class HeirsTest {
           assertThat(values).as(key).contains(title);
           assertThat(replaced.getOrDefault(key, Set.of())).as(values).noneMatch(values::contains);
         });
+  }
+
+  /** The side without homes keeps the row that it has handed to them, and misses the clear. */
+  @Test
+  @KnownBug("S48")
+  void anOwnerThatAClearHasSeenStaysAwayThoughNoHomeAnswersTheNextSet() {
+    var cluster = new Cluster(new Simulation(0));
+    cluster.start(MACHINES);
+    List<Machine> side = IntStream.range(0, 3).mapToObj(cluster.world::machine).toList();
+    String key =
+        IntStream.range(0, 1_000)
+            .mapToObj(number -> "profile/" + number)
+            .filter(it -> cluster.homesAmong(side, it) == 0)
+            .findFirst()
+            .orElseThrow();
+    var told = new AtomicReference<Set<Object>>(Set.of());
+    cluster.register(4, key).subscribe(told::set);
+    Runnable heal = cluster.cut(side);
+    cluster.set("", 0, key, "first", "bob");
+    heal.run();
+    cluster.world.runUntil(Duration.ofSeconds(30), () -> !told.get().isEmpty());
+
+    heal = cluster.cut(side);
+    cluster.outcome(cluster.register(4, key).clear());
+    cluster.set("", 1, key, "last", "");
+    heal.run();
+    cluster.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.await(cluster.register(0, key).readAgreed()).value())
+        .containsOnly(owned("last", ""));
   }
 
   private static Object owned(String title, String owner) {

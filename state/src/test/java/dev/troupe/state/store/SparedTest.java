@@ -5,6 +5,7 @@ import static dev.troupe.state.simulation.ChangedRecords.Maker.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.crdt.Delta;
 import dev.troupe.state.crdt.DotAllocator;
@@ -20,6 +21,7 @@ import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.memory.Cells;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** S44. A late row has an owner, which the version of its entity's later row does not know. */
@@ -102,6 +104,30 @@ class SparedTest {
         List.of(another.stamped(new Stamp(another.writer(), Legacy.NO_TOKEN), lineage)),
         List.of(later));
     assertThat(values()).containsOnly(NEW.make("Profile", "other", Set.of(), "alice"));
+  }
+
+  @Test
+  @KnownBug("S44")
+  void moreLateRowsThanAShardRemembersGoToo() {
+    assertThat(rowsAfterReplacingTheLaterOneBeside(1025)).containsOnly(another);
+  }
+
+  @Test
+  void control_asManyAsItRemembersGo() {
+    assertThat(rowsAfterReplacingTheLaterOneBeside(1024)).containsOnly(another);
+  }
+
+  private List<Row> rowsAfterReplacingTheLaterOneBeside(int lateRows) {
+    var firstRun = new DotAllocator(2, false);
+    byte[] value = newCodec.encode(NEW.make("Profile", "late", Set.of(), "alice"));
+    commit(rowAndFence, List.of());
+    commit(
+        Stream.generate(() -> row(firstRun, value).stamped(Stamp.of("ada", 1)))
+            .limit(lateRows)
+            .toList(),
+        List.of());
+    commit(List.of(another), List.of(later));
+    return rows();
   }
 
   private List<Object> values() {

@@ -10,6 +10,7 @@ import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Update;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
  */
 class WaitingInLineTest {
   private final TopicCluster cluster = TopicCluster.start(1, 3, TopicCluster.AMPLE);
+  private Duration delay = ofMillis(200);
 
   @Test
   void aTopicWhoseLookUpStandsInLineIsNotCalledOutOfReach() {
@@ -84,6 +86,22 @@ class WaitingInLineTest {
     cluster.simulation().runUntil(ofSeconds(5), () -> suspended.get() == 90_000);
   }
 
+  /** The link has room to spare, but its round trip has grown. */
+  @Test
+  @KnownBug("C430")
+  void aBurstToAPeerThatHasBecomeFarEndsNoStream() {
+    delay = ofMillis(400);
+
+    assertThat(suspensionsOf(30_000)).isZero();
+  }
+
+  @Test
+  void control_aPeerThatHasBecomeFarWithNoBurst() {
+    delay = ofMillis(400);
+
+    assertThat(suspensionsOf(100)).isZero();
+  }
+
   private int suspensionsOf(int topics) {
     var live = new AtomicInteger();
     var suspended = new AtomicInteger();
@@ -101,7 +119,7 @@ class WaitingInLineTest {
         TopicsNode.of(node)
             .processes()
             .spawn((_, it) -> (it instanceof Event.Suspended ? suspended : heads).addAndGet(1));
-    cluster.simulation().network().delay(cluster.machine(2), ofMillis(200));
+    cluster.simulation().network().delay(cluster.machine(2), delay);
     for (int i = 0; i < topics; i++) {
       var topic = cluster.topic(2, TopicName.room("room " + i));
       node.execute(() -> WorkClass.RECOVERY.run(() -> topic.feed(forwarder, it -> it)));
@@ -120,7 +138,7 @@ class WaitingInLineTest {
             .processes()
             .spawn(
                 (_, event) -> (event instanceof Event.Live ? live : suspended).incrementAndGet());
-    cluster.simulation().network().delay(cluster.machine(2), ofMillis(200));
+    cluster.simulation().network().delay(cluster.machine(2), delay);
 
     for (int i = 0; i < topics; i++) {
       var topic = cluster.topic(2, TopicName.room("room " + i));

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.runtime.NamesService;
@@ -139,6 +140,22 @@ class OffersDoNotOverflowTest {
     assertThat(dropped).isZero();
     assertThat(accepted).isBetween(128, BUSY - 1);
     assertThat(handled).isEqualTo(BUSY + accepted);
+  }
+
+  @Test
+  @KnownBug("N37")
+  void ifEachOfManyProcessesPostponesOne() {
+    var processes = cluster.node(0).processes();
+    Behavior<Object> postponing = (self, _) -> self.postpone();
+    List<Pid<Object>> receivers =
+        IntStream.range(0, BUSY).mapToObj(_ -> processes.spawn(postponing)).toList();
+    for (Pid<Object> receiver : receivers) {
+      var _ = processes.whenDown(receiver).thenAccept(deaths::add);
+    }
+
+    offerOneToEach(0, receivers);
+
+    assertThat(deaths).isEmpty();
   }
 
   private List<Pid<Object>> startBusyReceivers(int seenFrom) {
