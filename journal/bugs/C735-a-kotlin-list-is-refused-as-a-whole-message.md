@@ -10,4 +10,4 @@
 
 **Test.** `KotlinMessagesTest.aCollectionIsCopiedAsAWholeMessageAndWithinAJavaRecord`, which fails at `3cbd999b`.
 
-**Cost.** With Kotlin on the class path, a bare `ArrayList` from Java is copied too, since nothing tells it from Kotlin's. And a Java record with a field of an open type is walked once more at each send.
+**Cost.** It caused [C740](C740-a-sorted-collection-arrives-as-another.md), by copying Java's bare collections too. A Java record with a field of an open type is walked once more at each send.

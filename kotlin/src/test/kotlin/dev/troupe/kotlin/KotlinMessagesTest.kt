@@ -4,15 +4,22 @@ import dev.troupe.cluster.codec.Codec
 import dev.troupe.node.Node
 import dev.troupe.process.Behavior
 import dev.troupe.process.Bytes
+import dev.troupe.process.InvalidMessageException
 import dev.troupe.process.TypeName
 import dev.troupe.process.message.Messages
 import dev.troupe.state.Agreed
+import java.net.URLClassLoader
+import java.nio.file.Files
+import java.nio.file.Path
+import java.util.IdentityHashMap
 import java.util.Optional
 import java.util.concurrent.LinkedBlockingQueue
 import java.util.concurrent.TimeUnit
+import javax.tools.ToolProvider
 import org.assertj.core.api.Assertions.assertThat
 import org.assertj.core.api.Assertions.assertThatThrownBy
 import org.junit.jupiter.api.Test
+import org.junit.jupiter.api.io.TempDir
 
 @JvmInline value class UserId(val text: String)
 
@@ -210,6 +217,35 @@ class KotlinMessagesTest {
     for (message in listOf(listOf("a", "b"), mapOf(1 to setOf(1, 2), 2 to setOf()), Optional.of(signed), Agreed(signed, true))) {
       assertThat(Messages.weigh(Messages.frozen(message))).isPositive()
       assertThat(Messages.frozen(message)).isEqualTo(message)
+    }
+  }
+
+  /** C740. */
+  @Test
+  fun butNotOneThatIsSortedOrGoesByIdentity() {
+    val headers = sortedMapOf(String.CASE_INSENSITIVE_ORDER, "Content-Length" to 5)
+    for (message in listOf(headers, sortedSetOf("a"), IdentityHashMap(headers), listOf(headers, headers))) {
+      assertThatThrownBy { Messages.weigh(Messages.frozen(message)) }.isInstanceOf(InvalidMessageException::class.java)
+    }
+  }
+
+  /** C740. Kotlin code further up the stack does not count. */
+  @Test
+  fun norOneThatJavaCodeSends(@TempDir folder: Path) {
+    val source = "public class Sender { public static void send(dev.troupe.process.Pid<Object> to, Object it) { to.send(it); } }"
+    val file = Files.writeString(folder.resolve("Sender.java"), source)
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", file.toString())).isZero()
+    Node.start().use { node ->
+      URLClassLoader(arrayOf(folder.toUri().toURL()), javaClass.classLoader).use { loader ->
+        val send = loader.loadClass("Sender").declaredMethods.single()
+        val got = LinkedBlockingQueue<Any>()
+        val pid = node.spawn(Behavior<Any> { _, message -> got.add(message) })
+        for (message in listOf(arrayListOf("a", "b"), linkedMapOf("b" to 1, "a" to 2))) {
+          assertThatThrownBy { send.invoke(null, pid, message) }.hasCauseInstanceOf(InvalidMessageException::class.java)
+          pid.send(message)
+          assertThat(got.poll(1, TimeUnit.MINUTES)).isEqualTo(message)
+        }
+      }
     }
   }
 }

@@ -13,13 +13,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the collections that a message has within a Kotlin class, or within no class. Kotlin's
- * lists, sets and maps are only read-only views, which are immutable or not by their length, so its
- * users cannot be asked to send immutable ones. What cannot be copied stays as it is, for the check
- * to refuse.
+ * Copies the collections that a message has within a Kotlin class, or within no class if Kotlin
+ * code sends it. Kotlin's lists, sets and maps are only read-only views, which are immutable or not
+ * by their length, so its users cannot be asked to send immutable ones. What cannot be copied stays
+ * as it is, for the check to refuse.
  */
 final class KotlinCollections {
   static final boolean IS_KOTLIN_IN_USE =
@@ -60,6 +62,14 @@ final class KotlinCollections {
   /** After so many, each part is copied once, however many ways lead to it. */
   private static final int FEW_PARTS = 64;
 
+  /** The language of the nearest class around a value. */
+  private enum Within {
+    NO_CLASS,
+    KOTLIN,
+    JAVA
+  }
+
+  private boolean isSentByKotlin;
   private int parts;
   private @Nullable Map<Object, Object> copies;
 
@@ -71,22 +81,22 @@ final class KotlinCollections {
       return message;
     }
     try {
-      return (M) new KotlinCollections().frozen(message, 0, true);
+      return (M) new KotlinCollections().frozen(message, 0, Within.NO_CLASS);
     } catch (Flaw flaw) {
       throw flaw.in(message);
     }
   }
 
-  /**
-   * @param mayCopy false within a record of Java's, whose own collections must be immutable
-   */
-  private Object frozen(Object value, int depth, boolean mayCopy) {
+  private Object frozen(Object value, int depth, Within within) {
     Shape shape = Shape.of(value.getClass());
-    if (!MAY_NEED_COPY.get(value.getClass()) || (shape instanceof Shape.Refused && !mayCopy)) {
+    if (!MAY_NEED_COPY.get(value.getClass())
+        || (shape instanceof Shape.Refused && !mayCopy(value, within))) {
       return value;
     }
-    boolean mayCopyParts =
-        shape instanceof Shape.Composite ? IS_KOTLINS.get(value.getClass()) : mayCopy;
+    Within ofParts = within;
+    if (shape instanceof Shape.Composite) {
+      ofParts = IS_KOTLINS.get(value.getClass()) ? Within.KOTLIN : Within.JAVA;
+    }
     if (copies != null && copies.get(value) instanceof Object copy) {
       return copy;
     }
@@ -100,7 +110,7 @@ final class KotlinCollections {
     boolean needsCopy = shape instanceof Shape.Refused;
     for (int i = 0; i < held.length; i++) {
       if (held[i] instanceof Object part && !(part instanceof String)) {
-        held[i] = frozen(part, depth + 1, mayCopyParts);
+        held[i] = frozen(part, depth + 1, ofParts);
         needsCopy |= held[i] != part;
       }
     }
@@ -110,6 +120,41 @@ final class KotlinCollections {
       copies.put(value, result);
     }
     return result;
+  }
+
+  private boolean mayCopy(Object value, Within within) {
+    return switch (within) {
+      case KOTLIN -> true;
+      case JAVA -> false;
+      case NO_CLASS -> !hasOwnLookup(value) && isSentByKotlin();
+    };
+  }
+
+  /** A copy of such a collection would find other things, or not be of the receiver's type. */
+  private static boolean hasOwnLookup(Object value) {
+    return value instanceof SortedSet
+        || value instanceof SortedMap
+        || value instanceof IdentityHashMap;
+  }
+
+  /** Kotlin's collections are of Java's classes, so only the caller shows the language. */
+  private boolean isSentByKotlin() {
+    isSentByKotlin =
+        isSentByKotlin
+            || StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+                .walk(
+                    frames ->
+                        frames
+                            .map(StackWalker.StackFrame::getDeclaringClass)
+                            .filter(type -> IS_KOTLINS.get(type) || !passesMessagesOn(type))
+                            .findFirst()
+                            .filter(IS_KOTLINS::get)
+                            .isPresent());
+    return isSentByKotlin;
+  }
+
+  private static boolean passesMessagesOn(Class<?> type) {
+    return type.getName().startsWith("dev.troupe.") || type.getName().startsWith("java.");
   }
 
   /** Whether a value of a declared type may be or hold one of a Kotlin class. */
