@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troupe.cluster.OpenFiles;
 import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
@@ -141,6 +143,31 @@ class EndpointTest {
       }
       held.getFirst().setSoTimeout(1_000);
       assertThat(held.getFirst().getInputStream().read()).as("the oldest is closed").isEqualTo(-1);
+    } finally {
+      for (Socket socket : held) {
+        socket.close();
+      }
+    }
+  }
+
+  /** W782. A slow machine cannot fail this. */
+  @Test
+  void aConnectionHasTimeToSpeakHoweverManyFollowIt() throws IOException {
+    var held = new ArrayList<Socket>();
+    try {
+      while (held.size() < OpenFiles.ofThisJvm().forStrangers() + 1) {
+        held.add(new Socket());
+        held.getLast().setSoTimeout(25_000);
+      }
+      var address = new InetSocketAddress(url.getHost(), url.getPort());
+      long began = System.nanoTime();
+      for (Socket socket : held) {
+        socket.connect(address);
+      }
+
+      assertThat(held.getFirst().getInputStream().read()).isEqualTo(-1);
+      assertThat(Duration.ofNanos(System.nanoTime() - began))
+          .isGreaterThanOrEqualTo(Duration.ofMillis(200));
     } finally {
       for (Socket socket : held) {
         socket.close();

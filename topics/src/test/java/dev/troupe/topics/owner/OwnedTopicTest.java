@@ -74,6 +74,25 @@ class OwnedTopicTest {
     assertThat(sent).containsExactly(new TopicMessage.Ended(1, null, false));
   }
 
+  /** T210. */
+  @Test
+  void onlyAKeyedRequestIsRefusedWhileKeysFillTheirShareOfTheHeap() {
+    var store = new LogStore(Retention.DEFAULT, clock);
+    var topic =
+        new OwnedTopic(
+            stub(OwnedTopic.Surroundings.class, Map.of("clock", clock, "retention", 0L)),
+            stub(Ownership.class, Map.of("id", "hall", "isValid", true)),
+            null);
+    topic.open(new TopicLog(store, new Position(7, 0), 1));
+    now = Duration.ofSeconds(1).toNanos();
+    assertThat(topic.refusal(true, now, now)).isNull();
+
+    store.keyBudget().add(Runtime.getRuntime().maxMemory());
+
+    assertThat(topic.refusal(true, now, now)).isNotNull();
+    assertThat(topic.refusal(false, now, now)).isNull();
+  }
+
   /** It has these results by the names of methods, and records what is sent to it. */
   private <T> T stub(Class<T> type, Map<String, Object> results) {
     return type.cast(
