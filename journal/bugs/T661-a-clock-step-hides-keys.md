@@ -1,4 +1,4 @@
-# T661. A step of the clock hides keys from the next owner
+# T661. A step of the clock hides keys from the next owner (partly open)
 
 **Found by** a model's review of the code, and then on real nodes.
 
@@ -11,3 +11,5 @@
 **Test.** `RetryKeysTest#aNewOwnerFindsAKeyBehindAStepInTheTimeOfDay`.
 
 **Cost.** A busy topic's opening reads 99 s of keys in place of 60, and no longer stops at 393,216. A quiet one reads the same 16 records, and keeps up to 13 old keys for 75 s.
+
+**What is open.** Each step forward beyond three within 75 s, with none back, takes up to 8 s from the keys that a new owner finds. Seven steps hid keys that were 51 to 54 s old: `RecentKeysTest#andBehindSeven`. The stamps cannot tell a step from a silence, so a fix needs elapsed time in the stored records. That was not tried.

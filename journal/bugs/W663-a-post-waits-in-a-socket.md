@@ -1,4 +1,4 @@
-# W663. A post waits in a socket until its key is forgotten
+# W663. A post waits in a socket until its key is forgotten (partly open)
 
 **Found by** a model's test of the chat.
 
@@ -11,3 +11,5 @@
 **Test.** `PostInAPauseTest`.
 
 **Cost.** After such a pause each client gets one ping, and its posts are refused until its pong. The API refuses POSTs for a second.
+
+**What is open.** A frame that is held up on its way to a running node is still dated when it is read. If its client has sent the post elsewhere meanwhile, and the delay outlasts the key, it would be published twice. A connection that is wholly silent is closed after 60 s. `PostInAPauseTest#soIsWhatWasHeldUpOnItsWay` shows the wrong date, with a post whose end comes 7 s late; it does not wait for the repeat. A fix needs a proof of each frame's age, such as regular challenges. That was not tried.

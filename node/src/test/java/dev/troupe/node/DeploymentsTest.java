@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Pid;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -51,6 +52,20 @@ class DeploymentsTest {
 
       assertThat(seen.values()).containsOnly(loader);
     }
+  }
+
+  /** It reads the chart: Kubernetes must not roll the pods, or something must ask for status. */
+  @Test
+  @KnownBug("D742")
+  void theChartWaitsForStatusBetweenTwoRestarts() throws Exception {
+    var chart = new StringBuilder();
+    try (var templates = Files.newDirectoryStream(Path.of("../deploy/chart/templates"))) {
+      for (Path template : templates) {
+        chart.append(Files.readString(template));
+      }
+    }
+
+    assertThat(chart).containsPattern("type: OnDelete|troupe,? status|/api/status");
   }
 
   /** D271. */

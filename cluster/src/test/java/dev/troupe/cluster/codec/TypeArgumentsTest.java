@@ -3,6 +3,7 @@ package dev.troupe.cluster.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.TypeName;
 import java.util.Collection;
 import java.util.List;
@@ -54,6 +55,24 @@ class TypeArgumentsTest {
   void aNewCollectionIsEmptyAndANullStaysOne() {
     assertThat(read(new Untagged(), Tagged.class)).isEqualTo(new Tagged(List.of()));
     assertThat(read(new Tagged(null), Tagged.class)).isEqualTo(new Tagged(null));
+  }
+
+  @Test
+  @KnownBug("C741")
+  void aNewCollectionIsEmptyInAnElementOrKeyToo() {
+    byte[] key = new Codec().register(Untagged.class).encodeStoredKey(new Untagged());
+
+    assertThat(new Codec().register(Tagged.class).decodeKey(key, Tagged.class))
+        .isEqualTo(new Tagged(List.of()));
+  }
+
+  /** C741. Stored keys have these bytes, so its fix must not take them for an empty collection. */
+  @Test
+  void aKeyLeavesOutANullCollectionAndReadsItBack() {
+    var codec = new Codec().register(Tagged.class);
+    byte[] stored = new Codec().register(Untagged.class).encodeKey(new Untagged());
+
+    assertThat(codec.encodeStoredKey(new Tagged(null))).isEqualTo(stored);
   }
 
   private static <T> T read(Object value, Class<T> type) {

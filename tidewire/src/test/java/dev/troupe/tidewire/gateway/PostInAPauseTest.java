@@ -3,6 +3,7 @@ package dev.troupe.tidewire.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.tidewire.chat.Hooks;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
@@ -45,6 +46,22 @@ class PostInAPauseTest {
       await().atMost(Talker.PATIENCE).until(() -> api.call("POST", POSTS, retry).status() == 200);
       ada.hear("once more");
       assertThat(ada.heard("post")).hasSize(3);
+    }
+  }
+
+  /** A keyed post that is 7 s old must be refused. This one takes longer to arrive. */
+  @Test
+  @KnownBug("W663")
+  void soIsWhatWasHeldUpOnItsWay(@TempDir Path folder) throws Exception {
+    try (var servers = new StallingServers(folder, 3, new Hooks() {})) {
+      Talker ada = servers.signIn(0, "ada", "hall");
+      String most = "{'type':'post','id':99,'room':'hall','text':'old','key':'a'";
+
+      ada.socket().sendText(most.replace('\'', '"'), false).join();
+      Thread.sleep(7_200);
+      ada.send("}");
+
+      assertThat(Talker.type(ada.answerTo(99))).isNotEqualTo("accepted");
     }
   }
 
