@@ -2,12 +2,10 @@ package dev.troupe.tidewire.audit;
 
 import dev.troupe.tidewire.audit.Findings.Count;
 import dev.troupe.tidewire.audit.KnownPosts.Known;
-import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry.Answer;
 import dev.troupe.tidewire.ledger.Entry.Post;
 import dev.troupe.tidewire.ledger.Entry.Seat;
 import dev.troupe.tidewire.ledger.Entry.Setback;
-import dev.troupe.tidewire.ledger.Entry.Stretch;
 import dev.troupe.tidewire.workload.Impact;
 import java.util.HashMap;
 import java.util.List;
@@ -39,22 +37,8 @@ record PostAudit(
     }
     checkOrder(room.accepted());
     if (explanations.ledgersAreWhole()) {
-      checkEveryPositionHasAPost(room, surelyInALedger(room, known.onlySeen()));
+      checkEveryPositionHasAPost(room, known.onlySeen());
     }
-  }
-
-  /**
-   * A member whose node was killed before it had saved its clients has taken its last posts along.
-   * They were sent before that client signed in elsewhere.
-   */
-  private static List<Known> surelyInALedger(History room, List<Known> posts) {
-    long forgottenUntil =
-        room.stretches.stream()
-            .filter(stretch -> stretch.began() == Cause.FORGOTTEN)
-            .mapToLong(Stretch::from)
-            .max()
-            .orElse(Long.MIN_VALUE);
-    return posts.stream().filter(post -> post.due() >= forgottenUntil).toList();
   }
 
   /** Whether its trouble came from a race with the poster's own leave or join. */

@@ -191,27 +191,6 @@ class ReturningClientCheckTest {
     assertThat(story.verdict(folder).findings().count(Count.DUPLICATED)).isEqualTo(repeats);
   }
 
-  /** W812. */
-  @Test
-  void aPostThatIsInNoLedgerIsARepeatUnlessAKilledNodeMayHaveTakenItAlong() throws IOException {
-    Story story = new Story(KILL);
-    story.at(5);
-    story.reconnect();
-    story.client.clear();
-    story.client = new Tally(story.witness, 0, 0, false);
-    story.client.restoreNothing();
-    story.at(13);
-    story.client.signingIn();
-    story.client.signedIn(new int[] {0});
-    story.live();
-    Posted refused = story.fail(Answer.OVERLOADED, Cause.NONE);
-    story.deliver(story.publishUnconfirmed(refused));
-    story.deliver(story.post());
-    story.deliver(story.publishUnconfirmed(refused));
-
-    assertThat(story.verdict(folder).findings().count(Count.DUPLICATED)).isOne();
-  }
-
   @Test
   void aClientWhosePositionsWereLostIsAuditedAgainFromItsFirstPosition() throws IOException {
     Story story = new Story(KILL);

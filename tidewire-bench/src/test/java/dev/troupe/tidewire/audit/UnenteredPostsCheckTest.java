@@ -1,0 +1,82 @@
+package dev.troupe.tidewire.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.tidewire.audit.Findings.Count;
+import dev.troupe.tidewire.audit.Story.Posted;
+import dev.troupe.tidewire.ledger.Cause;
+import dev.troupe.tidewire.ledger.Entry.Answer;
+import dev.troupe.tidewire.witness.Tally;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** W812. A member that has lost its position with its node excuses no post that is stored twice. */
+class UnenteredPostsCheckTest {
+  private final Story story = Story.withDurablePosts("{'at_s': 50, 'kind': 'kill', 'nodes': [0]}");
+  private final Path folder;
+
+  UnenteredPostsCheckTest(@TempDir Path folder) {
+    this.folder = folder;
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {5, 49})
+  void postsThatAreStoredTwiceBeforeTheKillAreRepeats(double from) throws IOException {
+    story.at(from);
+    for (int post = 0; post < 100; post++) {
+      storeTwice();
+    }
+    returnWithoutAPosition();
+
+    assertThat(repeats()).isEqualTo(100);
+  }
+
+  @Test
+  void anAttemptInDoubtThatWasPublishedExcusesNoLaterRepeat() throws IOException {
+    story.at(49.9);
+    story.deliver(story.publishUnconfirmed(story.fail(Answer.UNCONFIRMED, Cause.NO_CONNECTION)));
+    returnWithoutAPosition();
+    story.at(90);
+    storeTwice();
+
+    assertThat(repeats()).isOne();
+  }
+
+  @Test
+  @KnownBug("W812")
+  void aPostWhoseEntryWentWithItsNodeIsNoRepeat() throws IOException {
+    story.at(49.9);
+    Posted post = story.post();
+    story.ledger.removeLast();
+    story.deliver(post);
+    returnWithoutAPosition();
+
+    assertThat(repeats()).isZero();
+  }
+
+  private void storeTwice() {
+    Posted post = story.post();
+    story.deliver(post, story.publishUnconfirmed(post));
+  }
+
+  private void returnWithoutAPosition() {
+    story.at(50);
+    story.reconnect();
+    story.client.clear();
+    story.client = new Tally(story.witness, 0, 0, false);
+    story.client.restoreNothing();
+    story.at(53);
+    story.client.signingIn();
+    story.client.signedIn(new int[] {0});
+    story.live();
+  }
+
+  private long repeats() throws IOException {
+    return story.verdict(folder).findings().count(Count.DUPLICATED);
+  }
+}
