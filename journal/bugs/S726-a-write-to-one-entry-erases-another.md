@@ -10,4 +10,4 @@
 
 **Test.** `SparedValuesTest.aKeyThatStandsForTwoEntriesIsNeitherSetNorRemoved`, which fails at `3cbd999b`.
 
-**Cost.** A field that was removed looks like a new one, so it must be [declared](C732-saves-throw-after-a-field-is-removed.md). Old code is also refused where the new constructor would make the two keys equal, since it cannot know that. Two older tests allow this refusal, and check the same result as before.
+**Cost.** A field that was removed looks like a new one, so it must be [declared](C732-saves-throw-after-a-field-is-removed.md). Old code is also refused where the new constructor would make the two keys equal, since it cannot know that. Two older tests, of versions that write at once, declare the field and allow no refusal. Without the declaration, old code is refused in 1 of their 5 sets and 9 of their 10 removals; two more tests demand that some get through.

@@ -281,9 +281,25 @@ class ChangedKeysTest {
 
   /** S23. Each version takes the other's bytes for another spelling of its own key. */
   @Test
-  void setsThatTwoVersionsMakeAtOnceDoNotRemoveEachOther() throws Exception {
-    Object before = Version1.AT_DEFAULTS.get(1);
-    Object after = upgradedAtDefaults().get(1);
+  void setsThatTwoVersionsMakeAtOnceDoNotRemoveEachOther() {
+    Object before = ChangedRecords.Maker.OLD.make("Hall", "lobby");
+    Object after = ChangedRecords.Maker.NEW.make("Hall", "lobby", "");
+
+    assertThat(setAtOnce(before, after)).containsOnly(new WriteOutcome.Acknowledged());
+  }
+
+  /** S726. In the first round there is nothing to remove. */
+  @Test
+  void norIfTheOldOneIsRefusedAtTimesForAFieldThatItDoesNotKnow() throws Exception {
+    var outcomes = setAtOnce(Version1.AT_DEFAULTS.get(1), upgradedAtDefaults().get(1));
+
+    assertThat(outcomes).allMatch(ChangedRecords::isDoneOrAmbiguous);
+    assertThat(outcomes.stream().skip(1)).contains(new WriteOutcome.Acknowledged());
+  }
+
+  /** Returns the old version's outcome in each round. */
+  private List<WriteOutcome> setAtOnce(Object before, Object after) {
+    var outcomes = new ArrayList<WriteOutcome>();
     start();
     var old = otherState().map("titles", typeOf(before), Kind.register(String.class)).at(before);
     var title = state().map("titles", typeOf(after), Kind.register(String.class)).at(after);
@@ -291,11 +307,12 @@ class ChangedKeysTest {
     for (int round = 0; round < 5; round++) {
       var ofOld = old.set("old " + round);
       await(title.set("new " + round));
-      assertThat(await(ofOld.outcome())).matches(ChangedRecords::isDoneOrAmbiguous);
+      outcomes.add(await(ofOld.outcome()));
       simulation.runFor(Duration.ofSeconds(1));
 
       assertThat(await(title.read())).isNotEmpty().isSubsetOf("old " + round, "new " + round);
     }
+    return outcomes;
   }
 
   /** S24. The value is a {@code Mentor}, whose nick only the first version knows. */

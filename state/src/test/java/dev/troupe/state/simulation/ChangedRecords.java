@@ -36,6 +36,9 @@ public final class ChangedRecords {
 
     record Room(String name) {}
 
+    @RemovedFields("kind")
+    record Hall(String name) {}
+
     record Tag(String text) {}
 
     record Word(String text) {
@@ -111,6 +114,12 @@ public final class ChangedRecords {
     record Word(String text) {
       Word {
         text = text.toLowerCase(Locale.ROOT);
+      }
+    }
+
+    record Hall(String name, String kind) {
+      Hall {
+        kind = kind.isEmpty() ? "public" : kind;
       }
     }
 

@@ -231,18 +231,36 @@ class SpellingsTest {
   /** S38. */
   @Test
   void twoVersionsThatRemoveAndAddAtOnceKeepTheElement() {
+    Object before = ChangedRecords.Maker.OLD.make("Hall", "lobby");
+    Object after = ChangedRecords.Maker.NEW.make("Hall", "lobby", "");
+
+    assertThat(removeAndAddAtOnce(before, after)).containsOnly(new WriteOutcome.Acknowledged());
+  }
+
+  /** S726. */
+  @Test
+  void alsoIfTheOldOneIsRefusedAtTimesForAFieldThatItDoesNotKnow() {
+    assertThat(removeAndAddAtOnce(oldRoom, newRoom))
+        .allMatch(ChangedRecords::isDoneOrAmbiguous)
+        .contains(new WriteOutcome.Acknowledged());
+  }
+
+  /** Returns the outcome of the old version's removal in each round. */
+  private List<WriteOutcome> removeAndAddAtOnce(Object before, Object after) {
     cluster.start(3);
-    var old = state(1).set("rooms", typeOf(oldRoom));
-    var rooms = state(0).set("rooms", typeOf(newRoom));
+    var old = state(1).set("rooms", typeOf(before));
+    var rooms = state(0).set("rooms", typeOf(after));
+    var outcomes = new ArrayList<WriteOutcome>();
 
     for (int round = 0; round < 10; round++) {
-      List.of(old.add(oldRoom), rooms.add(newRoom)).forEach(this::await);
-      var removal = old.remove(oldRoom);
-      List.of(old.add(oldRoom), rooms.remove(newRoom), rooms.add(newRoom)).forEach(this::await);
-      assertThat(await(removal.outcome())).matches(ChangedRecords::isDoneOrAmbiguous);
+      List.of(old.add(before), rooms.add(after)).forEach(this::await);
+      var removal = old.remove(before);
+      List.of(old.add(before), rooms.remove(after), rooms.add(after)).forEach(this::await);
+      outcomes.add(await(removal.outcome()));
 
-      assertThat(await(rooms.readAgreed()).value()).containsOnly(newRoom);
+      assertThat(await(rooms.readAgreed()).value()).containsOnly(after);
     }
+    return outcomes;
   }
 
   /** S25. The entity has many fences, and only its own late add of that member is covered. */
