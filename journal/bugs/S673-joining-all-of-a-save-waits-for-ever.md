@@ -1,13 +1,13 @@
 # S673. Joining `allOf` of a save waits for ever
 
-**Found by** a model's reading of the code, and then on real nodes.
+**Found by** a model's reading of the code.
 
-**How it showed.** `CompletableFuture.allOf(saved.save(x)).join()` never returned in a handler, and its entity answered nothing more.
+**How it showed.** `CompletableFuture.allOf(saved.save(x)).join()` never returns in a handler.
 
 **Cause.** A save begins when its handler returns, or when its own future is joined. `allOf` makes a plain future, and calls no method of its arguments.
 
-**Fix.** `StagedFuture`, which `whenDurable()` shares, fails with an explanation if it is still staged after 5 s, has been combined with others, and its handler is blocked on a future. The handler then crashes and saves nothing. Beginning the write instead lost: the handler may be waiting for another future, and half of it would be committed, as in S667. A limit of 5 s for every handler that has saved lost too, since handlers may block.
+**Fix.** **Open.** Beginning the write after a delay, or whenever the thread blocks, would commit half of a handler that only waits for something else, as in S667. One attempt failed the future after 5 s if its handler was blocked and something combined it. A model's attempt to break that showed a save that was reported as failed and yet stored, when the handler waited for something else. A wrong answer is worse than the hang, so it was undone.
 
-**Test.** `SavedStateTest#aHandlerThatWaitsForAllOfItsSavesCrashesAndSavesNothing`.
+**Test.** `SavedStateTest#aHandlerMayWaitForAllOfItsSaves`, marked.
 
-**Cost.** One timer for each handler that saves. A handler that combines its save, and is blocked on some other future 5 s later, sees the save's future fail although the save is then written.
+**Cost.** Only that entity hangs. Nothing is lost.

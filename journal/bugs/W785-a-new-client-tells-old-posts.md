@@ -6,8 +6,6 @@
 
 **Cause.** The next sign-in had `positions` without that room, which then begins at the join.
 
-**Fix.** The client remembers which rooms of its first sign-in have no position yet, also in its snapshot, and tells nothing of them before their `live`.
+**Fix.** **Open.** One attempt had the client tell nothing of such a room before its `live`. A model's attempt to break that showed that it also dropped all that was posted while the client was away, with no gap. That is worse, so it was undone. Only the server can tell where the client began.
 
-**Test.** `client.test.js`.
-
-**Cost, and options that lost.** The server still sends those posts. Leaving out `positions` lost, since rooms that were live would miss posts.
+**Test.** `client.test.js`, marked `todo`.

@@ -194,7 +194,6 @@ export class Tidewire {
       this.#use(connection);
       if (typeof this.#options.token === "function") keepFresh(connection, token, this.#options.token);
     }
-    if (this.#positions.isBeforeBeginning(notice)) return;
     this.#positions.advance(notice);
     this.#interests.onNotice(notice);
     if (!this.#positions.isRepeat(notice)) this.#emit(notice.type, notice);

@@ -25,12 +25,6 @@ export class Positions {
    * @type {number | undefined}
    */
   #since;
-  /**
-   * Rooms of a new client's first sign-in that have no position yet. They begin at their `live`.
-   * @type {Set<string>}
-   */
-  #pending;
-  #hasResumed = false;
   /** @type {Set<string>} */
   #keys = new Set();
   /** @type {Set<string>} */
@@ -42,18 +36,13 @@ export class Positions {
     this.#rooms = new Map(snapshot?.positions);
     this.#left = new Map(snapshot?.left);
     this.#since = snapshot && (snapshot.since ?? 0);
-    this.#pending = new Set(snapshot?.pending);
   }
 
   /** @returns {Snapshot | undefined} */
   snapshot() {
     if (this.user === undefined) return undefined;
     const snapshot = {user: this.user, positions: [...this.#rooms], left: [...this.#left]};
-    return {
-      ...snapshot,
-      ...(this.#since ? {since: this.#since} : {}),
-      ...(this.#pending.size > 0 ? {pending: [...this.#pending]} : {}),
-    };
+    return this.#since ? {...snapshot, since: this.#since} : snapshot;
   }
 
   /**
@@ -61,7 +50,6 @@ export class Positions {
    * @param {string} token
    */
   *signIn(token) {
-    this.#hasResumed = this.user !== undefined;
     const rooms = [...this.#rooms];
     const left = [...this.#left];
     do {
@@ -77,21 +65,10 @@ export class Positions {
     } while (rooms.length + left.length > 0);
   }
 
-  /**
-   * The server begins a room without a position at the user's join, which may be long before this client.
-   * @param {Message} notice
-   */
-  isBeforeBeginning({type, room = ""}) {
-    return this.#hasResumed && this.#pending.has(room) && (type === "post" || type === "gap");
-  }
-
   /** @param {Message} notice */
-  advance({type, room, rooms, rejoined, position = rejoined, time}) {
+  advance({type, room, rejoined, position = rejoined, time}) {
     if (type === "signed_in") this.#since ??= time;
-    if (type === "signed_in" && !this.#hasResumed)
-      rooms?.filter(each => !this.#rooms.has(each)).forEach(each => this.#pending.add(each));
     if (room === undefined) return;
-    if (position !== undefined || type === "left") this.#pending.delete(room);
     const last = this.#rooms.get(room);
     if (position !== undefined) {
       this.#rooms.set(room, position);

@@ -27,8 +27,6 @@ export interface Snapshot {
   positions: [room: string, position: string][];
   left: [room: string, position: string][];
   since?: number;
-  /** Rooms that were not live yet, and whose old posts are not wanted. */
-  pending?: string[];
 }
 
 export interface Draft<Data = Json> {
@@ -107,7 +105,6 @@ export interface Message {
   id?: number;
   user?: string;
   room?: string;
-  rooms?: string[];
   position?: string;
   author?: string;
   key?: string;

@@ -44,8 +44,7 @@ public interface Saved<S> {
    *
    * @return completes with {@code next} once that is on three disks. Its callbacks run before the
    *     next message. A handler that joins it has the save written at once, and waits for that
-   *     whatever its timeout. It fails only if the handler has thrown or the process has died, or
-   *     if the handler has waited 5 s for a future that combines it with others
+   *     whatever its timeout. It fails only if the handler has thrown or the process has died
    * @throws SavedStateException if the state is too large, or has no place for what only another
    *     version knows, or the cluster has fewer than three members. Nothing has changed then
    * @throws dev.troupe.process.InvalidMessageException if it is mutable, or would not read back

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.Saved;
 import dev.troupe.log.SavedStateException;
 import dev.troupe.names.KeepAlive;
@@ -100,21 +101,20 @@ class SavedStateTest {
     }
   }
 
-  /** S673. */
   @Test
-  void aHandlerThatWaitsForAllOfItsSavesCrashesAndSavesNothing() {
+  @KnownBug("S673")
+  void aHandlerMayWaitForAllOfItsSaves() {
     try (Node node = start()) {
       Kept<Run> ada = declare(node, Long.class, 0L).get("ada");
       Task<Long> waiting =
           saved ->
               CompletableFuture.completedFuture(
-                  CompletableFuture.allOf(saved.save(1L).thenApply(it -> it))
+                  CompletableFuture.allOf(saved.save(1L))
                       .thenApply(_ -> "saved")
-                      .completeOnTimeout("still waiting", 30, TimeUnit.SECONDS)
+                      .completeOnTimeout("still waiting", 2, TimeUnit.SECONDS)
                       .join());
 
-      assertThatThrownBy(() -> run(ada, waiting)).hasMessageContaining("allOf");
-      assertThat(read(ada)).isEqualTo("0");
+      assertThat(run(ada, waiting)).isEqualTo("saved");
     }
   }
 

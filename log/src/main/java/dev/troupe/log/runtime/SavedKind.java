@@ -11,7 +11,6 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.message.Messages;
-import dev.troupe.process.spi.TaskEngine;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -159,10 +158,6 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
           unreadable.getMessage());
       return null;
     }
-  }
-
-  TaskEngine engine() {
-    return logContext.engine;
   }
 
   long nowMillis() {

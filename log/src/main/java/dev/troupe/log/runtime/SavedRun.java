@@ -17,7 +17,9 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** The saved state as one run of a process sees it. Only that process changes it. */
@@ -37,14 +39,12 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   /** What one handler has saved. */
   private static final class Staged<S> {
     final Value<S> before;
-    final StagedFuture.Batch futures;
     final Queue<Save<S>> saves = new ConcurrentLinkedQueue<>();
 
     /** Null if only reminders have changed. */
     @Nullable Bytes bytes;
 
-    Staged(Value<S> before, StagedFuture.Batch futures) {
-      this.futures = futures;
+    Staged(Value<S> before) {
       this.before = before;
     }
   }
@@ -133,8 +133,7 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   @Override
   public CompletionStage<?> begin() {
     List<Reminder> next = reminders instanceof Reminders some ? some.toCommit() : List.of();
-    Objects.requireNonNull(staged).futures.close();
-    return log.commit(staged.bytes, next);
+    return log.commit(Objects.requireNonNull(staged).bytes, next);
   }
 
   @Override
@@ -207,8 +206,8 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   }
 
   private CompletableFuture<S> confirmation() {
-    CompletableFuture<S> future = Objects.requireNonNull(staged).futures.newFuture();
-    staged.saves.add(new Save<>(future, value.state()));
+    var future = new Confirmation<S>();
+    Objects.requireNonNull(staged).saves.add(new Save<>(future, value.state()));
     return future;
   }
 
@@ -219,7 +218,7 @@ final class SavedRun<S> extends Pause implements Saved<S> {
 
   private Staged<S> openBatch() {
     if (staged == null) {
-      var batch = new Staged<>(value, new StagedFuture.Batch(kind.engine(), this::takeNow));
+      var batch = new Staged<>(value);
       staged = batch;
       log.ifRunDies(() -> fail(batch));
       request();
@@ -228,10 +227,42 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   }
 
   private void fail(Staged<S> batch) {
-    batch.futures.close();
     var failure =
         kind.problem(
             id(), "may or may not have been replaced: its process has crashed or died", null);
     batch.saves.forEach(save -> save.future().completeExceptionally(failure));
+  }
+
+  /** A handler that waited for the end of its own turn would wait for ever. */
+  private final class Confirmation<T> extends CompletableFuture<T> {
+    @Override
+    public <U> CompletableFuture<U> newIncompleteFuture() {
+      return new Confirmation<>();
+    }
+
+    @Override
+    public T join() {
+      saveNow();
+      return super.join();
+    }
+
+    @Override
+    public T get() throws InterruptedException, ExecutionException {
+      saveNow();
+      return super.get();
+    }
+
+    @Override
+    public T get(long timeout, TimeUnit unit)
+        throws InterruptedException, ExecutionException, TimeoutException {
+      saveNow();
+      return super.get(timeout, unit);
+    }
+
+    private void saveNow() {
+      if (!isDone()) {
+        takeNow();
+      }
+    }
   }
 }

@@ -6,6 +6,7 @@ import dev.troupe.process.schedule.Wait;
 import dev.troupe.process.spi.Caller;
 import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.process.spi.Observer;
+import dev.troupe.process.spi.StagedEffects;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
@@ -17,6 +18,9 @@ import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.wire.Frame;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +88,7 @@ final class EntityPublisher<E> implements Publisher<E> {
     if (topic.durable() == null) {
       return CompletableFuture.completedFuture(act(topic::lastPublished));
     }
-    return whenDurable(outlet);
+    return whenDurable(outlet, outlet == topic ? new CompletableFuture<>() : new Flushing<>());
   }
 
   /** A rejection waits too, since it may rest on what is staged or pending. */
@@ -164,14 +168,14 @@ final class EntityPublisher<E> implements Publisher<E> {
 
   private void awaitPending() {
     var over = new Wait();
-    var _ = whenDurable(topic).whenComplete((_, _) -> over.open());
+    var _ = whenDurable(topic, new CompletableFuture<>()).whenComplete((_, _) -> over.open());
     engine.await(over, Long.MAX_VALUE / 4); // A commit that takes too long ends this process.
   }
 
-  private static CompletableFuture<Position> whenDurable(Outlet outlet) {
+  private static CompletableFuture<Position> whenDurable(
+      Outlet outlet, CompletableFuture<Position> future) {
     return act(
         () -> {
-          CompletableFuture<Position> future = outlet.newFuture();
           outlet.whenDurable(future);
           return future;
         });
@@ -180,5 +184,38 @@ final class EntityPublisher<E> implements Publisher<E> {
   /** Like a send, this is refused to an entity that has been killed or has lost its lease. */
   private static <T> T act(Supplier<T> effect) {
     return Caller.act(effect);
+  }
+
+  /** A handler that waited for what it has staged would wait for ever. */
+  private static final class Flushing<T> extends CompletableFuture<T> {
+    @Override
+    public <U> CompletableFuture<U> newIncompleteFuture() {
+      return new Flushing<>();
+    }
+
+    @Override
+    public T join() {
+      flush();
+      return super.join();
+    }
+
+    @Override
+    public T get() throws InterruptedException, ExecutionException {
+      flush();
+      return super.get();
+    }
+
+    @Override
+    public T get(long timeout, TimeUnit unit)
+        throws InterruptedException, ExecutionException, TimeoutException {
+      flush();
+      return super.get(timeout, unit);
+    }
+
+    private void flush() {
+      if (!isDone()) {
+        StagedEffects.flush();
+      }
+    }
   }
 }

@@ -22,11 +22,6 @@ interface Outlet {
 
   Position publish(@Nullable Key key, Frame frame, long now);
 
-  /** One that a handler may wait for, once it is given to {@link #whenDurable}. */
-  default CompletableFuture<Position> newFuture() {
-    return new CompletableFuture<>();
-  }
-
   /** For a durable topic. It completes the future once all that is published by now is on disk. */
   void whenDurable(CompletableFuture<Position> future);
 

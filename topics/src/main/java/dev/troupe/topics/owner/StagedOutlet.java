@@ -1,6 +1,5 @@
 package dev.troupe.topics.owner;
 
-import dev.troupe.log.runtime.StagedFuture;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.spi.Caller;
@@ -32,7 +31,6 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   private final List<CompletableFuture<Position>> waiting = new ArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
   private final WriteBudget writes;
-  private StagedFuture.@Nullable Batch futures;
   private long bytes;
   private boolean isLarge;
 
@@ -79,13 +77,6 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   }
 
   @Override
-  public CompletableFuture<Position> newFuture() {
-    requireEntity();
-    futures = futures == null ? new StagedFuture.Batch(engine, StagedEffects::flush) : futures;
-    return futures.newFuture();
-  }
-
-  @Override
   public void whenDurable(CompletableFuture<Position> future) {
     requireEntity();
     request();
@@ -125,10 +116,6 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   private void clear() {
     if (isLarge) {
       writes.largeHandlers.add(-writes.ofAHandler);
-    }
-    if (futures != null) {
-      futures.close();
-      futures = null;
     }
     isLarge = false;
     bytes = 0;
