@@ -48,3 +48,5 @@ The names have one more question on the wire.
 **Review of the third fix.** Three real nodes had kept processes whose stop hooks sent to other kept names and to a vacant one. Closed one after another they took 0.7, 3.1 and 3.1 s, as before. With SIGTERM for all at once, when no receiver can start, they took 11 s instead of 4.4 s. Each was run once.
 
 **The last fix.** No process has last sends any more: a producer is held back by its [outbox](../the-outbox.md) while it lives, and its rows wait in their receiver's mailbox. Rows that the receiver cannot hold overflow it, as by pid, so use `offer`. `StopOfAProducersNodeTest` has the stories, and the third node is gone.
+
+**Since [the outbox](../the-outbox.md).** A `send` does not wait for room. So 160 rows of 1 MB overflow a slow consumer's default mailbox, whether or not their node stops: that is the mailbox's bound. The same rows do not overflow a consumer that keeps up with them, also if they have waited for its move (`BacklogOfAMoveTest`).

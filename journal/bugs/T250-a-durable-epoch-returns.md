@@ -13,3 +13,5 @@ So it would now take an ordinary node that wins the name after a durable owner, 
 **Dropped.** An ordinary owner could fence the log, but each such topic would pay for a write. Epochs ordered by time would show that a limit is newer, but not where it lies in the older epoch.
 
 **Test.** `DurableStoriesTest#aDurableKindHasNoOrdinaryOwner`.
+
+**The remaining case did not show.** An ordinary node whose views were held back served none of the kind's topics once the durable owner had died or gone idle (`#norHasItOneThatLacksTheViewWhichMadeItDurable`). The likely reason is that `HolderLookup` does not believe that a name is free by a view that its node lacks.

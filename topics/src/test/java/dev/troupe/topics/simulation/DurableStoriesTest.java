@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.log.simulation.LogDisk;
 import dev.troupe.process.Pid;
@@ -235,6 +236,29 @@ class DurableStoriesTest {
     assertThatThrownBy(() -> cluster.await(refused))
         .hasCauseInstanceOf(TopicUnavailableException.class);
     assertThat(cluster.await(restartWith(cluster, true).head())).isEqualTo(secret.position());
+  }
+
+  /** T250. The kind is made durable while n4, which is slow to learn of views, still runs. */
+  @Test
+  void norHasItOneThatLacksTheViewWhichMadeItDurable() {
+    var cluster = TopicCluster.startDurable(10, 5, TopicCluster.AMPLE);
+    var lagging = cluster.machine(4).node();
+    var ordinary = TopicsNode.of(lagging).service.topics("fickle", String.class);
+    cluster.simulation().runFor(Duration.ofSeconds(5));
+    lagging.holdUp(Membership.NAME, Duration.ofMinutes(1));
+    cluster.await(ordinary.get("porch").head());
+    var durable =
+        TopicsNode.of(cluster.machine(3).node())
+            .service
+            .durableTopics("fickle", String.class, Durability.DEFAULT);
+    cluster.simulation().runFor(Duration.ofSeconds(10));
+    var _ = (Receipt.Accepted) cluster.await(durable.get("hall").publish("secret"));
+    cluster.machine(3).kill();
+    cluster.simulation().runFor(Duration.ofSeconds(20));
+
+    assertThat(lagging.view().orElseThrow().logs().topicKinds()).doesNotContain("fickle");
+    assertThatThrownBy(() -> cluster.await(ordinary.get("hall").head()))
+        .hasCauseInstanceOf(TopicUnavailableException.class);
   }
 
   private static Topic<String> restartWith(TopicCluster cluster, boolean isDurable) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.runtime.NamesService;
@@ -328,6 +329,30 @@ class UnfoundHolderTest {
     cluster.simulation().runFor(ofMillis(4500));
 
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
+  }
+
+  /** The holder is in reach all the time. Only the look-up is slow. */
+  @Test
+  @KnownBug("N831")
+  void lastWordsOutlastASlowLookUp() {
+    sayLastWords(_ -> stallTheSendersNamesAtItsEnd(ofMillis(3800)));
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(holder.heard).containsExactly("last words");
+  }
+
+  @Test
+  void control_theWordsOfASenderThatLivesOnDo() {
+    cluster.run(
+        0,
+        self -> {
+          stallTheSendersNamesAtItsEnd(ofMillis(3800));
+          self.processes().sleep(ofSeconds(1));
+          name(0, client).send("words");
+          self.processes().sleep(ofSeconds(10));
+        });
+
+    assertThat(holder.heard).containsExactly("words");
   }
 
   private Pid<Object> endDuringAStall(Tie tie, Duration stall) {
