@@ -8,6 +8,6 @@
 
 **Fix.** A client that has been interrupted for 30 s is closed with 1013. A disconnect names a node as unconfirmed for 40 s after it fell silent, even if it is no member any more.
 
-**Test.** `CutOffNodeTest`.
+**Test.** `CutOffNodeTest`. `DisconnectAfterARemovalTest` shows what is open.
 
 **Cost.** A timer for each interrupted session. With a `repair-after-s` below 35, a node is removed before its clients have gone, and a node that has started in those seconds does not know of it.

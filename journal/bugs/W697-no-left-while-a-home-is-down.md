@@ -8,6 +8,6 @@
 
 **Fix.** A stored span that reaches to the client's position shows the leave as well. A room that is joined again gets its remainder first.
 
-**Test.** `NotesTest`.
+**Test.** `NotesTest`, and `LeftWithoutAHomeTest`, which also shows what is open.
 
 **Cost.** One more read while a home is away. A client that had read beyond the span's end, or whose span is gone, still waits for all homes.

@@ -1,0 +1,66 @@
+package dev.troupe.tidewire.gateway;
+
+import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.tidewire.chat.Backend;
+import dev.troupe.tidewire.chat.Hooks;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** W691. A backend has given up a request, and a proxy keeps the node from seeing the close. */
+class ProxiedChangeTest {
+  private static final String KEY = "k".repeat(32);
+
+  /** The test is the proxy, which passes on the request's last line late. */
+  @Test
+  @KnownBug("W691")
+  void aRequestThatTheProxyHasHeldUndoesNoLaterRemoval(@TempDir Path folder) throws Exception {
+    Path key = Files.writeString(folder.resolve("key"), KEY);
+    var address = new InetSocketAddress("127.0.0.1", 0);
+    try (var lone = LoneServer.start(folder, Hooks.none());
+        var api = new ServerApi(lone.server().chat(), key, address);
+        var proxy = new Socket()) {
+      Backend backend = lone.server().chat().backend();
+      backend.addMember("owner", "board", PATIENCE).join();
+
+      proxy.connect(new InetSocketAddress("127.0.0.1", api.uri().getPort()));
+      proxy.setSoTimeout((int) PATIENCE.toMillis());
+      pass(proxy, "PUT /v1/rooms/board/members/eve HTTP/1.1", "Host: localhost");
+      pass(proxy, "Authorization: Bearer " + KEY, "Content-Length: 0", "Connection: close");
+      Thread.sleep(Duration.ofSeconds(1));
+      backend.addMember("eve", "board", PATIENCE).join();
+      backend.removeMember("eve", "board", PATIENCE).join();
+      pass(proxy, "");
+      String answer = new String(proxy.getInputStream().readAllBytes(), US_ASCII);
+
+      assertThat(lone.signIn("eve").first("signed_in").path("rooms"))
+          .as("eve's rooms after %s", answer)
+          .isEmpty();
+    }
+  }
+
+  @Test
+  @KnownBug("W691")
+  void aRequestThatHasWaitedThroughAShortPauseIsDatedFromItsStart() {
+    var now = new AtomicLong();
+    var arrivals = new Arrivals(now::get);
+
+    now.addAndGet(Duration.ofMillis(400).toNanos());
+
+    assertThat(arrivals.earliest()).isZero();
+  }
+
+  private static void pass(Socket proxy, String... lines) throws IOException {
+    proxy.getOutputStream().write((String.join("\r\n", lines) + "\r\n").getBytes(US_ASCII));
+  }
+}
