@@ -9,3 +9,5 @@
 **Fix,** in `573f6fe2`, also by reading only. A client whose position is still the import's join has had nothing of the room, so `Following` owes it no remainder. `UnseenMemberships` leaves out a span that would begin there.
 
 **Test.** None, and no run has confirmed the fix.
+
+**Review.** On real nodes, that commit's change to `UnseenMemberships` lost posts. If an imported user left the room while a client was away, that client got neither the posts, nor a gap, nor `left`.
