@@ -8,6 +8,6 @@
 
 **Fix.** `serve` leaves the exit to the node. A node that is out of memory and has no `onFailure` handler prints why and halts with 70, before it closes anything.
 
-**Test.** `ServersHeapTest`.
+**Test.** `ServersHeapTest` fails without the change to `serve`, but passed without the halt. `OutOfMemoryExitTest` fails without that.
 
 **Cost, and options that lost.** An application's shutdown hooks do not run then, as after a kill. `-XX:+ExitOnOutOfMemoryError` in the launchers lost: its status is 3, and it helps no other application.

@@ -8,6 +8,6 @@
 
 **Fix.** All use `FewHeaders`, and the number of strangers is tied to the heap.
 
-**Test.** `EndpointTest`.
+**Test.** `EndpointTest`, which fails without the fix.
 
 **Cost, and options that lost.** A request with over 200 headers gets 431.

@@ -27,4 +27,4 @@ The tests of T19 took a known key as proof of a retained message, and now read t
 
 **Fix.** Keys have a table of their own, and only time removes one. With no room, the new request is refused. See [keys that last](../keys-that-last.md).
 
-**Test.** `TopicLogTest#aKeyOutlastsAnyNumberOfMessages`, `#aFloodOfKeysFindsNoRoomUntilOldOnesHaveHadTheirTimeAndSparesAQuietTopic`. The second replaces a test that demanded early forgetting.
+**Test.** `TopicLogTest#aKeyOutlastsAnyNumberOfMessages`, `#aFloodOfKeysFindsNoRoomUntilOldOnesHaveHadTheirTimeAndSparesAQuietTopic`. The second replaces a test that demanded early forgetting. Both fail with that put back, and `OwnedTopicTest` fails without the refusal.

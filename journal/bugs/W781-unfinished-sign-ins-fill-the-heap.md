@@ -8,6 +8,6 @@
 
 **Fix.** `SignInBudget` counts the buffers that are read from a socket until it has signed in. Connections with a good token have a 32nd of the heap, and the others another. Past that, the party that holds the most loses its oldest connection. `Tokens` bounds the bytes of checks under way, apart for keys that have signed a good token.
 
-**Test.** `ServersHeapTest`, `SignInBudgetTest`, `IdentityProviderTest`.
+**Test.** `ServersHeapTest`, `SignInBudgetTest`, `IdentityProviderTest`. All fail with the bounds taken out. The first passed then on two cores, until it demanded that the oldest sign-in makes room before its deadline.
 
 **Cost, and options that lost.** A crowd of very long sign-ins may have to try again. Until its token has been checked, a sign-in of over 8 KiB cannot be told from a stranger's, and is refused if strangers send a whole budget meanwhile. The counter leaves the pipeline at the sign-in, so a post costs nothing more. Making senders wait lost, since real clients would queue behind those that never finish. Dropping the largest connection lost, since many small ones would then displace a real one.

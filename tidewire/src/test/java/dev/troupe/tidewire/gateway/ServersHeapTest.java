@@ -28,6 +28,8 @@ class ServersHeapTest {
       Talker ada = servers.signIn(0, "ada", "hall");
       String token = servers.tokens.sign("bob", Talker.TOKEN_LIFE);
       List<byte[]> parts = IntStream.range(0, 10).mapToObj(i -> part(token, i)).toList();
+      Talker oldest = Talker.connect(servers.uri(0));
+      oldest.send(new String(parts.getFirst(), UTF_8));
 
       while (sockets.size() < 600) {
         sockets.add(new Socket());
@@ -35,6 +37,9 @@ class ServersHeapTest {
         send(sockets.getLast(), parts);
       }
 
+      assertThat(oldest.closeCode())
+          .as("it made room, and did not last until the deadline for a sign-in")
+          .isIn(1013, Talker.NO_FAREWELL);
       assertThat(type(ada.post("hall", "still here", "key"))).isEqualTo("accepted");
       servers.signIn(0, "cy", "hall").close();
       assertThat(Files.readString(servers.node(0).log())).doesNotContain("OutOfMemoryError");
