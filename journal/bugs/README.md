@@ -1,7 +1,7 @@
 # Bugs
 
 One page for each bug that was proven at `fd9fed19`, or found while those were fixed: how it showed, its cause, its fix, its test and what the fix cost.
-Those marked *open* are wholly or partly among the [known issues](../../docs/known-issues.md).
+Those marked *open* are wholly or partly among the [known issues](../../README.md#known-issues).
 
 **Processes and supervisors**
 - [R1](R1-busy-processes-starve-mail-from-outside.md). Processes that always have work starve the network, the timers and kills
@@ -14,7 +14,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [R8](R8-a-fan-out-stalls-beside-blocking-calls.md). A large fan-out never reaches most receivers while handlers make blocking calls
 - [R9](R9-a-deploy-ends-a-remote-transient-child.md). A deploy ends a transient child on another node for good
 - [R10](R10-hanging-starts-are-retried-for-ever.md). A child whose starts hang is restarted for ever
-- [R11](R11-a-busy-crowd-holds-up-idle-processes.md). A crowd of busy handlers still holds up idle processes (a stated limit)
+- [R11](R11-a-busy-crowd-holds-up-idle-processes.md). A crowd of busy handlers still holds up idle processes (*open*)
 - [R12](R12-signals-and-recovery-miss-their-share.md). Signals and recovery do not get their share beside long turns
 - [R13](R13-one-crash-in-a-recovery-ends-a-supervisor.md). During a recovery, one crash can end a supervisor
 - [R14](R14-a-restart-that-fails-of-a-loss-counts-in-full.md). A restart that fails in a call to a lost node counts in full
@@ -56,7 +56,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [S6](S6-many-reads-of-a-large-value.md). Many reads of one large value kill the node that answers them
 - [S7](S7-a-large-removal-kills-its-sender.md). A large removal makes a message of over 72 MiB, and the node that sends it dies
 - [S8](S8-old-writers-make-heals-slow.md). After some thousands of starts, every heal misses the 3 s and sends hundreds of megabytes
-- [S9](S9-a-rolling-restart-forgets-a-removed-node.md). A rolling restart makes the cluster forget a removed node, whose old add then undoes a remove
+- [S9](S9-a-rolling-restart-forgets-a-removed-node.md). A rolling restart makes the cluster forget a removed node, whose old add then undoes a remove (*open*)
 - [S10](S10-a-disk-that-comes-back-undoes-a-remove.md). A disk that comes back after an empty one undoes a remove
 - [S11](S11-changed-records-as-elements-and-keys.md). After a record has changed, elements cannot be removed and map entries split in two
 - [S12](S12-a-disk-that-hangs-while-it-opens.md). A disk that hangs while the store opens keeps every other restarting node from becoming ready
@@ -88,11 +88,11 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [S41](S41-a-write-among-three-linked-nodes-ends-unknown.md). A write among three linked nodes ends `Unknown`
 - [S42](S42-a-new-constant-makes-a-collection-unreadable.md). A new enum constant in one element or key makes the whole collection unreadable to an older version
 - [S43](S43-a-value-under-a-second-key-is-hidden.md). An older version does not show a kept process's value under a second key
-- [S44](S44-an-overwritten-value-comes-back.md). A value that a kept process has overwritten comes back beside another writer's
+- [S44](S44-an-overwritten-value-comes-back.md). A value that a kept process has overwritten comes back beside another writer's (*open*)
 - [S45](S45-a-revoked-constant-comes-back.md). A new enum constant that an earlier run has taken out comes back
 - [S46](S46-a-page-lacks-what-lies-behind-a-new-constant.md). A page lacks elements under another version's key, if the first there has a new constant
 - [S47](S47-a-late-row-hides-a-revocation.md). A kept process's late write hides another writer's revocation of a new constant
-- [S48](S48-a-cleared-field-comes-back-in-a-cut.md). In a partition, a `set` after a `clear` brings back a field that the `clear` had seen
+- [S48](S48-a-cleared-field-comes-back-in-a-cut.md). In a partition, a `set` after a `clear` brings back a field that the `clear` had seen (*open*)
 - [S49](S49-a-reminder-removes-what-a-setting-told-apart.md). After a restart, a reminder removes an add that a setting had told apart
 - [S50](S50-a-replaced-jar-gives-a-false-fingerprint.md). In an upgrade, a reminder removes an add that the old version had told apart
 - [S51](S51-a-dead-stand-in-keeps-a-write-open.md). A stand-in that dies before its announcement keeps a write open for ever
@@ -142,10 +142,10 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [N31](N31-a-dead-process-stops-and-starts-others.md). A dead process can still stop and start kept processes, launch others, and publish to a group
 - [N32](N32-offers-overflow-a-mailbox.md). Offers overflow a mailbox, behind a send by name or by their weight
 - [N33](N33-offers-to-many-processes-fill-a-node.md). Offers to many slow processes of another node fill its budget
-- [N34](N34-a-process-started-during-a-cut-stays-down.md). A kept process that was started during a partition stays down if its node dies before the heal
+- [N34](N34-a-process-started-during-a-cut-stays-down.md). A kept process that was started during a partition stays down if its node dies before the heal (*open*)
 - [N35](N35-fetches-of-many-signals-fill-the-heap.md). When many watched senders end together, their fetches fill their node's heap
 - [N36](N36-a-dead-process-changes-groups-and-subscriptions.md). A dead process can still change the groups and subscriptions of others
-- [N37](N37-one-offer-each-fills-a-node.md). One offer each to many busy processes fills their node
+- [N37](N37-one-offer-each-fills-a-node.md). One offer each to many busy processes fills their node (*open*)
 - [N38](N38-a-revival-waits-for-a-dead-home.md). A process that was started during a cut waits for the dead node's copy of the ledger
 - [N39](N39-an-orphan-without-a-host-keeps-lists-incomplete.md). A kept process whose kind no node hosts keeps every list of subscribers incomplete
 - [N40](N40-refusing-offers-to-idle-processes-is-a-deadlock.md). A pipeline deadlocks when a nearly full node refuses offers to idle processes
@@ -191,10 +191,10 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [N92](N92-queued-last-sends-are-dropped-for-a-receiver-in-reach.md). Last sends that are queued in their sender are dropped although their receiver is in reach
 - [N93](N93-a-message-expires-while-a-recall-waits.md). A message expires while a recall waits for a slow node
 - [N91](N91-a-joiner-gets-less-than-its-share.md). A node that joins gets less than its share
-- [N94](N94-a-long-backlog-is-cut-off.md). A move kills a process that steadily works off a long backlog
+- [N94](N94-a-long-backlog-is-cut-off.md). A move kills a process that steadily works off a long backlog (*open*)
 - [N95](N95-senders-keep-a-busy-process-from-catching-up.md). Waiting senders are let in again and again, so a busy process never finishes
 - [N96](N96-postponed-work-is-cut-off.md). A move drops postponed work that is going on
-- [N97](N97-work-that-needs-answers-by-name-is-cut-off.md). In a move, work that needs answers by name crawls, and is then dropped
+- [N97](N97-work-that-needs-answers-by-name-is-cut-off.md). In a move, work that needs answers by name crawls, and is then dropped (*open*)
 - [N98](N98-work-whose-callee-asks-back-is-cut-off.md). In a move, work whose callee asks back, offers or tracks its answer is dropped
 - [N100](N100-a-successor-waits-for-another-receiver.md). A successor's messages wait for a receiver that they are not for
 - [N101](N101-a-monitor-in-a-move-fires-no-process.md). A monitor that is made in a slow move fires `NO_PROCESS`
@@ -206,7 +206,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [N124](N124-offers-from-every-node-overflow-a-mailbox.md). Offers from every node at once overflow a mailbox
 - [N125](N125-a-closing-heir-gives-a-successor-no-time.md). A closing heir gives a successor no time for its work
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream
-- [N134](N134-one-callback-holds-up-all-others.md). One callback's send by a registered name holds up all other callbacks
+- [N134](N134-one-callback-holds-up-all-others.md). One callback's send by a registered name holds up all other callbacks (*open*)
 - [N135](N135-a-sender-is-held-back-for-a-name-that-nobody-can-answer.md). A sender is held back for ever where no node could answer
 - [N230](N230-a-cut-off-successor-waits-two-leases.md). A successor beyond a cut waits for two leases
 - [N290](N290-a-look-up-diverts-a-move.md). A look-up sends a process to another node than `moveTo` has named
@@ -269,7 +269,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [D2](D2-a-node-on-a-hung-disk-never-exits.md). A node that fails while its disk hangs never exits
 - [D3](D3-starting-on-a-hung-disk.md). A node that starts on a disk that hangs keeps every later start from becoming ready
 - [D4](D4-a-blocked-log-blocks-the-watchdog.md). When the log blocks, the watchdog blocks too
-- [D5](D5-putting-back-three-folders-loses-writes.md). The guide called it harmless to put back some folders, and three lose writes (*a limit*)
+- [D5](D5-putting-back-three-folders-loses-writes.md). The guide called it harmless to put back some folders, and three lose writes (*a limit*) (*open*)
 - [D6](D6-down-counts-an-empty-disk-as-a-copy.md). `bin/troupe down` takes a home with an empty disk for a copy
 - [D7](D7-the-token-goes-to-a-stranger-on-a-stale-port.md). After a node is killed, `bin/troupe` sends the token to whoever has its port
 - [D8](D8-a-drain-leaves-too-few-nodes.md). A drain that would leave fewer than three nodes is not refused
@@ -382,7 +382,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [W340](W340-half-a-surrogate-pair-becomes-a-question-mark.md). Half of a surrogate pair reaches clients as a question mark
 - [W350](W350-a-forwarder-of-an-early-user-hears-no-changes.md). The forwarder of a user from format 2 hears no changes
 - [S401](S401-an-unsynced-write-outlives-an-earlier-one.md). After a power cut, a seat's unsynced write can outlive an earlier one
-- [S413](S413-hints-never-end-under-load.md). Under steady load some node always has hints
+- [S413](S413-hints-never-end-under-load.md). Under steady load some node always has hints (*open*)
 - [S414](S414-lists-of-members-stay-incomplete.md). After a crash of all nodes and a lost disk, no list of members is complete until `down` (*open*)
 - [W351](W351-a-crowd-of-joins-collapses.md). A crowd of joins is slow, since each starts its user (*open*)
 - [W352](W352-a-user-could-clear-notes-that-it-needs.md). A user could clear notes that it still needs
@@ -392,7 +392,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [W400](W400-a-direct-write-leaves-a-list-wrong.md). A direct write to a user's rooms can leave a complete list wrong
 - [W411](W411-a-post-follows-the-clients-own-leave.md). A post comes after the client's own leave was done
 - [S490](S490-an-excerpt-counts-an-element-twice.md). An excerpt counts an element twice
-- [D491](D491-a-third-home-stays-behind.md). In a cluster of three, a log's third home stays behind (*open*)
+- [D491](D491-a-third-home-stays-behind.md). In a cluster of three, a log's third home stays behind
 - [S500](S500-an-agreed-read-races-with-an-answer.md). An agreed read races with a late answer
 - [R501](R501-an-offer-outlasts-its-patience.md). On busy cores an offer outlasts its patience
 
@@ -422,8 +422,8 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 **On thirty machines**
 - [S430](S430-a-slow-home-holds-up-sign-ins.md). A home with a slow disk holds up sign-ins for as long as it is slow
 - [S431](S431-a-slow-disk-keeps-a-node-from-becoming-ready.md). A node that restarts on a slow disk is not ready after a minute
-- [C430](C430-a-window-never-grows-to-a-peer-that-became-far.md). A stream to a peer that has become far ends as too slow
-- [N460](N460-a-zone-dies-during-a-repair.md). A zone that dies while a lost node is being replaced stops the cluster for good
+- [C430](C430-a-window-never-grows-to-a-peer-that-became-far.md). A stream to a peer that has become far ends as too slow (*open*)
+- [N460](N460-a-zone-dies-during-a-repair.md). A zone that dies while a lost node is being replaced stops the cluster for good (*open*)
 - [N461](N461-replacing-a-zone-stops-its-groups.md). A minute after a zone has died, its groups stop while their new seats catch up
 - [W462](W462-the-audit-counts-a-killed-nodes-last-moment-twice.md). On separate machines the audit counts a killed node's last moment twice
 - [D463](D463-openings-time-out-in-their-own-queue.md). After a power cut, durable topics are opened again and again
@@ -436,3 +436,108 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [O5](O5-a-relay-chases-a-topic-that-keeps-moving.md). A relay chases a topic that keeps moving
 - [O6](O6-retried-orders-crowd-out-questions.md). Orders that are retried crowd out `status` and `/metrics`
 - [O7](O7-a-short-stall-makes-a-write-late.md). A short stall makes the outcome of a write late
+
+**Found at or after `3cbd999b`**
+- [D600](D600-four-of-five-go-on-without-the-only-copy.md). After a power cut, four of five go on without the only copy of a write
+- [D601](D601-five-nodes-fall-to-two-disks-by-themselves.md). Five nodes fall to two disks a post by themselves
+- [D602](D602-one-disk-acknowledges-a-save-of-notes.md). One disk acknowledges a save of notes
+- [D603](D603-a-clean-up-of-logs-goes-unnoticed.md). A clean-up of `logs*` goes unnoticed
+- [D604](D604-a-crash-of-all-hides-a-rollback.md). A crash of all nodes hides a rollback
+- [D605](D605-a-missing-blob-file-stops-a-cluster-of-three.md). A missing blob file stops a cluster of three
+- [D606](D606-status-advises-down-for-running-nodes.md). `status` advises `down` for running nodes
+- [D607](D607-the-folder-above-a-store-is-not-synced.md). The folder above a store is not synced
+- [D608](D608-down-hides-the-risk-to-logs.md). `down` hides the risk to the logs of a cluster of three
+- [D609](D609-a-drain-beside-a-death-never-ends.md). A drain beside a death never ends
+- [D610](D610-volumes-that-move-begin-a-new-epoch.md). Volumes that move in a crash of all begin a new epoch (*open*)
+- [S630](S630-a-raised-retention-does-not-hold-for-quiet-topics.md). A raised retention does not hold for quiet topics
+- [S631](S631-an-owners-slow-clock-ages-new-messages.md). An owner's slow clock ages new messages
+- [T632](T632-history-ends-at-a-hole-that-a-restore-has-left.md). History ends at a hole that a restore has left
+- [S633](S633-a-restore-loses-the-last-block-below-a-hole.md). A restore loses the last block below a hole
+- [T634](T634-a-restore-gives-old-messages-new-positions.md). A restore gives old messages new positions
+- [T635](T635-after-a-restore-a-subscriber-skips-what-is-retained.md). After a restore a subscriber skips what is retained
+- [T636](T636-an-export-passes-over-a-message-that-its-node-cannot-decode.md). An export passes over a message that its node cannot decode
+- [T637](T637-history-leaves-out-a-message-that-its-node-cannot-decode.md). History leaves out a message that its node cannot decode
+- [W638](W638-after-a-restore-a-complete-list-of-members-is-wrong.md). After a restore a complete list of members is wrong
+- [S639](S639-the-disk-budget-leaves-out-the-newest-blocks.md). The disk budget leaves out the newest blocks
+- [S640](S640-a-crowd-of-readers-of-large-messages-ends-streams.md). A crowd of readers of large messages ends streams
+- [T641](T641-an-exporters-batch-has-no-bound-in-bytes.md). An exporter's batch has no bound in bytes
+- [W642](W642-requests-for-history-fill-the-heap.md). Requests for history fill the heap
+- [T643](T643-a-restore-gives-numbers-of-posts-again.md). A restore gives numbers of posts again
+- [S644](S644-an-absent-nodes-longer-retention-is-forgotten.md). An absent node's longer retention is forgotten
+- [T645](T645-an-unknown-position-is-not-replayed-from-before-a-restore.md). An unknown position is not replayed from before a restore (*open*)
+- [S646](S646-a-copy-that-was-deleted-early-is-not-fetched-again.md). A copy that was deleted early is not fetched again (*open*)
+- [T660](T660-a-key-goes-with-the-memory.md). A key lasts only as long as memory retains its message
+- [T661](T661-a-clock-step-hides-keys.md). A step of the clock hides keys from the next owner (*open*)
+- [T662](T662-a-try-outwaits-its-key.md). A try waits in a mailbox until its key is forgotten
+- [W663](W663-a-post-waits-in-a-socket.md). A post waits in a socket until its key is forgotten (*open*)
+- [T664](T664-a-key-is-deleted-with-its-message.md). A key is deleted with its stored message
+- [T665](T665-one-handler-ends-node-after-node.md). One handler that publishes 78 MB ends node after node
+- [T666](T666-publishing-in-bulk-fills-the-heap.md). Publishing in bulk fills the heap
+- [S667](S667-a-receive-commits-half-a-handler.md). A `receive` commits half a handler
+- [S668](S668-postponed-messages-overtake-a-callback.md). Postponed messages overtake a save's callback
+- [S669](S669-a-nested-reminder-saves-twice.md). A reminder that receives another saves twice
+- [S670](S670-a-reminder-is-early.md). A reminder is early by under a millisecond
+- [S671](S671-a-reminder-publishes-twice.md). A reminder that joins `whenDurable()` publishes twice
+- [S672](S672-a-clock-that-is-set-back-delays-a-reminder.md). A clock that is set back delays a reminder
+- [S673](S673-joining-all-of-a-save-waits-for-ever.md). Joining `allOf` of a save waits for ever (*open*)
+- [W690](W690-a-removed-user-is-not-out.md). A removed user goes on reading and posting
+- [W691](W691-an-abandoned-request-undoes-a-removal.md). An abandoned request to the server API undoes a later one (*open*)
+- [W692](W692-left-overtakes-posts.md). `left` overtakes posts
+- [W693](W693-left-comes-without-the-posts-or-a-gap.md). A client that was away gets `left` with neither its posts nor a gap
+- [W694](W694-a-short-membership-is-never-told.md). A client is told nothing of a room that its user joined and left while it was away
+- [W695](W695-a-cut-off-node-keeps-its-clients.md). A node that is cut off keeps its clients, and a disconnect misses them
+- [W696](W696-a-user-makes-itself-unremovable.md). A user makes itself impossible to remove
+- [W697](W697-no-left-while-a-home-is-down.md). A returning client is not told of a leave while a home is down
+- [W698](W698-the-javascript-client-ignores-rejoined.md). The JavaScript client ignores `rejoined`
+- [C720](C720-a-kotlin-class-is-read-with-the-wrong-constructor.md). A Kotlin class is read with the wrong constructor
+- [C721](C721-a-deep-protobuf-value-can-never-be-read.md). A deep protobuf value is acknowledged, and can never be read
+- [C722](C722-a-value-is-stored-that-cannot-be-read-back.md). A value is stored that cannot be read back
+- [C723](C723-saved-state-takes-mutable-values.md). Saved state takes mutable values, so one entity's items end up in another's
+- [C724](C724-a-protobuf-extension-reads-as-unset.md). A protobuf extension reads as unset
+- [C725](C725-old-code-guesses-which-item-has-a-new-field.md). Old code guesses which item has a new field
+- [S726](S726-a-write-to-one-entry-erases-another.md). An old version's write to one entry erases another
+- [C727](C727-a-new-constant-is-read-as-another-value.md). A stored new constant is read as another value
+- [C728](C728-type-arguments-are-not-checked.md). The type arguments of a generic class are not checked
+- [C729](C729-a-changed-value-class-gives-a-wrong-value.md). A change to or between value classes gives a wrong value (*open*)
+- [C730](C730-a-kotlin-record-ignores-default-arguments.md). A Kotlin `@JvmRecord` ignores its default arguments
+- [C731](C731-a-zero-in-an-element-is-read-as-a-default-argument.md). A zero in an element is read as a default argument (*open*)
+- [C732](C732-saves-throw-after-a-field-is-removed.md). After a field is removed, plain saves throw for ever
+- [C733](C733-a-widened-element-is-unreadable.md). A number that is widened inside a collection is unreadable
+- [C734](C734-an-added-collection-reads-as-null.md). An added `Collection` reads as null
+- [C735](C735-a-kotlin-list-is-refused-as-a-whole-message.md). A Kotlin list is refused as a whole message
+- [C736](C736-a-protobuf-enum-goes-by-javas-names.md). A protobuf enum in a record goes by Java's names
+- [C740](C740-a-sorted-collection-arrives-as-another.md). With Kotlin on the class path, a sorted collection arrives as another
+- [C741](C741-an-added-collection-is-null-in-an-element.md). A `Collection` that is added to an element or key reads as null (*open*)
+- [D742](D742-the-chart-does-not-wait-for-status.md). The chart's rolling update does not wait for `status` (*open*)
+- [N750](N750-a-stopped-worker-loses-its-sends.md). A process that is ended from outside loses its sends by name
+- [N751](N751-ended-entities-run-again.md). Entities that have ended run again
+- [N752](N752-a-closing-node-revives-ended-entities.md). A closing node revives entities that have ended
+- [R753](R753-an-escalation-ends-a-transient-child.md). A supervisor that gives up ends its transient owner for good
+- [S754](S754-a-read-in-slices-skips-a-key.md). A read in slices skips a key that was always there
+- [D755](D755-a-mistaken-setting-puts-data-in-a-temporary-folder.md). A mistaken setting puts saved data in a temporary folder
+- [S756](S756-equal-sums-pass-for-agreement.md). Equal sums of different writes pass for agreement
+- [C757](C757-what-has-expired-still-admits.md). An expired certificate or authority still admits a node
+- [R758](R758-a-tracers-error-crashes-the-receiver.md). An observation handler's `Error` crashes the receiver
+- [D759](D759-spring-stops-beans-before-the-node.md). Spring stops the beans that `onStop` needs before the node
+- [D760](D760-a-command-asks-for-a-garbled-name.md). Without a UTF-8 locale, a command asks for a garbled name
+- [N761](N761-a-supervisor-waits-for-each-outbox-in-turn.md). Beside a cut, a supervisor waits 3.5 s for each child in turn
+- [N762](N762-a-close-retires-linked-entities.md). A closing node retires entities that pass its shutdown on
+- [L763](L763-thirty-machines-counted-losses.md). Thirty machines collapsed, and their counted losses are not traced (*open*)
+- [D780](D780-a-server-with-a-full-heap-never-exits.md). A server whose heap is full neither answers nor exits
+- [W781](W781-unfinished-sign-ins-fill-the-heap.md). Unfinished sign-ins fill the heap
+- [W782](W782-idle-strangers-shut-the-server-api.md). Idle strangers shut callers out of the server API and the admin port
+- [D783](D783-short-headers-fill-the-heap-through-the-admin-port.md). The admin port takes thousands of short headers from each stranger
+- [W784](W784-watches-are-lost-after-a-stall.md). Watches are lost in silence after an uplink stalls
+- [W785](W785-a-new-client-tells-old-posts.md). A new JavaScript client tells old posts as new (*open*)
+- [W786](W786-deep-data-gets-no-answer.md). A request with deeply nested data gets no answer
+- [W787](W787-a-slow-client-misses-its-disconnect.md). A client on a slow link misses its 4007, and comes back
+- [W788](W788-a-new-key-is-refused-for-good-in-an-outage.md). A token with a new key gets 4001 while the identity provider is down
+- [W789](W789-a-post-forges-log-lines.md). A post writes lines of the server's log
+- [W790](W790-a-token-of-any-type-signs-in.md). With a shared secret, a token of any type signs in
+- [D791](D791-a-command-in-a-pod-takes-a-nodes-heap.md). A command in a pod takes a heap of the node's size
+- [D792](D792-a-rollback-founds-a-cluster.md). A rollback to the first revision runs `troupe found` again
+- [S810](S810-openings-that-expire-keep-each-other-down.md). After a burst of saves, most entities stay down for good
+- [T811](T811-an-imported-member-is-told-of-a-new-epoch.md). An imported member is told of a new epoch that never was
+- [W812](W812-the-audit-counts-what-a-killed-node-forgot-as-repeats.md). The audit counts what a killed node had not saved as repeats (*open*)
+- [W813](W813-a-gap-comes-before-an-imported-members-left.md). A `new_epoch` gap comes just before an imported member's `left`
+- [S830](S830-an-absent-nodes-retention-can-still-be-forgotten.md). An absent node's longer retention can still be forgotten (*open*)

@@ -1,5 +1,6 @@
 package dev.troupe.examples;
 
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -86,13 +87,13 @@ class DocumentsTest {
 
   @Test
   void everyMarkedBugIsAKnownIssue() {
-    String issues = Repository.read(Repository.ROOT.resolve("docs/known-issues.md"));
+    String issues = Repository.read(Repository.ROOT.resolve("README.md"));
 
-    assertThat(Repository.files("Test.java"))
+    assertThat(Stream.of("Test.java", "Test.kt").flatMap(end -> Repository.files(end).stream()))
         .filteredOn(test -> !test.startsWith(Repository.ROOT.resolve("knownbugs")))
         .flatMap(test -> find(KNOWN_BUG, test))
         .filteredOn(id -> !issues.contains("[" + id + "]"))
-        .as("marked bugs that docs/known-issues.md lacks")
+        .as("marked bugs that the README lacks")
         .isEmpty();
   }
 
