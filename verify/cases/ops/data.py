@@ -17,12 +17,13 @@ class Data:
         return r[:2] == 'ok'
     def fill(s, prefix='k', times=2):
         done = each(lambda a: s.write(*a), [(k, f'{prefix}{i}') for _ in range(times) for i in range(s.keys) for k in s.kinds]); log('wrote', sum(done), 'of', len(done))
+        assert any(done), 'nothing was written'
     def load(s, threads=6, prefix='k'):
         def work():
             while s.on:
                 try: s.write(random.choice(s.kinds), f'{prefix}{random.randrange(s.keys)}')
                 except IndexError: pass
-                time.sleep(.1)
+                time.sleep(.04)
         s.on = True; s.threads = [threading.Thread(target=work, daemon=True) for _ in range(threads)]
         for t in s.threads: t.start()
     def stop(s):
