@@ -478,7 +478,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S669](S669-a-nested-reminder-saves-twice.md). A reminder that receives another saves twice
 - [S670](S670-a-reminder-is-early.md). A reminder is early by under a millisecond
 - [S671](S671-a-reminder-publishes-twice.md). A reminder that joins `whenDurable()` publishes twice
-- [S672](S672-a-clock-that-is-set-back-delays-a-reminder.md). A clock that is set back delays a reminder
+- [S672](S672-a-clock-that-is-set-back-delays-a-reminder.md). A clock that is set back delays a reminder (*open*)
 - [S673](S673-joining-all-of-a-save-waits-for-ever.md). Joining `allOf` of a save waits for ever (*open*)
 - [W690](W690-a-removed-user-is-not-out.md). A removed user goes on reading and posting
 - [W691](W691-an-abandoned-request-undoes-a-removal.md). An abandoned request to the server API undoes a later one (*open*)
@@ -540,4 +540,6 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T811](T811-an-imported-member-is-told-of-a-new-epoch.md). An imported member is told of a new epoch that never was
 - [W812](W812-the-audit-counts-what-a-killed-node-forgot-as-repeats.md). The audit counts what a killed node had not saved as repeats (*open*)
 - [W813](W813-a-gap-comes-before-an-imported-members-left.md). A `new_epoch` gap comes just before an imported member's `left`
+- [W820](W820-a-leave-in-a-later-epoch-gives-a-gap.md). A leave in a later epoch gives a gap in place of that epoch's posts
 - [S830](S830-an-absent-nodes-retention-can-still-be-forgotten.md). An absent node's longer retention can still be forgotten (*open*)
+- [N831](N831-last-sends-are-dropped-after-a-slow-look-up.md). An ended process's sends by name are dropped after a slow look-up
