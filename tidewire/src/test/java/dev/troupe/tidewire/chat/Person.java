@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A client that keeps its positions, and all that it is told. */
@@ -32,6 +33,8 @@ final class Person implements Client {
   volatile CompletableFuture<?> reading = CompletableFuture.completedFuture(true);
   volatile Runnable beforeCapacity = () -> {};
   volatile Duration forEachReplayedPost = Duration.ZERO;
+  volatile @Nullable Map<String, Position> left;
+  volatile Supplier<CompletableFuture<Boolean>> connected = Client.super::isConnected;
 
   private final String name;
   private volatile @Nullable Pid<SessionMessage> session;
@@ -60,6 +63,16 @@ final class Person implements Client {
   @Override
   public Optional<Map<String, Position>> positions() {
     return returning ? Optional.of(positions) : Optional.empty();
+  }
+
+  @Override
+  public Optional<Map<String, Position>> left() {
+    return Optional.ofNullable(left);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isConnected() {
+    return connected.get();
   }
 
   @Override

@@ -146,6 +146,18 @@ class RestoredTopicTest {
     assertThat(heard(From.after(new Position(7, 2))).split(" ")).contains("a", "b");
   }
 
+  @Test
+  @KnownBug("T767")
+  void aSubscriberWhoseLimitIsInAnEarlierEpochGetsNothingTwice() {
+    Position joined = publish("a", "b").getFirst();
+    restartAs("second");
+    Position reached = publish("c", "d").getFirst();
+    restartAs("third");
+    publish("e");
+
+    assertThat(heard(From.after(reached).notBefore(joined))).isEqualTo("d Gap e Live");
+  }
+
   private String heard(From from) {
     var heard = new ArrayList<String>();
     Pid<Event<String>> ada =
