@@ -12,7 +12,7 @@ class OutOfMemoryExitTest {
     public static void main(String[] arguments) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(99)));
       var lifetime = new Lifetime("n0");
-      lifetime.begin(new Exit());
+      lifetime.begin(new JvmExit());
       lifetime.failForWantOfMemory();
     }
   }
