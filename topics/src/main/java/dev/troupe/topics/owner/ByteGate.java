@@ -5,6 +5,7 @@ import dev.troupe.process.spi.TaskEngine;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Counts bytes, and lets processes wait until they are below a limit. Unlike a semaphore it waits
@@ -17,6 +18,8 @@ final class ByteGate {
 
   /** One for each handler that is blocked. Each that leaves wakes the next. */
   private final Queue<Wait> waiting = new ConcurrentLinkedQueue<>();
+
+  private long lastEntry;
 
   ByteGate(TaskEngine engine, long limit) {
     this.engine = engine;
@@ -34,15 +37,51 @@ final class ByteGate {
     }
   }
 
-  /** Waits until it is below its limit, and then counts so many. If it throws, it has not. */
+  /** Counts so many if it is below its limit, and returns whether it has. */
+  boolean tryTake(long bytes) {
+    return used.getAndUpdate(it -> it < limit ? it + bytes : it) < limit;
+  }
+
+  /**
+   * Waits until it is below its limit, and then counts so many. If it throws, it has not. Whoever
+   * holds the bytes must have a timeout.
+   */
   void take(long bytes) {
-    while (used.getAndUpdate(it -> it < limit ? it + bytes : it) >= limit) {
+    if (!tryTake(bytes)) {
+      awaitUntil(() -> tryTake(bytes), Long.MAX_VALUE / 4);
+    }
+    add(0);
+  }
+
+  /**
+   * The same, where the holders may be waiting for the caller. Each time nobody has got in for so
+   * many nanoseconds, one gets in beyond the limit.
+   */
+  void takeOrOverdraw(long bytes, long patience) {
+    awaitUntil(() -> tryTakeOrOverdraw(bytes, patience), patience / 4);
+    add(0);
+  }
+
+  private synchronized boolean tryTakeOrOverdraw(long bytes, long patience) {
+    long now = engine.clock().now();
+    if (!tryTake(bytes)) {
+      if (now - lastEntry < patience) {
+        return false;
+      }
+      used.addAndGet(bytes);
+    }
+    lastEntry = now;
+    return true;
+  }
+
+  private void awaitUntil(BooleanSupplier getsIn, long nanosBetweenTries) {
+    while (!getsIn.getAsBoolean()) {
       var turn = new Wait();
       waiting.add(turn);
       boolean isAlive = false;
       try {
         if (used.get() >= limit) {
-          engine.await(turn, Long.MAX_VALUE / 4); // Whoever holds the bytes has a timeout.
+          engine.await(turn, nanosBetweenTries);
         }
         isAlive = true;
       } finally {
@@ -51,6 +90,5 @@ final class ByteGate {
         }
       }
     }
-    add(0);
   }
 }

@@ -34,6 +34,9 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   private long bytes;
   private boolean isLarge;
 
+  /** From {@link WriteBudget#growingHandlers}. */
+  private long taken;
+
   /** Inside the new process. */
   StagedOutlet(OwnedTopic topic, TaskEngine engine, WriteBudget writes) {
     this.writes = writes;
@@ -57,8 +60,12 @@ final class StagedOutlet extends StagedEffects implements Outlet {
               .formatted(topic.name(), writes.ofAHandler >> 20));
     }
     if (!isLarge && !messages.isEmpty() && needed > WriteBudget.OF_A_SMALL_HANDLER) {
-      writes.largeHandlers.take(writes.ofAHandler);
-      isLarge = true;
+      if (writes.growingHandlers.tryTake(needed - taken)) {
+        taken = needed;
+      } else {
+        writes.largeHandlers.takeOrOverdraw(writes.ofAHandler, WriteBudget.PATIENCE);
+        isLarge = true;
+      }
     }
   }
 
@@ -114,6 +121,10 @@ final class StagedOutlet extends StagedEffects implements Outlet {
   }
 
   private void clear() {
+    if (taken > 0) {
+      writes.growingHandlers.add(-taken);
+      taken = 0;
+    }
     if (isLarge) {
       writes.largeHandlers.add(-writes.ofAHandler);
     }

@@ -13,8 +13,11 @@ public final class WriteBudget {
   /** An entity that publishes unasked waits while its own topic has more pending. */
   static final long OF_A_TOPIC = 4 << 20;
 
-  /** Up to here a handler needs no place among the {@link #largeHandlers}. */
+  /** Up to here a handler is not counted. */
   static final long OF_A_SMALL_HANDLER = 256 << 10;
+
+  /** A large handler may be waiting for another, so one more gets in after so many nanoseconds. */
+  static final long PATIENCE = 1_000_000_000;
 
   private static final long OF_A_LIGHT_TOPIC = 64 << 10;
   private static final long LARGEST_MESSAGE = 17 << 20;
@@ -28,9 +31,12 @@ public final class WriteBudget {
 
   final ByteGate pending;
 
+  /** Each takes what it stages, bit by bit. Nobody waits here, as all could wait for each other. */
+  final ByteGate growingHandlers;
+
   /**
-   * Each takes all that it may need at once. If they took it bit by bit, they could all wait for
-   * each other.
+   * Those that found no room among the {@link #growingHandlers}. Each takes all that it may need at
+   * once.
    */
   final ByteGate largeHandlers;
 
@@ -40,6 +46,7 @@ public final class WriteBudget {
     share = heapBytes / 32;
     ofAHandler = Math.clamp(share, LARGEST_MESSAGE, LARGEST_HANDLER);
     pending = new ByteGate(engine, Math.min(share, LARGEST_HANDLER) / 2);
+    growingHandlers = new ByteGate(engine, Math.min(share, LARGEST_HANDLER) / 4);
     largeHandlers = new ByteGate(engine, share);
   }
 

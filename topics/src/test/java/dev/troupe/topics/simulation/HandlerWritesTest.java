@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What one handler of an entity with a state and a durable topic may write, and when. */
 class HandlerWritesTest {
@@ -70,6 +72,30 @@ class HandlerWritesTest {
     assertThat(published).hasValueBetween(1, 32);
     setDisks(Condition.SOUND);
     cluster.simulation().runUntil(ofSeconds(30), () -> published.get() == entities);
+  }
+
+  /** T680. Each waits for all the others, as a chain of calls does. */
+  @ParameterizedTest
+  @CsvSource({"false, 500", "true, 6000"})
+  void largeOnesMayWaitForEachOther(boolean exceedTheBudget, int withinMillis) {
+    long heap = Runtime.getRuntime().maxMemory();
+    long allowances = Math.ceilDiv(heap, 2L << 30);
+    long sharing = Math.min(heap / 128, 16 << 20) / 300_000;
+    int entities = (int) (allowances + (exceedTheBudget ? sharing : 0) + 4);
+    var staged = new AtomicInteger();
+    int deed =
+        add(
+            (self, _, topic) -> {
+              IntStream.range(0, 3).forEach(_ -> topic.publish("x".repeat(100_000)));
+              staged.incrementAndGet();
+              var _ = self.receive(ofSeconds(15));
+            });
+    IntStream.range(0, entities).forEach(id -> start("" + id));
+
+    IntStream.range(0, entities).forEach(id -> send("" + id, deed));
+    cluster.simulation().runFor(Duration.ofMillis(withinMillis));
+
+    assertThat(staged).hasValue(entities);
   }
 
   /** S667. */
