@@ -11,7 +11,9 @@ import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,12 @@ public final class Blocks {
    * @param gap what to ask for, or null if none was found in time
    */
   public record Lack(long wholeThrough, @Nullable Fetch gap) {}
+
+  /** A log's blocks up to an offset were written by this time, whatever their stamps say. */
+  private record StepBack(Epoch epoch, long after, long millis) {}
+
+  /** Remembered, since a busy log's newest block is always young. */
+  private final Map<Bytes, StepBack> stepsBack = new HashMap<>();
 
   private final Entries entries;
   private final Draft draft;
@@ -237,6 +245,7 @@ public final class Blocks {
     slot.notDueBefore = 0;
     if (cutoff.covers(slot.name, chain, slot.oldestMillis, slot.oldestBytes)) {
       deleteWhile(slot, block -> mayGo(slot, chain, block, cutoff));
+      stepsBack.computeIfPresent(slot.name, (_, step) -> step.after() > slot.floor ? step : null);
       slot.whole = Math.max(slot.whole, slot.floor);
       entries.write(slot);
     }
@@ -252,16 +261,36 @@ public final class Blocks {
   }
 
   /** If only its keys keep a block, the slot is looked at again once they have had their time. */
-  private static boolean mayGo(LogSlot slot, Chain chain, Block block, Cutoff cutoff) {
+  private boolean mayGo(LogSlot slot, Chain chain, Block block, Cutoff cutoff) {
     if (!cutoff.covers(slot.name, chain, block)) {
       return false;
     }
     long keyMillis = cutoff.keptOf(slot.name, chain).keyMillis();
     if (keyMillis > 0 && block.timeMillis() + keyMillis > cutoff.millis() && block.hasKeys()) {
-      slot.notDueBefore = block.timeMillis() + LogSlot.withSlack(keyMillis);
-      return false;
+      long writtenBy = writtenBy(slot.name, chain, block, keyMillis);
+      if (writtenBy + keyMillis > cutoff.millis()) {
+        boolean isAhead = cutoff.millis() != Cutoff.NO_TIME && writtenBy > cutoff.millis();
+        slot.notDueBefore = (isAhead ? cutoff.millis() : writtenBy) + LogSlot.withSlack(keyMillis);
+        return false;
+      }
     }
     return true;
+  }
+
+  /** A block that was stamped by a clock far ahead is no younger than one that follows it. */
+  private long writtenBy(Bytes name, Chain chain, Block block, long keyMillis) {
+    Block newest = chain.newest();
+    long millis = block.timeMillis();
+    if (stepsBack.get(name) instanceof StepBack step
+        && step.epoch().equals(chain.epoch())
+        && block.last() <= step.after()) {
+      millis = Math.min(millis, step.millis());
+    }
+    if (millis > newest.timeMillis() + keyMillis) {
+      millis = newest.timeMillis();
+      stepsBack.put(name, new StepBack(chain.epoch(), newest.after(), millis));
+    }
+    return millis;
   }
 
   /**

@@ -10,6 +10,8 @@ import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.Tip;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records go only by the limits that the nodes have today, and by a time that most confirm. */
 class RetentionStoriesTest extends RecordsStories {
@@ -80,6 +82,31 @@ class RetentionStoriesTest extends RecordsStories {
     simulation.runFor(ofSeconds(70));
 
     assertThat(seats()).allMatch(seat -> LogDisk.of(seat).bytes() < 1_000);
+  }
+
+  /** T682. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aKeyThatWasStampedAheadHoldsTheSizeLimitUpOnlyForItsTime(int laterPosts) {
+    keysFor = ofSeconds(75);
+    keptBytes = 50_000;
+    recordBytes = 10_000;
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    simulation.runFor(ofSeconds(5));
+    clockErrors.put(cluster.machine(0), ofDays(1));
+    post(log, 20, 1);
+    clockErrors.clear();
+    post(log, 30, 1);
+    simulation.runFor(ofSeconds(60));
+    assertThat(read(cluster.machine(1), log.tip())).isEqualTo(numbers(1, 50));
+
+    for (int i = 0; i < 12; i++) {
+      post(log, laterPosts, 1);
+      simulation.runFor(ofSeconds(10));
+    }
+
+    assertThat(read(cluster.machine(1), log.tip())).isNotEmpty().allMatch(it -> it > 40);
   }
 
   @Test
