@@ -32,7 +32,7 @@ class RecordsStoriesTest extends RecordsStories {
     post(first, 3, 1);
     for (int commit = 0; commit < 20; commit++) {
       simulation.runFor(ofSeconds(5));
-      post(first, 1, 1_000);
+      post(first, 1, commit < 18 ? 1_000 : 10_000);
     }
     cluster.machine(0).crash();
     simulation.runFor(ofMinutes(2));
@@ -41,6 +41,27 @@ class RecordsStoriesTest extends RecordsStories {
 
     assertThat(tip.epoch()).isEqualTo(first.tip().epoch());
     assertThat(tip.keySeed()).isEqualTo(first.tip().keySeed());
+    assertThat(read(cluster.machine(2), tip)).isEqualTo(numbers(1, 38_003));
+    assertThat(cluster.await(kind(cluster.machine(1)).recentKeys(ID, tip, 100_000)))
+        .allMatch(it -> it.offset() == START + it.key() && it.payload().length() == 0)
+        .map(LogRecord::key)
+        .isEqualTo(numbers(4, 38_003));
+  }
+
+  @Test
+  @KnownBug("T683")
+  void keysBeforeASilenceAreNotReadBack() {
+    keysFor = ofSeconds(60);
+    start(5);
+    HeldLog first = open(cluster.machine(0), ID);
+    post(first, 3, 1);
+    simulation.runFor(ofSeconds(61));
+    post(first, 2, 10_000);
+    cluster.machine(0).crash();
+    simulation.runFor(ofMinutes(2));
+
+    Tip tip = open(cluster.machine(1), ID).tip();
+
     assertThat(read(cluster.machine(2), tip)).isEqualTo(numbers(1, 20_003));
     assertThat(cluster.await(kind(cluster.machine(1)).recentKeys(ID, tip, 100_000)))
         .allMatch(it -> it.offset() == START + it.key() && it.payload().length() == 0)

@@ -3,8 +3,8 @@ package dev.troupe.topics.log;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The heap that the keys of a node's topics may take. Keys that arrive with a topic count, but are
- * taken in any case. Thread-safe.
+ * The heap that the keys of a node's topics may take. Keys that a move hands over count, but are
+ * taken in any case. Those read back from disk do not count. Thread-safe.
  */
 public final class KeyBudget {
   /** About a hundred keys. */

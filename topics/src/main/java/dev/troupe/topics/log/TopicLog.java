@@ -74,6 +74,9 @@ public final class TopicLog {
   /** When a key was last forgotten. An earlier owner may have done so until this log was made. */
   private long forgotAt;
 
+  /** What the keys that were read back take, until they are forgotten, all at once. */
+  private int readBackBytes;
+
   /** A move has lost messages up to this offset. Their keys last as long as they would have. */
   private long lostUpTo;
 
@@ -107,13 +110,15 @@ public final class TopicLog {
    */
   public TopicLog(LogStore store, LogHeader header) {
     this(store, header, TopicTiming.KEY_OUTLASTS_EVICTION);
+    readBackBytes = 0; // A move hands keys over with their true age.
   }
 
-  /** The same, with keys that are promised for so many nanoseconds. */
+  /** The same, with keys read back from disk, which are promised for so many nanoseconds. */
   public TopicLog(LogStore store, LogHeader header, long keysLast) {
     this(store, header.head(), header.keySeed(), keysLast);
     long now = store.now();
     keys.read(header.keys(), head, now);
+    readBackBytes = keys.bytes();
     List<HeaderRow> rows = thoseThatFit(HeaderRow.allOf(header, now), now);
     floor = head - rows.size();
     lostUpTo = header.lostUpTo();
@@ -190,9 +195,9 @@ public final class TopicLog {
     return keys.size() > 0;
   }
 
-  /** What its keys take on the heap. */
+  /** What its keys take on the heap, but for those read back, which may be of any age. */
   public int keyBytes() {
-    return keys.bytes();
+    return keys.bytes() - readBackBytes;
   }
 
   /**
@@ -375,6 +380,7 @@ public final class TopicLog {
     skipEvicted(floor, now);
     if (keys.forgetUpTo((offset, publishedAt) -> mayBeRetried(offset, now - publishedAt))) {
       forgotAt = now;
+      readBackBytes = 0;
     }
   }
 

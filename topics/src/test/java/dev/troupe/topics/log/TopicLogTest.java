@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.process.Bytes;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
@@ -129,6 +130,31 @@ class TopicLogTest {
     assertThat(new TopicLog(small, START, 3).hasRoomForAKey(now)).isTrue();
     pass(ofSeconds(60).plus(GRACE));
     assertThat(logs).allMatch(each -> each.hasRoomForAKey(now));
+  }
+
+  /** T681. */
+  @Test
+  void keysThatWereReadBackTakeNoRoomFromNewOnes() {
+    LogStore small = newStore(100_000);
+    append(log, 2_000, 10);
+    var opened = new ArrayList<TopicLog>();
+    for (int i = 0; i < 5; i++) {
+      var keys = new LogHeader(log.head(), 42, Bytes.EMPTY, log.header().keys(), 0);
+      opened.add(new TopicLog(small, keys, TopicTiming.DURABLE_KEY_LASTS));
+      small.keyBudget().add(opened.getLast().keyBytes());
+    }
+
+    assertThat(new TopicLog(small, START, 3).hasRoomForAKey(now)).isTrue();
+    assertThat(opened).allMatch(each -> each.hasRoomForAKey(now));
+    opened.forEach(each -> assertFindsKeys(each, 1, 2_000));
+
+    TopicLog busy = opened.getFirst();
+    pass(ofSeconds(30));
+    append(busy, 900, 10);
+    assertThat(busy.keyBytes()).isBetween(900 * 24, 2_000 * 24);
+    pass(ofSeconds(50));
+    assertThat(busy.hasKeys(now)).isTrue();
+    assertThat(busy.keyBytes()).isGreaterThan(2_900 * 24);
   }
 
   @Test
