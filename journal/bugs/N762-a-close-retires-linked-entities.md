@@ -6,6 +6,8 @@
 
 **Cause.** Only the node's own request to stop counted as a displacement.
 
-**Fix.** On a closing node every `SHUTDOWN` does, unless the entity chose it in the handler of a message.
+**Fix.** On a closing node every end does, unless the entity chose it at a message or a timer, with no call failing of a shutdown in that handler. A first fix went by the reason alone, and a second attempt to break it found a plain `stop()` in `onExit`, and a stop after a failed call.
+
+**Cost.** An entity that ends in a callback while its node closes without a drain runs once more, as at `3cbd999b`.
 
 **Test.** `StoppingBesideOthersTest#anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain`.

@@ -165,8 +165,7 @@ final class KeptRun extends Tenure implements EntityProcess, Author, SendTrail {
   @Override
   public boolean diedOfLoss(Reason reason) {
     // A closing node's SHUTDOWN also comes by way of neighbours, through signals and failed calls.
-    boolean isOfTheClosing =
-        reason == Reason.SHUTDOWN && isNodeClosing() && !AnyPid.of(pid()).hasStoppedOnAMessage();
+    boolean isOfTheClosing = isNodeClosing() && !AnyPid.of(pid()).hasStoppedUnprompted();
     return reason == LINK_MOVED
         || isOfTheClosing
         || RestartBudget.isLoss(pid, reason)

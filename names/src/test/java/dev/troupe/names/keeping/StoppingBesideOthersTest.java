@@ -8,10 +8,12 @@ import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.process.Behavior;
+import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.Exit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Processes;
+import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
 import dev.troupe.process.supervision.ChildSpec;
 import dev.troupe.process.supervision.Strategy;
@@ -20,9 +22,19 @@ import dev.troupe.process.supervision.SupervisorSpec;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Several processes are stopped together. */
 class StoppingBesideOthersTest {
+  enum Way {
+    WITH_THE_EXITS_REASON,
+    NORMALLY_AT_AN_EXIT,
+    AT_A_FAILED_CALL
+  }
+
+  private Way way = Way.WITH_THE_EXITS_REASON;
+
   private final SimulatedCluster cluster =
       SimulatedCluster.start(1, 3, node -> node.names().keepAlive("room", _ -> new Follower()));
 
@@ -52,8 +64,10 @@ class StoppingBesideOthersTest {
   }
 
   /** N762. */
-  @Test
-  void anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain() {
+  @ParameterizedTest
+  @EnumSource
+  void anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain(Way chosen) {
+    way = chosen;
     Pid<?> first = cluster.await(room("first").start(Placement.on("n0")));
     cluster.await(room("second").start(Placement.on("n0"))).send(first);
     cluster.simulation().runFor(ofMillis(100));
@@ -70,9 +84,19 @@ class StoppingBesideOthersTest {
   }
 
   /** It is busy from its first message on, and ends with the process that this names. */
-  private static final class Follower implements Behavior<Pid<?>> {
+  private final class Follower implements Behavior<Pid<?>> {
     @Override
     public void onMessage(Context<Pid<?>> self, Pid<?> other) {
+      if (other.equals(self.pid())) {
+        return;
+      }
+      if (way == Way.AT_A_FAILED_CALL) {
+        try {
+          room("first").call(_ -> other, ofSeconds(10));
+        } catch (CallFailedException failure) {
+          self.stop(failure.reason());
+        }
+      }
       self.trapExits(true);
       self.link(other);
       self.onComplete(new CompletableFuture<String>(), _ -> {});
@@ -80,7 +104,7 @@ class StoppingBesideOthersTest {
 
     @Override
     public void onExit(Context<Pid<?>> self, Exit exit) {
-      self.stop(exit.reason());
+      self.stop(way == Way.NORMALLY_AT_AN_EXIT ? Reason.NORMAL : exit.reason());
     }
   }
 }

@@ -304,6 +304,10 @@ final class Call<R> extends PseudoPid<R> {
   }
 
   private static CallFailedException failure(Destination<?> target, Reason reason) {
+    Turn turn = Turn.ofCaller();
+    if (reason == Reason.SHUTDOWN && turn.process != null) {
+      turn.callShutDownIn = turn.handling;
+    }
     return new CallFailedException("The call to " + target, reason);
   }
 }

@@ -52,7 +52,7 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
   private boolean started;
   private boolean changedBehavior;
   private boolean slow;
-  private boolean stoppedOnAMessage;
+  private boolean stoppedUnprompted;
   private volatile boolean inStopHook;
 
   /** Wraps around; only differences mean anything. */
@@ -111,6 +111,7 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
     endTurn();
     mine.process = null;
     mine.handling = null;
+    mine.callShutDownIn = null;
     mine.discardStaged();
     if (end != null) {
       finish(end);
@@ -215,16 +216,20 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
     return inStopHook;
   }
 
-  /** The handler of {@code entry}, or else a hook, wants the process to stop. */
-  void stopItself(Reason reason, @Nullable MailboxEntry entry, @Nullable Runnable farewell) {
-    stoppedOnAMessage |=
-        entry != null && entry.isMessage() && !(entry.content instanceof CountedNotice);
+  /** The running handler or hook wants the process to stop. */
+  void stopItself(Reason reason, Turn mine, @Nullable Runnable farewell) {
+    if (mine.handling instanceof MailboxEntry entry && entry != mine.callShutDownIn) {
+      stoppedUnprompted |=
+          entry.isMessage()
+              ? !(entry.content instanceof CountedNotice)
+              : entry.content instanceof ProcessTimer;
+    }
     pendingActions().stop(Objects.requireNonNull(reason, "reason"), farewell);
   }
 
   @Override
-  public boolean hasStoppedOnAMessage() {
-    return !isAlive() && stoppedOnAMessage;
+  public boolean hasStoppedUnprompted() {
+    return !isAlive() && stoppedUnprompted;
   }
 
   boolean isInIdleWork() {

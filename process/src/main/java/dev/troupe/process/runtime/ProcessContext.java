@@ -238,14 +238,14 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
 
   @Override
   public void stop(Reason reason) {
-    process.stopItself(reason, turn().handling, null);
+    process.stopItself(reason, turn(), null);
   }
 
   @Override
   public <R> void stopAndReply(Reason reason, Pid<R> caller, R content) {
     R reply = Messages.frozen(content);
     turn().weigh(reply);
-    process.stopItself(reason, turn().handling, () -> caller.send(reply));
+    process.stopItself(reason, turn(), () -> caller.send(reply));
   }
 
   /** The running turn, if this is its thread and the process lives. */

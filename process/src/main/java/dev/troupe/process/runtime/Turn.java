@@ -49,6 +49,9 @@ final class Turn extends Caller {
   /** The mailbox entry whose handler is running. */
   @Nullable MailboxEntry handling;
 
+  /** The latest entry in whose handler a blocking call has failed with {@code SHUTDOWN}. */
+  @Nullable MailboxEntry callShutDownIn;
+
   /** Whether the process is in a receive, and so waits for mail as an idle one does. */
   boolean receiving;
 

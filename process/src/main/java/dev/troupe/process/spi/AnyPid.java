@@ -129,8 +129,11 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
     return false;
   }
 
-  /** Whether it is a dead, local process that stopped itself in the handler of a message. */
-  public boolean hasStoppedOnAMessage() {
+  /**
+   * Whether it is a dead, local process that stopped itself at a message or a timer, and not
+   * because another had shut down.
+   */
+  public boolean hasStoppedUnprompted() {
     return false;
   }
 
