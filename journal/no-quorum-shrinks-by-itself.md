@@ -18,7 +18,7 @@
 
 **Problem.** A minute after one of five nodes had died, groups had three seats, and [two disks acknowledged a post](bugs/D601-five-nodes-fall-to-two-disks-by-themselves.md).
 
-**Decision.** The view has `needThreeDisks` from when all groups have five seats. Only a drain that leaves fewer than five members takes that back, or a `down` that leaves fewer than three. While it holds:
+**Decision.** The view has `needThreeDisks` from when all groups have five seats. Only the end of a drain that leaves fewer than five members takes that back, or a `down` that leaves fewer than three. While it holds:
 
 - Every promise, read and commit of a log needs three seats. Openings do too, or a loaded value could be lost with two disks.
 - Four nodes keep four seats, so a second death stops nothing.

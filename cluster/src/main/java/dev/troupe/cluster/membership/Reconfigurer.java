@@ -90,6 +90,12 @@ final class Reconfigurer {
     List<Group> groups = place(view, conditions);
     Set<String> departed = departed(current, conditions);
     departed.removeIf(name -> !conditions.isGone(name) && !reports(view, name, Stage.LEAVING));
+    int kept = members.size() - leaving.size();
+    long lost = departed.stream().filter(name -> !leaving.contains(name)).count();
+    if (kept >= Group.SEATS && kept - lost < Group.SEATS && !departed.containsAll(leaving)) {
+      // The lost go with the last leaver, or its drain would pass for an order to scale down.
+      departed.retainAll(leaving);
+    }
     members.keySet().removeAll(departed);
     leaving.retainAll(members.keySet());
     for (Report report : heartbeats.reports()) {

@@ -93,8 +93,10 @@ public record View(
     members.forEach(
         (name, member) -> since.put(name, holds(member.id()) ? admittedIn(name) : next));
     int kept = members.size() - leaving.size();
+    boolean endsDrain = !members.keySet().containsAll(this.leaving);
+    int keptByDrain = this.members.size() - this.leaving.size();
     boolean isScaledDown =
-        (kept < Group.SEATS && !this.leaving.containsAll(leaving))
+        (endsDrain && Math.max(kept, keptByDrain) < Group.SEATS)
             || members.size() - declared.size() < Group.HOMES;
     Logs nextLogs =
         logs.needingThreeDisks(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.view.View;
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
@@ -23,6 +24,10 @@ class CopiesStoriesTest extends RecordsStories {
   @ValueSource(ints = {4, 3})
   void whatIsLeftOfFiveNodesTakesNoRecordOnTwoDisks(int left) {
     startFiveAndLoseAllBut(left);
+    assertThatTwoDisksTakeNoRecord();
+  }
+
+  private void assertThatTwoDisksTakeNoRecord() {
     List<Machine> two = seats().subList(0, 2);
     HeldLog log = open(two.getFirst(), ID);
     post(log, 1, 1);
@@ -56,6 +61,46 @@ class CopiesStoriesTest extends RecordsStories {
     seats().getLast().crash();
 
     post(open(seats().getFirst(), ID), 3, 1);
+  }
+
+  /** D615. */
+  @Test
+  void aDrainThatFailsDoesNotScaleDown() {
+    startFiveAndLoseAllBut(4);
+    var leave = cluster.machine(3).node().part(Membership.class).leave();
+    simulation.runUntil(ofSeconds(5), () -> !view().leaving().isEmpty());
+    cluster.machine(2).retire();
+    simulation.runUntil(ofMinutes(1), leave::isCompletedExceptionally);
+    simulation.runFor(ofSeconds(20));
+
+    assertThatTwoDisksTakeNoRecord();
+  }
+
+  @Test
+  void norDoesADrainOfOneOfSixBesideADeath() {
+    startAndRepairSoon(6);
+    var leave = cluster.machine(5).node().part(Membership.class).leave();
+    simulation.runUntil(ofSeconds(5), () -> !view().leaving().isEmpty());
+    cluster.machine(4).retire();
+    simulation.runUntil(ofMinutes(1), () -> leave.isDone() && view().members().size() == 4);
+    simulation.runFor(ofSeconds(20));
+
+    assertThat(leave).isCompleted();
+    assertThatTwoDisksTakeNoRecord();
+  }
+
+  @Test
+  @KnownBug("D616")
+  void twoDisksAreNotTakenForAllCopiesLongAfterADown() {
+    start(5);
+    Machine dead = cluster.machine(4);
+    dead.retire();
+    simulation.runFor(ofSeconds(10));
+    var _ = cluster.machine(0).node().part(Membership.class).declareDown(dead.name());
+    simulation.runUntil(ofMinutes(1), () -> view().members().size() == 4);
+    simulation.runFor(ofSeconds(30));
+
+    assertThat(view().roster(0).mayBeAllCopies(2)).as("two may be all copies").isFalse();
   }
 
   /** D491. */
@@ -115,9 +160,17 @@ class CopiesStoriesTest extends RecordsStories {
     assertThat(open(cluster.machine(0), ID).tip().epoch()).isEqualTo(log.tip().epoch());
   }
 
-  private void startFiveAndLoseAllBut(int left) {
+  private View view() {
+    return cluster.machine(0).node().view().orElseThrow();
+  }
+
+  private void startAndRepairSoon(int nodes) {
     cluster = new SimulatedCluster(simulation, ofSeconds(10), this::declare);
-    start(5);
+    start(nodes);
+  }
+
+  private void startFiveAndLoseAllBut(int left) {
+    startAndRepairSoon(5);
     List.copyOf(simulation.machines().subList(left, 5)).forEach(Machine::retire);
     simulation.runUntil(
         ofMinutes(1),
