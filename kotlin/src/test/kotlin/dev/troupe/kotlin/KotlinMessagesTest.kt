@@ -231,7 +231,7 @@ class KotlinMessagesTest {
 
   /** C740. Kotlin code further up the stack does not count. */
   @Test
-  fun norOneThatJavaCodeSends(@TempDir folder: Path) {
+  fun norOneThatJavaCodeSendsUnlessItIsOnlyAList(@TempDir folder: Path) {
     val source = "public class Sender { public static void send(dev.troupe.process.Pid<Object> to, Object it) { to.send(it); } }"
     val file = Files.writeString(folder.resolve("Sender.java"), source)
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", file.toString())).isZero()
@@ -240,6 +240,8 @@ class KotlinMessagesTest {
         val send = loader.loadClass("Sender").declaredMethods.single()
         val got = LinkedBlockingQueue<Any>()
         val pid = node.spawn(Behavior<Any> { _, message -> got.add(message) })
+        send.invoke(null, pid, listOf("a", "b"))
+        assertThat(got.poll(1, TimeUnit.MINUTES)).isEqualTo(listOf("a", "b"))
         for (message in listOf(arrayListOf("a", "b"), linkedMapOf("b" to 1, "a" to 2))) {
           assertThatThrownBy { send.invoke(null, pid, message) }.hasCauseInstanceOf(InvalidMessageException::class.java)
           pid.send(message)

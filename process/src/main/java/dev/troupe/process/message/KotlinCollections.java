@@ -2,6 +2,7 @@ package dev.troupe.process.message;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
@@ -126,8 +127,13 @@ final class KotlinCollections {
     return switch (within) {
       case KOTLIN -> true;
       case JAVA -> false;
-      case NO_CLASS -> !hasOwnLookup(value) && isSentByKotlin();
+      case NO_CLASS -> isOnlyAList(value) || (!hasOwnLookup(value) && isSentByKotlin());
     };
+  }
+
+  /** As from {@code listOf}. No receiver can name its class, so none can tell it from a copy. */
+  private static boolean isOnlyAList(Object value) {
+    return value instanceof List && !Modifier.isPublic(value.getClass().getModifiers());
   }
 
   /** A copy of such a collection would find other things, or not be of the receiver's type. */
