@@ -449,6 +449,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D608](D608-down-hides-the-risk-to-logs.md). `down` hides the risk to the logs of a cluster of three
 - [D609](D609-a-drain-beside-a-death-never-ends.md). A drain beside a death never ends
 - [D610](D610-volumes-that-move-begin-a-new-epoch.md). Volumes that move in a crash of all begin a new epoch (*open*)
+- [D615](D615-a-failed-drain-scales-down.md). A drain that fails still scales down to two disks (*open*)
+- [D616](D616-a-false-loss-after-down.md). Two lost disks are taken for a loss after a `down` (*open*)
+- [D617](D617-a-drain-beside-two-deaths-never-ends.md). A drain beside two deaths never ends (*open*)
 - [S630](S630-a-raised-retention-does-not-hold-for-quiet-topics.md). A raised retention does not hold for quiet topics
 - [S631](S631-an-owners-slow-clock-ages-new-messages.md). An owner's slow clock ages new messages
 - [T632](T632-history-ends-at-a-hole-that-a-restore-has-left.md). History ends at a hole that a restore has left
@@ -480,14 +483,18 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S671](S671-a-reminder-publishes-twice.md). A reminder that joins `whenDurable()` publishes twice
 - [S672](S672-a-clock-that-is-set-back-delays-a-reminder.md). A clock that is set back delays a reminder (*open*)
 - [S673](S673-joining-all-of-a-save-waits-for-ever.md). Joining `allOf` of a save waits for ever (*open*)
+- [T680](T680-large-handlers-wait-for-each-other.md). Two handlers that publish 300 KB wait for each other
+- [T681](T681-old-keys-refuse-new-ones.md). After a restart, old keys leave no room for new ones
+- [T682](T682-a-stamp-ahead-stops-the-size-limit.md). A key that was stamped ahead stops the size limit
+- [T683](T683-expired-keys-are-read-back.md). Keys that have long expired are read back (*open*)
 - [W690](W690-a-removed-user-is-not-out.md). A removed user goes on reading and posting
 - [W691](W691-an-abandoned-request-undoes-a-removal.md). An abandoned request to the server API undoes a later one (*open*)
 - [W692](W692-left-overtakes-posts.md). `left` overtakes posts
 - [W693](W693-left-comes-without-the-posts-or-a-gap.md). A client that was away gets `left` with neither its posts nor a gap
 - [W694](W694-a-short-membership-is-never-told.md). A client is told nothing of a room that its user joined and left while it was away
-- [W695](W695-a-cut-off-node-keeps-its-clients.md). A node that is cut off keeps its clients, and a disconnect misses them
+- [W695](W695-a-cut-off-node-keeps-its-clients.md). A node that is cut off keeps its clients, and a disconnect misses them (*open*)
 - [W696](W696-a-user-makes-itself-unremovable.md). A user makes itself impossible to remove
-- [W697](W697-no-left-while-a-home-is-down.md). A returning client is not told of a leave while a home is down
+- [W697](W697-no-left-while-a-home-is-down.md). A returning client is not told of a leave while a home is down (*open*)
 - [W698](W698-the-javascript-client-ignores-rejoined.md). The JavaScript client ignores `rejoined`
 - [C720](C720-a-kotlin-class-is-read-with-the-wrong-constructor.md). A Kotlin class is read with the wrong constructor
 - [C721](C721-a-deep-protobuf-value-can-never-be-read.md). A deep protobuf value is acknowledged, and can never be read
@@ -523,6 +530,10 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N761](N761-a-supervisor-waits-for-each-outbox-in-turn.md). Beside a cut, a supervisor waits 3.5 s for each child in turn
 - [N762](N762-a-close-retires-linked-entities.md). A closing node retires entities that pass its shutdown on
 - [L763](L763-thirty-machines-counted-losses.md). Thirty machines collapsed, and their counted losses are not traced (*open*)
+- [W765](W765-an-unseen-removal-is-never-told.md). A client is told nothing of a room that its user was added to and removed from while it was away (*open*)
+- [W766](W766-a-join-under-way-undoes-a-ban.md). A join that is under way undoes a ban (*open*)
+- [T767](T767-a-second-restore-sends-a-subscriber-back.md). After a second restore a subscriber with a limit is sent back to it (*open*)
+- [S768](S768-openings-are-given-up-on-slow-links.md). With large values on slow links, openings are still given up (*open*)
 - [D780](D780-a-server-with-a-full-heap-never-exits.md). A server whose heap is full neither answers nor exits
 - [W781](W781-unfinished-sign-ins-fill-the-heap.md). Unfinished sign-ins fill the heap
 - [W782](W782-idle-strangers-shut-the-server-api.md). Idle strangers shut callers out of the server API and the admin port
@@ -540,6 +551,6 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T811](T811-an-imported-member-is-told-of-a-new-epoch.md). An imported member is told of a new epoch that never was
 - [W812](W812-the-audit-counts-what-a-killed-node-forgot-as-repeats.md). The audit counts what a killed node had not saved as repeats (*open*)
 - [W813](W813-a-gap-comes-before-an-imported-members-left.md). A `new_epoch` gap comes just before an imported member's `left`
-- [W820](W820-a-leave-in-a-later-epoch-gives-a-gap.md). A leave in a later epoch gives a gap in place of that epoch's posts
+- [W820](W820-a-leave-in-a-later-epoch-gives-a-gap.md). A leave in a later epoch gives a gap in place of that epoch's posts (*open*)
 - [S830](S830-an-absent-nodes-retention-can-still-be-forgotten.md). An absent node's longer retention can still be forgotten (*open*)
-- [N831](N831-last-sends-are-dropped-after-a-slow-look-up.md). An ended process's sends by name are dropped after a slow look-up
+- [N831](N831-last-sends-are-dropped-after-a-slow-look-up.md). An ended process's sends by name are dropped after a slow look-up (*open*)

@@ -1,0 +1,11 @@
+# S768. With large values on slow links, openings are still given up
+
+**Found by** a model's attempt to break the fix of S810, on real nodes.
+
+**How it showed.** Five nodes at 100 Mbit/s held 1,500 values of 500 KB, beside small entities that kept saving. After one was killed, calls to new small entities failed within 14 s, and reminders were 15 s late. All ran again after 21 s.
+
+**Cause.** By reading: small saves keep `Openings.expectedBytes` near zero, so all promises go at once. A seat declines beyond 4 MiB, which gives that round its deadline back. Why the small entities fail is not traced.
+
+**Fix.** **Open.** None was tried.
+
+**Test.** None is marked yet. Its case is in `verify/cases/openings`.
