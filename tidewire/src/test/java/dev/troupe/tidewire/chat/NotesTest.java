@@ -54,6 +54,7 @@ class NotesTest {
   @Test
   void aLeaveThatWasToldStandsAgainstHomesThatHaveMissedItForAsLongAsTheCutLasts() {
     Person ada = inTheHallSinceLongAgo();
+    awaitTheEndOfUnknownLeases();
     homesMissLeaves = true;
     ada.send(new Request.Leave(1, "hall"));
     assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Left("hall"));
@@ -68,6 +69,7 @@ class NotesTest {
   @Test
   void andAfterThoseNodesHaveBeenRemoved() {
     Person ada = inTheHallSinceLongAgo();
+    awaitTheEndOfUnknownLeases();
     homesMissLeaves = true;
     ada.send(new Request.Leave(1, "hall"));
     ada.next(Notice.Done.class);
@@ -181,6 +183,7 @@ class NotesTest {
     laptop.send(new Request.Close());
     node.whenDown(laptop.session()).join();
     phone.say("attic", "goodbye");
+    awaitTheEndOfUnknownLeases();
     phone.send(new Request.Leave(1, "attic"));
     phone.next(Notice.Done.class);
 
@@ -234,7 +237,13 @@ class NotesTest {
     await().during(Duration.ofSeconds(1)).until(() -> herRooms().isEmpty());
   }
 
-  private static void fillHerNotes(Person ada) {
+  /** W701. The absent nodes might hold leases from an earlier run, for as long as a leave waits. */
+  private void awaitTheEndOfUnknownLeases() {
+    await().atMost(PATIENCE).until(() -> chat.leases().revoke("nobody", "nowhere").join());
+  }
+
+  private void fillHerNotes(Person ada) {
+    awaitTheEndOfUnknownLeases();
     for (int from = 0; from < Memberships.MOST_NOTES; from += 100) {
       IntStream.range(from, from + 100).forEach(room -> ada.send(new Request.Leave(1, "r" + room)));
       IntStream.range(0, 100)
