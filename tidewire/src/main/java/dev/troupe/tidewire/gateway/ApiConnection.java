@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.troupe.node.http.Lobby;
 import dev.troupe.topics.Receipt;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -27,6 +26,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to the {@link ServerApi}. It takes up a request only when the last response has
@@ -63,6 +63,9 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private final long openedAt = System.nanoTime();
   private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
 
+  /** On the clock of the arrivals. What is read after a response was not there before it. */
+  private @Nullable Long answeredAt;
+
   ApiConnection(byte[] key, ApiRoutes routes, LongPauses pauses, Arrivals arrivals) {
     this.arrivals = arrivals;
     this.pauses = pauses;
@@ -91,9 +94,13 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest pooled) {
     FullHttpRequest request = pooled.replace(Unpooled.copiedBuffer(pooled.content()));
     long readAt = System.nanoTime();
+    long queued = readAt - openedAt < TO_ACCEPT ? Lobby.longestWaitOf(context.channel()) : 0;
+    long earliest = arrivals.earliest() - queued;
+    long arrivedAt = answeredAt != null && answeredAt - earliest > 0 ? answeredAt : earliest;
+    var sender = new ApiRequest.Sender(context.channel(), arrivedAt);
     lastWrite =
         lastWrite
-            .thenCompose(_ -> answer(request, readAt, context.channel()))
+            .thenCompose(_ -> answer(request, readAt - queued, sender))
             .thenComposeAsync(response -> write(context, response), context.executor());
   }
 
@@ -110,7 +117,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private CompletableFuture<FullHttpResponse> answer(
-      FullHttpRequest request, long readAt, Channel channel) {
+      FullHttpRequest request, long readAt, ApiRequest.Sender sender) {
     if (HttpRequests.faultOf(request) instanceof HttpRequests.Fault fault) {
       return last(ApiResponses.error(fault.status(), "invalid", fault.message()));
     }
@@ -123,11 +130,10 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
       refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
       return last(refusal);
     }
-    long queued = readAt - openedAt < TO_ACCEPT ? Lobby.longestWaitOf(channel) : 0;
-    if (request.method().equals(HttpMethod.POST) && mayBeGivenUp(readAt - queued)) {
+    if (request.method().equals(HttpMethod.POST) && mayBeGivenUp(readAt)) {
       return last(ApiResponses.overloaded(new Receipt.Overloaded().retryAfterMillis()));
     }
-    return routes.answer(request, new ApiRequest.Sender(channel, arrivals.earliest() - queued));
+    return routes.answer(request, sender);
   }
 
   /** Nothing tells how long a request has waited in a connection that is older than a pause. */
@@ -144,8 +150,9 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   /** It never completes if the connection has ended, so no later request is carried out. */
-  private static CompletableFuture<Boolean> write(
+  private CompletableFuture<Boolean> write(
       ChannelHandlerContext context, FullHttpResponse response) {
+    answeredAt = arrivals.now();
     var written = new CompletableFuture<Boolean>();
     context
         .writeAndFlush(response)

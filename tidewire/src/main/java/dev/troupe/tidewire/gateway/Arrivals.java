@@ -36,6 +36,10 @@ final class Arrivals {
     tickedAt = now;
   }
 
+  long now() {
+    return clock.getAsLong();
+  }
+
   /** The earliest time at which a request that is read now may have reached this machine. */
   long earliest() {
     long now = clock.getAsLong();

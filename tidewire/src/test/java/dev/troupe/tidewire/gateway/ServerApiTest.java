@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,6 +38,9 @@ class ServerApiTest {
   private static final String LAST = "Connection: close\r\n\r\n";
   private static final InetSocketAddress ANY_PORT = new InetSocketAddress("127.0.0.1", 0);
 
+  private static final CompletableFuture<Boolean> SLOW_POST_HAS_COME = new CompletableFuture<>();
+  private static final CompletableFuture<Boolean> SLOW_POST_MAY_GO = new CompletableFuture<>();
+
   @TempDir static Path folder;
 
   private static StallingServers servers;
@@ -49,6 +53,10 @@ class ServerApiTest {
         new Hooks() {
           @Override
           public boolean mayPost(String room, Post post) {
+            if (post.text().equals("slow")) {
+              SLOW_POST_HAS_COME.complete(true);
+              SLOW_POST_MAY_GO.join();
+            }
             return !post.text().equals("spam");
           }
         };
@@ -144,6 +152,43 @@ class ServerApiTest {
     assertThat(api.call("DELETE", room + "/members/auth0%7Cbob").status()).isEqualTo(204);
     assertThat(servers.signIn(1, "auth0|bob").first("signed_in").path("rooms")).isEmpty();
     assertThat(bob.heard("post")).hasSize(1);
+  }
+
+  /** W700. */
+  @Test
+  void aChangeThatFollowsAnAnswerIsNotTakenForOneFromBeforeAStandstill() {
+    String member = "/v1/rooms/lift/members/otis";
+    assertThat(api.call("PUT", member).status()).isEqualTo(204);
+    server
+        .loop
+        .submit(
+            () -> {
+              Thread.sleep(600);
+              return true;
+            })
+        .syncUninterruptibly();
+
+    assertThat(api.call("PUT", member).status()).isEqualTo(204);
+    assertThat(api.call("DELETE", member).status()).isEqualTo(204);
+  }
+
+  /** W702. */
+  @Test
+  void aChangeThatHasWaitedBehindAnotherRequestUndoesNoLaterOne() throws Exception {
+    String member = "/v1/rooms/queue/members/quinn";
+    String post = "{\"author\":\"bot\",\"text\":\"slow\"}";
+    String first = "POST /v1/rooms/slow/posts" + WITH_KEY + "Content-Length: " + post.length();
+    String second = "PUT " + member + WITH_KEY + "Connection: close\r\n\r\n";
+    try (var socket = new Socket(server.uri().getHost(), server.uri().getPort())) {
+      socket.getOutputStream().write((first + "\r\n\r\n" + post + second).getBytes(UTF_8));
+      assertThat(SLOW_POST_HAS_COME).succeedsWithin(PATIENCE);
+      Thread.sleep(600);
+      assertThat(api.call("DELETE", member).status()).isEqualTo(204);
+      SLOW_POST_MAY_GO.complete(true);
+      assertThat(socket.getInputStream().readAllBytes()).isNotEmpty();
+    }
+
+    assertThat(api.call("GET", "/v1/rooms/queue/members").body().required("users")).isEmpty();
   }
 
   @Test
