@@ -58,6 +58,7 @@ final class Change {
   private final Reader<Post> reader;
   private final BooleanSupplier hasRemainder;
   private final Context.Callback<Answer> onAnswer;
+  private final long began;
   private final Timer deadline;
   private final CompletableFuture<Boolean> over = new CompletableFuture<>();
   private @Nullable Timer retry;
@@ -92,6 +93,7 @@ final class Change {
     this.reader = reader;
     this.hasRemainder = hasRemainder;
     this.onAnswer = onAnswer;
+    began = chat.nanoTime();
     deadline = self.sendAfter(ANSWER_WITHIN, new Expired(room));
   }
 
@@ -153,10 +155,21 @@ final class Change {
       client.challenge();
     }
     if (change != null && change.awaitsSave(question.head())) {
-      var _ = client.isConnected().thenAccept(question.reply()::send);
+      var _ =
+          client
+              .isConnected()
+              .thenCombine(change.isStillAllowed(question), Boolean::logicalAnd)
+              .thenAccept(question.reply()::send);
     } else {
       question.reply().send(false);
     }
+  }
+
+  /** A permission from before a leave does not count, since that may have been a ban. */
+  private CompletableFuture<Boolean> isStillAllowed(FromUser.IsOpen question) {
+    return head == null || chat.nanoTime() - began < question.unopposedFor()
+        ? CompletableFuture.completedFuture(true)
+        : Verdicts.of(() -> chat.hooks().mayJoin(user, room)).exceptionally(_ -> false);
   }
 
   /** Whether it waits for the user to save a join at that position, or a leave if that is null. */

@@ -14,7 +14,7 @@ public interface Hooks {
 
   /**
    * Whether a user may join a room. It must not block. If it fails, also by throwing or with a
-   * null, the join is unavailable.
+   * null, the join is unavailable. It is asked again if a removal may have come between.
    */
   default CompletableFuture<Boolean> mayJoin(String user, String room) {
     return CompletableFuture.completedFuture(true);
