@@ -71,7 +71,7 @@ final class Following {
     findEnded(listed, joinedAt, ended);
     listed = joinedAt;
     if (unseen != null) {
-      joinedAt.keySet().forEach(unseen::onSeen);
+      unseen.onListed(joinedAt.keySet());
     }
     Map<String, Position> known = client.positions().orElse(Map.of());
     if (omitted != null) {
@@ -175,10 +175,7 @@ final class Following {
           if (!from.equals(join)) {
             Position doubted = remainders().doubtedAt(room);
             Position reached = reader.reached(room).orElse(doubted);
-            boolean isOwed =
-                reached != null
-                    && !reached.equals(Joins.LONG_AGO) // The client has had nothing of the room.
-                    && (join == null || isBefore(reached, join));
+            boolean isOwed = reached != null && (join == null || isBefore(reached, join));
             remainders().onEnded(room, from, isOwed ? reached : null, ended, join != null);
             boolean seemsLive = doubted != null || reader.isLive(room);
             if (seemsLive || !chat.pastMemberships().areKept()) {

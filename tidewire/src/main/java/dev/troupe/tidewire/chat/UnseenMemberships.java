@@ -47,7 +47,7 @@ final class UnseenMemberships {
   /** The rooms for which the session answers itself. */
   private final Set<String> seen;
 
-  private final Set<String> waiting;
+  private final Set<String> waiting = new HashSet<>();
   private int failures;
 
   UnseenMemberships(
@@ -64,10 +64,15 @@ final class UnseenMemberships {
     this.left = left;
     this.listener = listener;
     seen = new HashSet<>(brought);
-    waiting = new HashSet<>(listed);
-    waiting.removeAll(brought);
     self.pid().send(Due.SEARCH);
-    if (!waiting.isEmpty()) {
+    onListed(listed);
+  }
+
+  /** Those of these rooms that are new to the client wait for the search. */
+  void onListed(Set<String> rooms) {
+    boolean isReleaseDue = !waiting.isEmpty();
+    rooms.stream().filter(room -> !seen.contains(room)).forEach(waiting::add);
+    if (!isReleaseDue && !waiting.isEmpty()) {
       self.sendAfter(PATIENCE, Due.RELEASE);
     }
   }
@@ -100,7 +105,6 @@ final class UnseenMemberships {
       Position start = left.laterOf(span.room(), span.from());
       if (!seen.contains(span.room())
           && !span.isRemoval()
-          && !start.equals(Joins.LONG_AGO) // An import has no join to begin at.
           && span.leftAtMillis() >= client.since()
           && span.until().offset() > start.offset()) {
         owed.merge(span.room(), start, (one, other) -> one.offset() < other.offset() ? one : other);
