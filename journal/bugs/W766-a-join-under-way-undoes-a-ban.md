@@ -1,11 +1,13 @@
-# W766. A join that is under way undoes a ban (open)
+# W766. A join that is under way undoes a ban
 
-**Found by** a model's test of removals on real nodes. `3cbd999b` does the same.
+**Found by** a model's test of the membership fixes on real nodes. It also shows at `3cbd999b`.
 
-**How it showed.** A member on a link of 600 ms sent `join`. 300 ms later the backend withdrew the invitation that `mayJoin` goes by, and got 204 for the removal. The client got `left`, `live`, and a post made 4 s later. The user stayed a member, though a new join was `forbidden`. It showed in both of two runs, and not without the delay. A room whose hook refuses everybody is not affected.
+**How it showed.** A member on a slow link sent `join`. The backend withdrew her invitation and got 204 for her removal. She stayed a member.
 
-**Cause.** `Change.join` asks `mayJoin` once. The proposal waits for the client's pong, the removal overtakes it, and `Proposals.consider` takes it up again on the old verdict.
+**Cause.** The join was saved after the removal, on a permission from before it.
 
-**Options.** None was tried. A join that a removal by others has overtaken could be refused as `unavailable`, so that its retry asks the hook again.
+**Fix.** `mayJoin` is asked again unless the user has surely taken up no leave of that room since the join began. If it refuses, the join is `unavailable`, and its retry `forbidden`.
 
-**Test.** `JoinDuringABanTest#theJoinDoesNotUndoTheBan`.
+**Test.** `JoinDuringABanTest` and `BanTest`.
+
+**Cost.** A second call of the hook for such a join, and for one whose user has just been restarted.

@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** W707. The hook allows only the first join, and that answer is late. */
+/** W766. The hook allows only the first join, and that answer is late. */
 class BanTest implements Hooks {
   private final CompletableFuture<Boolean> wasAsked = new CompletableFuture<>();
   private final CompletableFuture<Boolean> permission = new CompletableFuture<>();

@@ -4,7 +4,6 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import java.time.Duration;
@@ -33,7 +32,6 @@ class JoinDuringABanTest {
   }
 
   @Test
-  @KnownBug("W766")
   void theJoinDoesNotUndoTheBan() {
     var eve = new Person(chat, "eve", ROOM);
     var ping = new CompletableFuture<Boolean>();

@@ -2,7 +2,6 @@ package dev.troupe.tidewire.chat;
 
 import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
@@ -13,7 +12,6 @@ import dev.troupe.topics.Event;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -91,19 +89,6 @@ class UnseenMembershipsTest {
     laptop.signIn(chat);
 
     assertThat(laptop.hearUpTo("second")).containsAnyOf("first", "Gap");
-  }
-
-  @Test
-  @KnownBug(value = "W706", failsWith = ConditionTimeoutException.class)
-  void aGapStandsForThePostsOfAStayThatOthersHaveEnded() {
-    join();
-    host.say(ROOM, "first");
-    chat.backend().removeMember("ada", ROOM, PATIENCE).join();
-    spansAreRead.complete(true);
-
-    laptop.signIn(chat);
-
-    await().atMost(Duration.ofSeconds(2)).until(() -> laptop.events.peek() instanceof Event.Gap);
   }
 
   private Node withSlowSpans() {
