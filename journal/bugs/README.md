@@ -496,6 +496,13 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W696](W696-a-user-makes-itself-unremovable.md). A user makes itself impossible to remove
 - [W697](W697-no-left-while-a-home-is-down.md). A returning client is not told of a leave while a home is down (*open*)
 - [W698](W698-the-javascript-client-ignores-rejoined.md). The JavaScript client ignores `rejoined`
+- [W700](W700-a-fresh-change-is-taken-for-an-old-one.md). A fresh change of a member is taken for an old one
+- [W701](W701-notes-test-races-the-first-lease-term.md). `NotesTest` races the first term of the leases
+- [W702](W702-a-pipelined-change-undoes-a-later-one.md). A pipelined change of a member undoes a later one
+- [W703](W703-an-imported-stay-is-not-told.md). A returning client is not told of an imported stay
+- [W704](W704-a-join-hides-an-earlier-stay.md). A join hides an earlier stay from a returning client
+- [W705](W705-a-slow-search-hides-an-earlier-stay.md). A slow search hides an earlier stay from a returning client (*open*)
+- [W708](W708-a-signal-comes-after-more-than-five-seconds.md). A signal comes after more than five seconds (*open*)
 - [C720](C720-a-kotlin-class-is-read-with-the-wrong-constructor.md). A Kotlin class is read with the wrong constructor
 - [C721](C721-a-deep-protobuf-value-can-never-be-read.md). A deep protobuf value is acknowledged, and can never be read
 - [C722](C722-a-value-is-stored-that-cannot-be-read-back.md). A value is stored that cannot be read back
@@ -531,7 +538,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N762](N762-a-close-retires-linked-entities.md). A closing node retires entities that pass its shutdown on
 - [L763](L763-thirty-machines-counted-losses.md). Thirty machines collapsed, and their counted losses are not traced (*open*)
 - [W765](W765-an-unseen-removal-is-never-told.md). A client is told nothing of a room that its user was added to and removed from while it was away (*open*)
-- [W766](W766-a-join-under-way-undoes-a-ban.md). A join that is under way undoes a ban (*open*)
+- [W766](W766-a-join-under-way-undoes-a-ban.md). A join that is under way undoes a ban
 - [T767](T767-a-second-restore-sends-a-subscriber-back.md). After a second restore a subscriber with a limit is sent back to it (*open*)
 - [S768](S768-openings-are-given-up-on-slow-links.md). With large values on slow links, openings are still given up (*open*)
 - [D780](D780-a-server-with-a-full-heap-never-exits.md). A server whose heap is full neither answers nor exits
@@ -550,7 +557,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S810](S810-openings-that-expire-keep-each-other-down.md). After a burst of saves, most entities stay down for good
 - [T811](T811-an-imported-member-is-told-of-a-new-epoch.md). An imported member is told of a new epoch that never was
 - [W812](W812-the-audit-counts-what-a-killed-node-forgot-as-repeats.md). The audit counts what a killed node had not saved as repeats (*open*)
-- [W813](W813-a-gap-comes-before-an-imported-members-left.md). A `new_epoch` gap comes just before an imported member's `left`
+- [W813](W813-a-gap-comes-before-an-imported-members-left.md). A `new_epoch` gap comes just before an imported member's `left` (*open*)
 - [W820](W820-a-leave-in-a-later-epoch-gives-a-gap.md). A leave in a later epoch gives a gap in place of that epoch's posts (*open*)
 - [S830](S830-an-absent-nodes-retention-can-still-be-forgotten.md). An absent node's longer retention can still be forgotten (*open*)
 - [N831](N831-last-sends-are-dropped-after-a-slow-look-up.md). An ended process's sends by name are dropped after a slow look-up (*open*)
