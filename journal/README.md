@@ -152,3 +152,10 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Twenty questions to the manual](twenty-questions-to-the-manual.md): what a first reading could answer, and what following it showed.
 - [The last figures](the-last-figures.md): the main job beside its last version, and where every target stands.
 - Past runs of [the benchmark](past-benchmark-runs.md), of [the fault checks](past-fault-runs.md), and [on many machines](runs-on-many-machines.md).
+
+**After `3cbd999b`**
+- [No quorum shrinks by itself](no-quorum-shrinks-by-itself.md).
+- [Who may delete](who-may-delete.md).
+- [Keys that last](keys-that-last.md).
+- [The end of a membership](the-end-of-a-membership.md).
+- [The passes](passes-after-3cbd999b.md): their finds, the changed checks, what the fixes cost, and every last run.

@@ -1,0 +1,59 @@
+# The passes after `3cbd999b`
+
+Each pass is a model's test on real nodes, by one that did not write the code. Its scripts are in [`verify/cases`](../verify/cases/README.md).
+
+| Commit | Part | Finds | Caused by a fix |
+| --- | --- | --- | --- |
+| `3ed5e44a` | The core, with a record of requests | S756, S667, S668, S673, S810 | |
+| `3ed5e44a` | Clients and connectors | W696, W697, W698, W787, W788, R758, C736, D759 | |
+| `3ed5e44a` | The operator's tools | W820, D608, D609, D610, T643, D760, and S630 by a lowered age | |
+| `e458c91b` | The fixes of ends, reads and types | N761, N762, C740, C741 | The first three |
+| `2fe9ae70` | The fixes of quorums | D615, D616, D617 | D616 |
+| `2fe9ae70` | The fixes of rights and doors | W702, W704, W705, W765, W766, and a loss by W785's fix | The last; that fix was undone |
+| `2fe9ae70` | The fixes of retention and keys | T680, T681, T682, T767, and a wrong answer by S673's fix | All; S673's was undone |
+| `bd198bb8` and later | The fixes of openings and of the audit | W703, S768, the rest of N762, and a weaker audit | All but S768 |
+
+The record of the first pass covered P0 to P5, F2, F3 and about 35 further promises, some only in part. It did not cover F1, messages, streams, supervisors, operations, security or the chat.
+
+No pass ran these fixes, though some were read: R753, C757, R758, D755, D759, D760, C725 to C727, C732, D602, D605, D607, W638, W642, W663, T636, T637, those of reminders, D780 to D792, and W695 to W697. D615, T680 to T682, W700 to W704, W766 and the last fix of N762 were only read.
+
+## Leads that are not traced
+
+- Four entities that stopped themselves as a cut or pause began ran again (N751).
+- A restart of all nodes with 1.2 GB of saved state stalled once in two runs, and a drain took seven minutes on saturated cores. Both were before S810.
+- A resume that races a leave can get a needless gap, and a room in `signed_in` sometimes gets no `left`.
+- With three nodes left of five, `status` allows a restart, which then stops all posts. A new node's log advises `down` for running nodes of the old version.
+- `remindEvery` may fire twice after a backward step of the clock and a move.
+- On starved cores, one run delivered a third less than `3cbd999b`, and had 3,534 late signals against none.
+- `readAgreed` is 2 to 8 times slower while a set's members are added again, and can then fail (S756).
+
+## Changed checks
+
+A separate model read each. Those not listed were judged as strict as before, or stricter.
+
+| Check | Verdict | What followed |
+| --- | --- | --- |
+| `PostAudit` (W812) | It passed real double stores | Put back |
+| `RecordsStoriesTest#aSuccessorHas...` | It hid T681 | Put back. One half is marked as T683 |
+| `ChangedKeysTest`, `SpellingsTest` | The old version could be refused in every round | They demand that it is not |
+| `KotlinMessagesTest` | It hid C740 | Mended with C740 |
+| The load of the cases of restores | It was lighter than in the first form | Put back |
+| `DiskFaults.mayLose` | It trusts the product's own flag, and so missed D615 | **Not mended** |
+| `ViewHistory` (N460) | Weaker by one step, which is sound | Kept |
+| Scenario `upgrade` | Narrower, which follows from C727 | Kept |
+| `WaitingInLineTest` | The same assertion, with a fair precondition | Kept. Why it passed before is not traced |
+
+## What the fixes cost
+
+The two commands of [the manual](../docs/performance.md), in turn on a quiet machine. All audits passed. Posts were in memory; nothing durable was measured.
+
+| | `3cbd999b` | `89f4dda3` |
+| --- | --- | --- |
+| µs of CPU for a post | 32.3, 27.9, 30.2 | 28.4, 31.6, 28.5 |
+| Recovery from a death, in seconds | 5.3, 5.0, 5.1 | 6.4, 5.8, 6.1 |
+| The bystanders' worst second, in ms | 247, 98, 124 | 258, 319, 449 |
+| Deliveries missed, and signalled | 0, 19, 29 | 4, 0, 15 |
+| Bytes for a process | 1,491, 1,488, 1,490 | 1,692, 1,688, 1,689 |
+| CPU seconds for both commands | 1,355, 1,297, 1,299 | 1,421, 1,372, 1,442 |
+
+`89f4dda3` has the leases, the keys and the outbox. Which of them costs what was not measured.
