@@ -15,7 +15,7 @@ Each pass is a model's test on real nodes, by one that did not write the code. I
 
 The record of the first pass covered P0 to P5, F2, F3 and about 35 further promises, some only in part. It did not cover F1, messages, streams, supervisors, operations, security or the chat.
 
-No pass ran these fixes, though some were read: R753, C757, R758, D755, D759, D760, C725 to C727, C732, D602, D605, D607, W638, W642, W663, T636, T637, those of reminders, D780 to D792, and W695 to W697. D615, T680 to T682, W700 to W704, W766 and the last fix of N762 were only read.
+No pass ran these fixes, though some were read: R753, C757, R758, D755, D759, D760, C725 to C727, C732, D602, D605, D607, W638, W642, W663, T636, T637, those of reminders, D780 to D792, and W695 to W697. D615, T680 to T682, W700 to W704, W766 and the last fix of N762 were only read, which found W769 and the rest of N762. N770 had no pass.
 
 ## Leads that are not traced
 
@@ -23,6 +23,7 @@ No pass ran these fixes, though some were read: R753, C757, R758, D755, D759, D7
 - A restart of all nodes with 1.2 GB of saved state stalled once in two runs, and a drain took seven minutes on saturated cores. Both were before S810.
 - A resume that races a leave can get a needless gap, and a room in `signed_in` sometimes gets no `left`.
 - With three nodes left of five, `status` allows a restart, which then stops all posts. A new node's log advises `down` for running nodes of the old version.
+- By reading, over 55 large handlers that call each other can still time out (T680).
 - `remindEvery` may fire twice after a backward step of the clock and a move.
 - On starved cores, one run delivered a third less than `3cbd999b`, and had 3,534 late signals against none.
 - `readAgreed` is 2 to 8 times slower while a set's members are added again, and can then fail (S756).
@@ -40,6 +41,7 @@ A separate model read each. Those not listed were judged as strict as before, or
 | The load of the cases of restores | It was lighter than in the first form | Put back |
 | `DiskFaults.mayLose` | It trusts the product's own flag, and so missed D615 | **Not mended** |
 | `ViewHistory` (N460) | Weaker by one step, which is sound | Kept |
+| `StateTest`'s slow constructor | It also blocked the writer's own reading back, which C722 needs | Only that thread is exempt |
 | Scenario `upgrade` | Narrower, which follows from C727 | Kept |
 | `WaitingInLineTest` | The same assertion, with a fair precondition | Kept. Why it passed before is not traced |
 
@@ -57,3 +59,12 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 | CPU seconds for both commands | 1,355, 1,297, 1,299 | 1,421, 1,372, 1,442 |
 
 `89f4dda3` has the leases, the keys and the outbox. Which of them costs what was not measured.
+
+## The last runs
+
+| Run | Result |
+| --- | --- |
+| The suite at `2fe9ae70`, beside other work with a load over 100 | Ended early, with ten failed classes. W701 and W708 came of looking into them. The others are not traced, among them a hole in `RestartDrillTest`'s messages |
+| The suite at `1984c035`, alone | Two failures: N770, and `StateTest` as above. Those ten classes passed |
+| The library's outside checker at `ad4adef5`, seed 101901 | Passed |
+| `bin/verify faults` on five shared cores, seeds 63104 and 60417 | Both failed before any fault (S413) |

@@ -11,3 +11,5 @@
 **Cost.** An entity that ends in a callback while its node closes without a drain runs once more, as at `3cbd999b`.
 
 **Test.** `StoppingBesideOthersTest#anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain`.
+
+**Still open.** A review by reading found more ways: a message's handler that stops after `receiveSignal`, a joined future, or `NO_PROCESS` from a neighbour. `soDoesOneThatWaitsForTheSignalInAHandler` is marked.

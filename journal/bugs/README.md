@@ -535,12 +535,14 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D759](D759-spring-stops-beans-before-the-node.md). Spring stops the beans that `onStop` needs before the node
 - [D760](D760-a-command-asks-for-a-garbled-name.md). Without a UTF-8 locale, a command asks for a garbled name
 - [N761](N761-a-supervisor-waits-for-each-outbox-in-turn.md). Beside a cut, a supervisor waits 3.5 s for each child in turn
-- [N762](N762-a-close-retires-linked-entities.md). A closing node retires entities that pass its shutdown on
+- [N762](N762-a-close-retires-linked-entities.md). A closing node retires entities that pass its shutdown on (*open*)
 - [L763](L763-thirty-machines-counted-losses.md). Thirty machines collapsed, and their counted losses are not traced (*open*)
 - [W765](W765-an-unseen-removal-is-never-told.md). A client is told nothing of a room that its user was added to and removed from while it was away (*open*)
 - [W766](W766-a-join-under-way-undoes-a-ban.md). A join that is under way undoes a ban
 - [T767](T767-a-second-restore-sends-a-subscriber-back.md). After a second restore a subscriber with a limit is sent back to it (*open*)
 - [S768](S768-openings-are-given-up-on-slow-links.md). With large values on slow links, openings are still given up (*open*)
+- [W769](W769-a-stay-that-ends-during-the-search.md). A stay that ends during a resumed session's search is not told (*open*)
+- [N770](N770-a-killed-entity-has-no-successor.md). A killed entity has no successor while its last sends wait
 - [D780](D780-a-server-with-a-full-heap-never-exits.md). A server whose heap is full neither answers nor exits
 - [W781](W781-unfinished-sign-ins-fill-the-heap.md). Unfinished sign-ins fill the heap
 - [W782](W782-idle-strangers-shut-the-server-api.md). Idle strangers shut callers out of the server API and the admin port

@@ -9,3 +9,5 @@
 **Fix.** None. It needs elapsed time in the stored records, as the rest of [T661](T661-a-clock-step-hides-keys.md) does. That was not tried.
 
 **Test.** `RecordsStoriesTest#keysBeforeASilenceAreNotReadBack`, marked as a known bug.
+
+This test passed at `3cbd999b`, so the fix of T661 caused the bug.

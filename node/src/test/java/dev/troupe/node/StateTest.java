@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -152,12 +153,15 @@ class StateTest {
     }
   }
 
-  /** Decoding one blocks for as long as the test says. */
+  /** Decoding one blocks for as long as the test says, except where its writer reads it back. */
   record Slow(int number) {
     static volatile CompletableFuture<?> gate = CompletableFuture.completedFuture(null);
+    static final Set<Thread> WRITERS = ConcurrentHashMap.newKeySet();
 
     Slow {
-      gate.join();
+      if (!WRITERS.contains(Thread.currentThread())) {
+        gate.join();
+      }
     }
   }
 
@@ -170,6 +174,7 @@ class StateTest {
     set.add(elements.getFirst()).join();
     var seen = new LinkedBlockingQueue<Slow>();
     var gate = new CompletableFuture<Void>();
+    Slow.WRITERS.add(Thread.currentThread());
     Slow.gate = gate;
 
     try (var _ = set.subscribe(change -> seen.addAll(change.added()))) {

@@ -64,10 +64,10 @@ final class Activation extends KeptName {
         || (worker != null && !worker.hasStarted());
   }
 
-  /** Whether no activation takes mail, and it is up to application code when the next one will. */
+  /** Whether no activation takes mail, and the next waits for application code or last sends. */
   boolean isBetweenActivations() {
     if (worker != null) {
-      return worker.isAlive() && (worker.isInStopHook() || isCommitted());
+      return !worker.isAlive() || worker.isInStopHook() || isCommitted();
     }
     return phase instanceof EntityRestart
         || phase instanceof Phase.Preparing

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -30,7 +31,8 @@ class StoppingBesideOthersTest {
   enum Way {
     WITH_THE_EXITS_REASON,
     NORMALLY_AT_AN_EXIT,
-    AT_A_FAILED_CALL
+    AT_A_FAILED_CALL,
+    AT_A_RECEIVED_SIGNAL
   }
 
   private Way way = Way.WITH_THE_EXITS_REASON;
@@ -65,7 +67,7 @@ class StoppingBesideOthersTest {
 
   /** N762. */
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "AT_A_RECEIVED_SIGNAL")
   void anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain(Way chosen) {
     way = chosen;
     Pid<?> first = cluster.await(room("first").start(Placement.on("n0")));
@@ -77,6 +79,12 @@ class StoppingBesideOthersTest {
     cluster.simulation().runFor(ofSeconds(10));
 
     assertThat(cluster.await(cluster.node(1).kept("room", "second").whereIs())).isPresent();
+  }
+
+  @Test
+  @KnownBug("N762")
+  void soDoesOneThatWaitsForTheSignalInAHandler() {
+    anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain(Way.AT_A_RECEIVED_SIGNAL);
   }
 
   private Kept<Pid<?>> room(String id) {
@@ -99,6 +107,9 @@ class StoppingBesideOthersTest {
       }
       self.trapExits(true);
       self.link(other);
+      if (way == Way.AT_A_RECEIVED_SIGNAL) {
+        self.receiveSignal(_ -> true, ofSeconds(10)).ifPresent(_ -> self.stop());
+      }
       self.onComplete(new CompletableFuture<String>(), _ -> {});
     }
 

@@ -2,6 +2,7 @@ package dev.troupe.tidewire.chat;
 
 import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
@@ -12,6 +13,7 @@ import dev.troupe.topics.Event;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -89,6 +91,17 @@ class UnseenMembershipsTest {
     laptop.signIn(chat);
 
     assertThat(laptop.hearUpTo("second")).containsAnyOf("first", "Gap");
+  }
+
+  @Test
+  @KnownBug(value = "W769", failsWith = ConditionTimeoutException.class, race = true)
+  void aStayThatEndsDuringTheSearchIsTold() {
+    laptop.signIn(chat);
+    join();
+    postAndLeave();
+    spansAreRead.complete(true);
+
+    await().atMost(Duration.ofSeconds(5)).until(() -> !laptop.events.isEmpty());
   }
 
   private Node withSlowSpans() {
