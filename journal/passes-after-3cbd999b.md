@@ -68,3 +68,5 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 | The suite at `1984c035`, alone | Two failures: N770, and `StateTest` as above. Those ten classes passed |
 | The library's outside checker at `ad4adef5`, seed 101901 | Passed |
 | `bin/verify faults` on five shared cores, seeds 63104 and 60417 | Both failed before any fault (S413) |
+| The suite at `f5de20a8`, alone | **One failure:** W708, in `BenchTest#everyKindOfEventMayOverlap`. 3,670 passed, and 49 were skipped |
+| At `f5de20a8`: the chat's checker with seed 101902, the library's with 101904, and `bin/verify faults` on 20 cores with 101903 | All passed, with 60 s of faults each |

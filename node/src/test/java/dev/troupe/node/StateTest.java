@@ -174,11 +174,11 @@ class StateTest {
     set.add(elements.getFirst()).join();
     var seen = new LinkedBlockingQueue<Slow>();
     var gate = new CompletableFuture<Void>();
-    Slow.WRITERS.add(Thread.currentThread());
     Slow.gate = gate;
 
     try (var _ = set.subscribe(change -> seen.addAll(change.added()))) {
       await().until(() -> gate.getNumberOfDependents() > 0);
+      Slow.WRITERS.add(Thread.currentThread());
       set.add(elements.getLast()).get(10, SECONDS);
       gate.complete(null);
 
