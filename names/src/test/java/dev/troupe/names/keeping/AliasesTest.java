@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
@@ -171,6 +172,20 @@ class AliasesTest {
   /** N107. The backlog takes four of the kind's stop timeouts. */
   @Test
   void messagesAreHandledOrComeBackInAMoveThatHasEarnedMoreTime() {
+    sendThroughoutASlowMove();
+
+    assertThat(undelivered + heard.stream().filter("hello"::equals).count()).isEqualTo(200);
+  }
+
+  @Test
+  @KnownBug("N930")
+  void noneComesBackWhileTheHolderStillWorks() {
+    sendThroughoutASlowMove();
+
+    assertThat(undelivered).isZero();
+  }
+
+  private void sendThroughoutASlowMove() {
     start();
     for (int i = 0; i < 20; i++) {
       room.send("toil");
@@ -185,7 +200,6 @@ class AliasesTest {
     }
 
     assertThat(cluster.await(down)).isEqualTo(Kept.MOVED);
-    assertThat(undelivered + heard.stream().filter("hello"::equals).count()).isEqualTo(200);
   }
 
   /** N107. */
