@@ -2,7 +2,10 @@ package dev.troupe.cluster.simulation;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 
 /** Decides which packets get through, and how long they take. */
@@ -39,6 +42,7 @@ public final class Network {
 
   private final Simulation simulation;
   private final List<Effect> effects = new ArrayList<>();
+  private final Map<Set<Machine>, Long> detouredAt = new HashMap<>();
 
   Network(Simulation simulation) {
     this.simulation = simulation;
@@ -112,8 +116,34 @@ public final class Network {
 
   /**
    * When the oldest cut began that now parts two machines in either direction; if none does, now.
+   * If a detour has been seen to join them since, then when that last was.
    */
   public long connectedAt(Machine one, Machine other) {
+    long at = linkedAt(one, other);
+    if (!simulation.takesDetours || at == simulation.now()) {
+      return at;
+    }
+    if ((hasDetour(one, other) || hasDetour(other, one)) && canBeBridged(one, other)) {
+      detouredAt.put(Set.of(one, other), simulation.now());
+    }
+    return Math.max(at, detouredAt.getOrDefault(Set.of(one, other), at));
+  }
+
+  private static boolean hasDetour(Machine from, Machine to) {
+    return from.isRunning()
+        && from.node().tcp.streamManager.statistics().detoured().contains(to.name());
+  }
+
+  /** The nodes' word for a detour counts only while the faults allow one. */
+  private boolean canBeBridged(Machine one, Machine other) {
+    long now = simulation.now();
+    return simulation.nodes().stream()
+        .filter(node -> !node.isPaused())
+        .map(SimulatedNode::machine)
+        .anyMatch(third -> linkedAt(one, third) == now && linkedAt(third, other) == now);
+  }
+
+  private long linkedAt(Machine one, Machine other) {
     long at = simulation.now();
     for (Effect effect : effects) {
       if (effect instanceof Cut(long since, var blocks)
