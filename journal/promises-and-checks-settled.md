@@ -1,0 +1,92 @@
+# Promises and checks, settled
+
+Between `54a85b3e` and `3cbd999b`, 25 promises were weakened or left unsaid, and many checks were loosened after they had failed. A model read each against the code and its tests. The last column is for a separate review.
+
+| Outcome | Meaning |
+| --- | --- |
+| Said again | The manual has it, and the named test demands it |
+| Put back | The check demands what it did before, or more |
+| Open | It is a bug, and among the [known issues](../README.md#known-issues) |
+| Right | The change stays, for the reason given |
+| **Not settled** | Work is left |
+
+A named test was run for this page only if [the runs](#the-runs) say so. The others are in the suite.
+
+## Promises
+
+| | What had become weaker | What was done | Review |
+| --- | --- | --- | --- |
+| X1 | Every deadline assumed spare CPU | Open: O4. The assumption is gone from [the promises](../docs/promises.md) | |
+| X2 | The scale of 120 nodes was not promised, and F3 bounded no merge | Open: L763, which has no marked test. The scale is listed as not shown. F3 is said again: `OldWritersTest#aHealCostsWhatWasWrittenAndNotWhatWasWrittenLongAgo` | |
+| X3 | A watch that is made late in a cut need not fire | Right. P2 speaks of an unreachable node. A detour carries the same stream, so messages and true signals arrive. The cut still ends the old stream first, and fires its watches. `DetoursTest`, `BridgedCutTest` | |
+| X4 | Waiting beside 1,000 spinning handlers was a limit | Open: R11. The manual calls it a bug, and promises isolation. `BusyHandlersTest` has the part that holds | |
+| X5 | A move assumed that the work shrinks | Open: N94, N97. The assumption is gone | |
+| X6 | An ended process's sends by name are dropped after 3.5 s | Open: N831. N750 mended the drop at a kill | |
+| X7 | The order between name and pid, and between an entity's runs | Said again: `OrderStoriesTest`, `RestartBehindLastSendsTest#aMovedSuccessorDoesNotOvertakeTheGoodbye`. Open for callbacks: N134 | |
+| X8 | No fate within 15 s. A send by name waits for no room, and can be lost between two runs | The 15 s are said again: `DeliveryCheck`. The rest is right, since it is what a send by pid does. Mail that outwaits its sender keeps the sender's `Down` from coming within 5 s ([addressing](addressing.md#what-is-impossible)). The loss fires a monitor, and `offer` waits for room: `OutboxStoriesTest` | |
+| X9 | In a slow move a monitor watches the next run, and registered names have no holder | The first is right: that run gets the watcher's messages, so only its end can lose them. The second is open: [N930](bugs/N930-a-long-move-shuts-registered-names.md), with the old assertion as its marked test | |
+| X10 | No times for a recovery | Said again. `bin/verify faults` demands the 10 s and the 120 s. Open: O4, S413, L3 | |
+| X11 | An entity's writes of records and enums need a quorum of its group | Right. An entity needs such a quorum for its lease too, and the note is what mends S22 and S25. The price is time: after a restart beside two dead nodes, the seats in reach cannot prove that they have every note | |
+| X12 | A removal waits for every reachable home | Right. Leaving a slow home out let an acknowledged add outlive its removal (S60). The outcome still comes within 5 s. `SlowRemovalsTest` | |
+| X13 | Removed elements leave nothing behind | Said again: `HalfDoneRemovalsTest`, `ResetsTest`. Open while three disks are missing: S9 | |
+| X14 | Lists of members need `down`. An idle user's clients are interrupted in a cut from its homes | The first is open: S414. The second is right: a node that reaches no home cannot know that the user is still a member, and guessing lets a removed user read on (W690). It is signalled, and ends with the cut. `JoinInACutTest` | |
+| X15 | Replacing a machine that still runs, also from a snapshot | Said again: `ReplacementStoriesTest`, `ReplacedMachineTest` | |
+| X16 | Three folders that are put back lose writes without a warning | Open: D5. D603 and D604 made more such losses noticed | |
+| X17 | An upgrade needs a stop of all nodes | Right only where the wire version changes: nodes that disagree on a quorum's rules must not serve together, and they refuse each other. Within a version, `RollingRestartTest` holds. A rolling upgrade across versions was never built | |
+| X18 | Strangers, floods and garbage harm nobody | Said again: `HandshakeFloodTest`, `FuzzTest`, `LimitsTest`. W781, W782 and D783 had broken it, and are mended | |
+| X19 | Private files, and the demo's guard against other sites | Said again: `PrivacyTest`, `InitTest#everyKeyAndTokenIsItsOwnersAlone`, `DemoTest#otherSitesCanNeitherKillNodesNorGetTokens` | |
+| X20 | Eight short promises were unsaid | Said again. A signal before any later message: `RemoteSignalsTest`, `UnfoundHolderTest`. Signals need no room: `BackPressureTest`. Linked before it runs: `RemoteStartTest`. No name lost without a fault, and idle holders: `bin/verify faults`. A mended disk: `RealStateTest`. Overload: `OverloadTest`, `BusyNodeTest`; open are N37 and O4. Status 70 without memory was mended as D780 | |
+| X21 | A key lasts a minute, and not as long as its message | T210 and T660 to T664 mended what broke the minute; open are T661 and W663. The rest is right: messages were retained for a minute then, so no retry has less time than it had. Keys for a year of posts would need an index on disk. The promises and `openapi.yaml` give the time | |
+| X22 | A send by a registered name fails at once if its replicas are out of reach | Right, and in the manual. Its holder may be any process, so all later sends of that sender must wait behind it to keep their order. It comes back, and fires the monitors. `UnfoundHolderTest`, `OutboxStoriesTest#namesThatAreOutOfReachHoldNoRouterBack` | |
+| X23 | A first change waits for a pong. Only members may list a room | Right. The pong shows that a change is no leftover of an abandoned connection, which could undo a later one (`ChallengeTest`), and WebSocket clients must send it anyway. The second is the safe default, and `mayList` opens it | |
+| X24 | A store from before the horizon is set aside | Right. The horizon rises only when the homes have all that was acknowledged, so only unconfirmed writes go, which may take effect never. A merge could bring removed data back. Scenario `horizon` | |
+| X25 | Among three or four nodes, a durable post needs two disks | D601 mended the fall to two disks without an operator, and D491 the missing third copy; open is D615. The rest is right. P4 is about shared state, which takes three disks at every size. Needing all three would stop every room at each restart, and two lost disks of three or four are beyond the assumption on voters | |
+
+## Checks
+
+| Check | How it had been loosened | What was done | Review |
+| --- | --- | --- | --- |
+| Deadlines at full size | The suite allows ten times each | Right for the suite, whose classes share a machine. `bin/verify deadlines` has the old limits. **Not settled:** nothing makes it run before a merge | |
+| Scenario `logs`: voided seeds | No checks once two disks were lost in a small group | Put back with D600 and D601, the two losses that it had hidden. No seed is voided | |
+| Scenario `logs`: false losses | Excused if a sound folder was judged old | Open: D610, D616. **Not settled:** the scenario counts and excuses them until those are mended | |
+| Scenario `membership` | Its history began anew after some restarts | Put back with D600. A restart waits for every voter | |
+| Three homes in a group of three | Demanded only after one more post | Put back with D491 | |
+| Scenario `reminders` | Those set after the seats were empty are exempt from one check | Right. That check infers from empty seats that a later ring was forgotten, which is false for one that was set afterwards. They must still come once, and not early | |
+| Scenario `topics` | A node leaves only if its view can spare it | Right. A leave that leaves fewer than three must be refused (T450) | |
+| Scenario `horizon` | Its operator runs `down` in one more case | Right. Three disks that are away together may hold the only copies, so the cluster must wait for the operator. No check of data changed | |
+| Scenario `node` | The application's time does not count towards 15 s. A monitor is judged from a successor's end | Right. No runtime can bound a handler or a stop hook, and P2 counts from the death (N291). `SuccessorSignalCheckTest` pins both sides | |
+| `bin/verify faults` | A bridged cut counts only until the nodes have met | Right, as X3. It counts again whenever no third node can bridge. **Not settled:** it demands no signal when one of several bridges is lost. `DetoursTest` has a lost bridge | |
+| `StallingServers` | Detours are off | `BridgedCutTest` is new, and has the default settings. **Not settled:** the other tests of the gateway still turn detours off | |
+| `Shop` | Detours are off | **Not settled.** One case of `CommandsTest` needs a cut between two that lasts, and the others share its cluster | |
+| The simulator's defaults | No scenario took a detour or rested, and seeds of `node` failed with detours | The checks count a detour as a connection, while a node has one and the faults allow one. That traces the failed seeds: see below. **Not settled:** detours are off for most seeds, and no scenario rests | |
+| The audit: order | Demanded only within a connection | Right. A post that outlives its connection is in no order with the next one's (L16). Holes and repeats are still judged across connections | |
+| The audit: a late signal | It is not also a loss | Right. The run fails for that very signal. `LateSignalVerdictsTest` | |
+| The audit: `TIMEOUT` | It is no late signal of a death | Right. The owner is in reach. It still needs a fault or an overload to explain it, and still fails if it comes 5 s after a missed post | |
+| The audit: `INVALID_POSITION` | One in an omitted room is excused | Right. The sign-in had said that the user was out, so the next join must deny the old position. Its posts are still judged against the membership | |
+| The audit: a killed node | Repeats in its last moment, and clients that it had not saved, are not judged | Open: W812. The record died with the node, and `BenchTest` demands that no delivery is `unaudited`. **Not settled** until clients record outside the nodes | |
+| `workloads/small/sick-machine.json` | A quarter of the load, after two failed audits | Open: [L931](bugs/L931-sign-ins-are-slow-after-lost-packets.md). **Not settled:** the first load was not run again | |
+| The library's outside judge | Excuses a killed sender's burst, and a bridged cut after 6.5 s | The first hid N750, which is mended: `UnfoundHolderTest#aKillDoesNotDropTheLastWords`. The second is right, as X3. That judge is not in this repository | |
+| The chat's outside judge | Excuses a resting node's closes, and the `left` of an old leave | Right. A close with 1001 loses nothing. A `left` with `rejoined` is the only signal of the hole between two stays. Stays that are never told are open: W705, W765, W769 | |
+| `Talker` | It repeats an unconfirmed first join | **Not settled.** The slow first join is not traced | |
+| `SlowCrowdTest` | Four cores for two, and it waits out `unavailable` | The wait is right: a host that lacks posts must be told, and the limit is the same. The cores are **not settled**. `AudienceTest` pins W280 without a clock | |
+| `RollingRestartTest` | Eight cores for four | **Not settled.** Its failure on four shared cores may be O4, and is not traced | |
+| `WritesTest` | A remove beside a dead home has 3 s more | Right, as X12. Only removes before the stream's end get that time, and adds keep their limit | |
+| Tests of last sends | Larger mailboxes, and a stall of 2.5 s for 4.4 | The mailboxes are right, as X8. The long stall is back as N831's marked test | |
+| `LateWritesTest`, `EntityWritesTest` | A late add must be set aside, and not merged | Right, as X24. The add was never acknowledged, and an acknowledged one must still win | |
+| `WaitingInLineTest` | More topics, in place of a longer delay | The longer delay is back as C430's marked test | |
+| `OrderStoriesTest` | `NO_CONNECTION` for `NORMAL` | Right. In a cut, `NORMAL` would say that all messages have come. The deadline is the same (N412) | |
+| `JoinInACutTest`, `CutOffNodeTest` | Their users are kept running | Right, as X14. A case of its own has the idle user | |
+| `ChallengeTest` | A first change waits for a pong | Right, as X23 | |
+| `DoorTest` | It asks fifty times as often | Right. It had demanded L211: refusing a trickle that causes no queue. The fault and the limits are the same | |
+| `DeferredTasksTest` | Overdue recovery may take every idle worker | Right. It takes only a worker that would sleep, and live tasks must still get their share | |
+| `bin/plant` | One bug was no longer caught, and three were missed on real nodes | `log-smaller-group-counted` is caught since `logs` voids nothing. For the three, see below. **Not settled:** it has not run as a whole | |
+
+## The runs
+
+All had two cores.
+
+| Run | Result |
+| --- | --- |
+| `node` with `--detours`, 40 seeds from 431000, at `3cbd999b` | 431011, 431015 and 431026 failed, each with a monitor that did not fire in a cut. An earlier commit had failed four |
+| Those three, with only the check changed to know detours | All passed. So each monitor's target was in reach by a detour |
+| `AliasesTest` | N930 shows: 170 of 200 came back |
