@@ -12,6 +12,7 @@
 
 **What failed on the way.** Nothing.
 
-**Cost.** The late row's unknown fields go with it, as before the fix of S22. That is listed there. A store remembers at most 1,024 such rows in a shard. Beyond those, a row can still come back if the other writer's `set` arrives after it without having seen it.
+**Cost.** The late row's unknown fields go with it, as before the fix of S22. That is listed there.
 
-**Still open.** `SparedTest#moreLateRowsThanAShardRemembersGoToo` is marked. Of 1,025 late rows one comes back, and of 1,024 none. The test puts them straight into one store, all for one register.
+**The bound.** At first a store remembered at most 1,024 such rows in a shard, and of 1,025 one came back. The bound is gone.
+Only fences of format 6 and before spare rows, and only rows older than themselves, so no write adds to their number. `SparedTest#overAThousandLateRowsGoToo` failed with the bound.

@@ -22,12 +22,10 @@ import java.util.function.BiConsumer;
  *
  * <p>Invariant: such a row stays only beside a later row of its entity or one with its {@link
  * Legacy}, into which readers take its unknown parts. Alone it would be a value again. So it is
- * checked anew when that row goes.
+ * checked anew when that row goes. None is forgotten: only the fences of format 6 and before spare
+ * rows, and only earlier ones, so no write adds to them.
  */
 final class Spared {
-  /** Beyond so many in a shard, the oldest are not checked anew. */
-  private static final int MOST_PER_SHARD = 1024;
-
   /** A register with more concurrent values than this is not read through. */
   private static final int MOST_VALUES = 4096;
 
@@ -64,9 +62,6 @@ final class Spared {
     boolean hasOnlyHeirs = !later.isEmpty() && later.stream().noneMatch(it -> isLater(it, fence));
     Dots needed = Dots.of(hasOnlyHeirs ? List.of(fenceRow) : List.of());
     stays.put(new Dot(row.writer(), row.counter()), new Stay(row.withoutValue(), grounds, needed));
-    if (stays.size() > MOST_PER_SHARD) {
-      stays.pollFirstEntry();
-    }
     return true;
   }
 

@@ -5,7 +5,6 @@ import static dev.troupe.state.simulation.ChangedRecords.Maker.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.codec.Codec;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.crdt.Delta;
 import dev.troupe.state.crdt.DotAllocator;
@@ -107,14 +106,8 @@ class SparedTest {
   }
 
   @Test
-  @KnownBug("S44")
-  void moreLateRowsThanAShardRemembersGoToo() {
+  void overAThousandLateRowsGoToo() {
     assertThat(rowsAfterReplacingTheLaterOneBeside(1025)).containsOnly(another);
-  }
-
-  @Test
-  void control_asManyAsItRemembersGo() {
-    assertThat(rowsAfterReplacingTheLaterOneBeside(1024)).containsOnly(another);
   }
 
   private List<Row> rowsAfterReplacingTheLaterOneBeside(int lateRows) {
