@@ -1,4 +1,4 @@
-# C731. A zero in an element is read as a default argument (partly open)
+# C731. A zero in an element is read as a default argument
 
 **Found by** a model's test of applications' types on three real nodes, at `3cbd999b`.
 
@@ -6,10 +6,18 @@
 
 **Cause.** The bytes of a record's key leave out its zeros, which the data class took for missing properties.
 
-**Fix.** Each row names the fields that were left out. A read puts them back, and throws if the key is then another value than by its bytes alone (`Codec.checkDefaultArguments`).
+**The first fix** made such a read throw. That also met a `@JvmRecord` that gained a default argument, and a removal still went by the bytes alone.
 
-**What is open.** That is an error where the right value would be better. It also meets a `@JvmRecord` that is an element or key and gains a property whose default argument is not zero. To give the right value, a removal would have to find the element too, but a place can then hold rows of two different values, and the index of spellings knows only places. A removal therefore still goes by the bytes alone.
+**Fix.** Each row names the fields that its writer left out, so a row, not a place, says which element it is. `Codec.spelledOut` gives the bytes that say so by themselves.
+Reads, subscribers, the index of spellings and the lookouts all go by those. A place can hold rows of two values, such as an old `Plan(a)`, which is `Plan(a, 100)`, and a new `Plan(a, 0)`.
+A removal or `set` observes only its own value's rows there (`Sightings`). An entity puts no fence on such a place, since that would take both. Its late rows go by its notes.
+An old version's `set` keeps the fields that the stored key left out. No stored byte has changed.
 
-**Test.** `ChangedClassesTest.aZeroInAnElementIsNeverTakenForADefaultArgument` fails at `3cbd999b`. `aRecordThatIsAnElementGetsTheDefaultArgumentOfANewProperty` shows what is open. `GeneratedTypesTest` found it too, and leaves out the last read of such elements.
+**Options that lost.** To refuse writes at a shared place leaves both elements stuck after "add the new, remove the old". To write zeros into new keys moves every stored key of such a class.
 
-**Cost.** On a node that has registered a class with default arguments, a read parses the keys of each row once more. Speed was not measured.
+**Test.** `ChangedClassesTest.aZeroInAnElementIsNeverTakenForADefaultArgument` and `aRecordThatIsAnElementGetsTheDefaultArgumentOfANewProperty`, and `SharedPlacesTest`. `GeneratedTypesTest` reads such elements too.
+
+**Limits.** A default argument that varies, such as a random id, makes the element unreadable. A version that lacks the field sees one element in a shared place, and its removal or `set` takes both.
+It cannot know that the field has a default argument. As with any two spellings, such a collection cannot be read in pages, nor such an entry be subscribed to by itself.
+
+**Cost.** On a node that has registered a class with default arguments or a `Collection` field, a read parses the keys of each row once more. Speed was not measured.

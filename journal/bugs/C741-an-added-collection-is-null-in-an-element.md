@@ -1,4 +1,4 @@
-# C741. A `Collection` that is added to an element or key reads as null (open)
+# C741. A `Collection` that is added to an element or key reads as null
 
 **Found by** a model's test of the fix of [C734](C734-an-added-collection-reads-as-null.md), on real nodes. `3cbd999b` does the same.
 
@@ -6,6 +6,10 @@
 
 **Cause.** A stored key leaves out a `Collection` that is null, so it has the same bytes as one from before the field. Both read as null.
 
-**What was tried.** Reading a missing one as empty mends this case, but then a key that was stored with a null reads as another value. That was undone. Only a row's omitted fields tell the two apart, while `Spellings` and `Lookouts` know only places. [C731](C731-a-zero-in-an-element-is-read-as-a-default-argument.md) needs the same redesign, which was not tried.
+**What failed on the way.** Reading a missing one as empty mends this case, but then a key that was stored with a null reads as another value.
 
-**Test.** `TypeArgumentsTest#aNewCollectionIsEmptyInAnElementOrKeyToo` shows the bug. `TypeArgumentsTest#aKeyLeavesOutANullCollectionAndReadsItBack` fails with the fix that was tried.
+**Fix.** That of [C731](C731-a-zero-in-an-element-is-read-as-a-default-argument.md): a row's omitted fields tell the two apart.
+
+**Test.** `SharedPlacesTest` and `TypeArgumentsTest#aNewCollectionIsEmptyInAnElementOrKeyToo`.
+
+**Cost.** Rows from formats 2 and 3 name no omitted fields, so a null `Collection` in their keys reads as empty.

@@ -7,7 +7,7 @@ import dev.troupe.process.Bytes
 import dev.troupe.process.TypeName
 import dev.troupe.state.SharedSet
 import java.nio.file.Path
-import java.util.concurrent.CompletionException
+import java.util.UUID
 import kotlin.time.Duration
 import kotlin.time.Duration.Companion.seconds
 import org.assertj.core.api.Assertions.assertThat
@@ -21,6 +21,7 @@ class ChangedClassesTest {
   @TypeName("test.Plan") @JvmRecord data class Plan(val name: String, val limit: Int = 100)
   @TypeName("test.Plan") data class PlanClass(val name: String, val limit: Int = 100)
   @TypeName("test.Plan") data class PlanFromZero(val name: String, val limit: Int = 0)
+  @TypeName("test.Plan") data class PlanWithId(val name: String, val id: UUID = UUID.randomUUID())
 
   @JvmInline value class Id(val text: String)
   @TypeName("test.Id", formerly = ["dev.troupe.kotlin.ChangedClassesTest\$Id"]) @JvmInline value class MovedId(val text: String)
@@ -95,15 +96,31 @@ class ChangedClassesTest {
     }
 
     withSet<PlanFromZero> { assertThat(it.read().join()).containsOnly(PlanFromZero("a", 0)) }
-    assertThatThrownBy { withSet<PlanClass> { it.read().join() } }.hasMessageContaining("default argument")
+    withSet<PlanClass> {
+      it.remove(PlanClass("a", 100)).join()
+      assertThat(it.read().join()).containsOnly(PlanClass("a", 0))
+      it.remove(PlanClass("a", 0)).join()
+      assertThat(it.read().join()).isEmpty()
+    }
   }
 
   @Test
-  @KnownBug("C731", failsWith = CompletionException::class)
   fun aRecordThatIsAnElementGetsTheDefaultArgumentOfANewProperty() {
     withSet<OldPlan> { it.add(OldPlan("a")).join() }
 
-    withSet<Plan> { assertThat(it.read().join()).containsOnly(Plan("a", 100)) }
+    withSet<Plan> {
+      assertThat(it.read().join()).containsOnly(Plan("a", 100))
+      it.add(Plan("a", 0)).join()
+      it.remove(Plan("a", 100)).join()
+      assertThat(it.read().join()).containsOnly(Plan("a", 0))
+    }
+  }
+
+  @Test
+  fun aDefaultArgumentThatVariesMakesAnElementUnreadable() {
+    withSet<OldPlan> { it.add(OldPlan("a")).join() }
+
+    assertThatThrownBy { withSet<PlanWithId> { it.read().join() } }.hasMessageContaining("default argument")
   }
 
   private fun codecOf(type: Class<*>) = Codec().register(type)

@@ -166,27 +166,38 @@ public final class Codec {
     return OmittedFields.in(ValueTree.parse(encodeKey(value, false)));
   }
 
-  /** Whether a registered class has any, so that keys need {@link #checkDefaultArguments}. */
-  public boolean hasDefaultArguments() {
-    return registry.hasDefaultArguments;
+  /** Whether {@link #spelledOut} can change a key of any registered class. */
+  public boolean maySpellOut() {
+    return registry.tellsMissingFromOmitted;
+  }
+
+  /** Whether it can change this key, so that two values may be stored under its bytes. */
+  public boolean maySpellOut(byte[] key) {
+    return maySpellOut() && unknownParts.isAmbiguous(ValueTree.parse(key));
   }
 
   /**
-   * Makes sure that a key reads by its bytes alone as it would with the fields that it left out. It
-   * does not if a zero is taken for a missing property with a default argument, or the reverse.
+   * Bytes that read by themselves as a stored key does with the fields that it left out. They are
+   * the key itself, unless it lacks a field that reads otherwise if its writer did not have it: a
+   * {@code Collection}, or a property with a default argument.
    *
-   * @throws DecodeException if it does not
+   * @throws DecodeException if such a key is unreadable, or does not read the same each time
    */
-  public void checkDefaultArguments(byte[] key, OmittedFields omitted) {
+  public byte[] spelledOut(byte[] key, OmittedFields omitted) {
     ValueTree brief = ValueTree.parse(key);
-    if (unknownParts.mayNeedDefaultArgument(brief)) {
-      Object right = decodeStored(omitted.restoreIn(brief).encode().toArray(), Object.class);
-      if (!Arrays.equals(encode(right), encode(decodeKey(key, Object.class)))) {
-        throw new DecodeException(
-            "A stored %s lacks a property whose default argument is not zero or empty, which an element or key may not"
-                .formatted(right.getClass().getName()));
-      }
+    if (!unknownParts.isAmbiguous(brief)) {
+      return key;
     }
+    byte[] whole = omitted.restoreIn(brief).encode().toArray();
+    Object value = decodeStored(whole, Object.class);
+    byte[] own = encodeKey(value);
+    if (!Arrays.equals(own, key)
+        && !Arrays.equals(own, encodeKey(decodeStored(whole, Object.class)))) {
+      throw new DecodeException(
+          "A stored %s lacks a property whose default argument varies, which an element or key may not"
+              .formatted(value.getClass().getName()));
+    }
+    return own;
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.troupe.process.message.Shape;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -134,8 +135,9 @@ final class RecordFormat extends NamedFormat {
     return components.containsKey(tag);
   }
 
-  boolean hasDefaultArguments() {
-    return hasDefaultArguments;
+  /** The fields that may read otherwise if the writer lacked them than if a key left them out. */
+  IntStream ambiguousTags() {
+    return tags().filter(tag -> hasDefaultArguments || typeOf(tag) == Collection.class);
   }
 
   IntStream tags() {

@@ -30,8 +30,8 @@ final class Registry {
   /** The same, by open addressing on the id, so that a look-up takes no lock and boxes nothing. */
   private volatile @Nullable NamedFormat[] table = new NamedFormat[1];
 
-  /** Whether one of its classes has default arguments. */
-  volatile boolean hasDefaultArguments;
+  /** Whether one of its classes has {@linkplain RecordFormat#ambiguousTags such fields}. */
+  volatile boolean tellsMissingFromOmitted;
 
   synchronized void add(Class<?> root) {
     if (roots.contains(root)) {
@@ -42,9 +42,12 @@ final class Registry {
     gather(root, root, new HashSet<>(), grown);
     if (grown.size() > admitted.size()) {
       admitted.putAll(grown);
-      hasDefaultArguments =
+      tellsMissingFromOmitted =
           grown.values().stream()
-              .anyMatch(it -> it instanceof RecordFormat record && record.hasDefaultArguments());
+              .anyMatch(
+                  it ->
+                      it instanceof RecordFormat record
+                          && record.ambiguousTags().findAny().isPresent());
       table = tabulate();
     }
     roots.add(root);

@@ -98,15 +98,16 @@ final class UnknownParts {
                 || (part instanceof Fields record && registry.find(record.type()) == null));
   }
 
-  /** Whether such a part lacks a field, and is of a class with default arguments. */
-  boolean mayNeedDefaultArgument(ValueTree value) {
+  /**
+   * Whether such a part lacks one of its {@linkplain RecordFormat#ambiguousTags ambiguous fields}.
+   */
+  boolean isAmbiguous(ValueTree value) {
     return anyPartRead(
         value,
         part ->
             part instanceof Fields(int type, var fields)
                 && registry.find(type) instanceof RecordFormat format
-                && format.hasDefaultArguments()
-                && !format.tags().allMatch(fields::containsKey));
+                && !format.ambiguousTags().allMatch(fields::containsKey));
   }
 
   private boolean anyPartRead(ValueTree value, Predicate<ValueTree> test) {

@@ -3,7 +3,6 @@ package dev.troupe.cluster.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.TypeName;
 import java.util.Collection;
 import java.util.List;
@@ -57,13 +56,11 @@ class TypeArgumentsTest {
     assertThat(read(new Tagged(null), Tagged.class)).isEqualTo(new Tagged(null));
   }
 
+  /** C741. */
   @Test
-  @KnownBug("C741")
   void aNewCollectionIsEmptyInAnElementOrKeyToo() {
-    byte[] key = new Codec().register(Untagged.class).encodeStoredKey(new Untagged());
-
-    assertThat(new Codec().register(Tagged.class).decodeKey(key, Tagged.class))
-        .isEqualTo(new Tagged(List.of()));
+    assertThat(readKey(new Untagged())).isEqualTo(new Tagged(List.of()));
+    assertThat(readKey(new Tagged(null))).isEqualTo(new Tagged(null));
   }
 
   /** C741. Stored keys have these bytes, so its fix must not take them for an empty collection. */
@@ -73,6 +70,13 @@ class TypeArgumentsTest {
     byte[] stored = new Codec().register(Untagged.class).encodeKey(new Untagged());
 
     assertThat(codec.encodeStoredKey(new Tagged(null))).isEqualTo(stored);
+  }
+
+  private static Tagged readKey(Object key) {
+    var writer = new Codec().register(key.getClass());
+    var reader = new Codec().register(Tagged.class);
+    return reader.decodeKey(
+        reader.spelledOut(writer.encodeStoredKey(key), writer.omittedFrom(key)), Tagged.class);
   }
 
   private static <T> T read(Object value, Class<T> type) {

@@ -59,7 +59,7 @@ class GeneratedTypesTest {
       val entry = Stored(name, "k${keys++}", type, if (version == NEW) value else type.readBy(NEW, value))
       unlessRefused(type) {
         store.write(entry.key, make(type, value))
-        if (version == NEW || name != "set" || !type.gainsAnArgumentInARecord()) stored += entry
+        stored += entry
         read(entry, value)
       }
     }

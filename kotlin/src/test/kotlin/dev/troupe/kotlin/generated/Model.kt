@@ -124,9 +124,6 @@ private fun Field.default(): Any = argument ?: if (type is Whole) 0L else if (ty
 /** Whether the manual allows all its values, so that no write of one may be refused. */
 fun Type.isAllowed() = SortedWords !in parts()
 
-/** The open bug C731: an old element of such a type gives an error in place of its value. */
-fun Type.gainsAnArgumentInARecord() = parts().any { it is Record && it.style == Style.JVM_RECORD && it.fields.last().argument != null }
-
 private fun Type.parts(): List<Type> =
   listOf(this) + when (this) {
     is Whole, Wrapped, Text, Letter, Document, SortedWords -> emptyList()

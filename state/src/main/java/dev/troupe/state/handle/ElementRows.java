@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The rows of each element or entry that one subscriber has been told of, in all its {@linkplain
@@ -17,13 +18,16 @@ import java.util.Map;
 final class ElementRows {
   private final ValueLocation parent;
 
+  /** A row that is spelled out, and the child that it is stored under. */
+  private record Held(Bytes stored, Row row) {}
+
   /** By the child's place as this version spells it. */
-  private final Map<Bytes, List<Row>> held = new HashMap<>();
+  private final Map<Bytes, List<Held>> held = new HashMap<>();
 
   ElementRows(ValueLocation parent, List<Row> snapshot) {
     this.parent = parent;
     for (Row row : snapshot) {
-      held.computeIfAbsent(parent.respell(childOf(row)), _ -> new ArrayList<>(1)).add(row);
+      byOwn(List.of(row)).forEach((own, rows) -> hold(own, childOf(row), rows));
     }
   }
 
@@ -31,25 +35,42 @@ final class ElementRows {
   List<Difference> inOneSpelling(List<Difference> differences) {
     var before = new LinkedHashMap<Bytes, List<Row>>();
     for (Difference difference : differences) {
-      Bytes own = parent.respell(difference.place());
-      before.computeIfAbsent(own, this::rowsOf);
-      var rows = new ArrayList<>(held.getOrDefault(own, List.of()));
-      rows.removeIf(row -> Places.isWithin(row.place(), difference.place()));
-      rows.addAll(difference.after());
-      if (rows.isEmpty()) {
-        held.remove(own);
-      } else {
-        held.put(own, rows);
+      for (Bytes own : byOwn(difference.before()).keySet()) {
+        before.computeIfAbsent(own, this::rowsOf);
+        held.computeIfPresent(
+            own,
+            (_, rows) -> {
+              rows.removeIf(each -> each.stored.equals(difference.place()));
+              return rows.isEmpty() ? null : rows;
+            });
       }
+      byOwn(difference.after())
+          .forEach(
+              (own, rows) -> {
+                before.computeIfAbsent(own, this::rowsOf);
+                hold(own, difference.place(), rows);
+              });
     }
     var merged = new ArrayList<Difference>();
     before.forEach((own, rows) -> merged.add(new Difference(own, rows, rowsOf(own))));
     return merged;
   }
 
+  private void hold(Bytes own, Bytes stored, List<Row> rows) {
+    List<Held> all = held.computeIfAbsent(own, _ -> new ArrayList<>(1));
+    rows.forEach(row -> all.add(new Held(stored, row)));
+  }
+
+  private Map<Bytes, List<Row>> byOwn(List<Row> stored) {
+    var owns = new HashMap<Bytes, Bytes>(2);
+    return parent.ownAmong(stored).stream()
+        .collect(Collectors.groupingBy(row -> owns.computeIfAbsent(childOf(row), parent::respell)));
+  }
+
   private List<Row> rowsOf(Bytes own) {
     ValueLocation child = parent.at(own);
     return held.getOrDefault(own, List.of()).stream()
+        .map(Held::row)
         .flatMap(row -> child.moved(List.of(row), childOf(row)))
         .toList();
   }

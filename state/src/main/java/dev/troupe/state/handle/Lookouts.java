@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,12 +44,12 @@ final class Lookouts {
   private static final int MAX_WAITING = MailboxLimit.DEFAULT.messages();
 
   private final Gateway gateway;
-  private final BiFunction<Bytes, MirrorSubject, Bytes> respell;
+  private final Spellings spellings;
   private final Map<Level, Lookout> byLevel = new HashMap<>();
 
-  Lookouts(Gateway gateway, BiFunction<Bytes, MirrorSubject, Bytes> respell) {
+  Lookouts(Gateway gateway, Spellings spellings) {
     this.gateway = gateway;
-    this.respell = respell;
+    this.spellings = spellings;
   }
 
   /** Looks out for a place within {@code stem}, until the result is run. */
@@ -86,6 +86,7 @@ final class Lookouts {
     private final Level level;
     private final Map<Bytes, Set<Listener>> listeners = new HashMap<>(2);
     private final Map<Bytes, Set<Bytes>> othersByOwn = new HashMap<>(2);
+    private final Map<Bytes, List<Bytes>> ownsByOther = new HashMap<>(2);
     private boolean hasSnapshot;
 
     /** What a worker has yet to decode, in order. It is null unless one is at it. */
@@ -107,11 +108,11 @@ final class Lookouts {
 
     @Override
     public void onChange(Transition transition) {
-      var isThere = new LinkedHashMap<Bytes, Boolean>(2);
+      var after = new LinkedHashMap<Bytes, List<Row>>(2);
       for (Bytes changed : transition.changedPlaces()) {
-        isThere.computeIfAbsent(level.above(changed), at -> !transition.after(at).isEmpty());
+        after.computeIfAbsent(level.above(changed), transition::after);
       }
-      onWorker(() -> isThere.forEach(this::take));
+      onWorker(() -> after.forEach(this::take));
     }
 
     @Override
@@ -125,7 +126,11 @@ final class Lookouts {
     }
 
     private void takeSnapshot(List<Row> rows) {
-      rows.forEach(row -> take(level.above(row.place()), true));
+      rows.stream()
+          .collect(
+              Collectors.groupingBy(
+                  row -> level.above(row.place()), LinkedHashMap::new, Collectors.toList()))
+          .forEach(this::take);
       var verdicts = new ArrayList<Runnable>();
       synchronized (Lookouts.this) {
         if (!hasSnapshot) {
@@ -141,18 +146,24 @@ final class Lookouts {
       return othersByOwn.containsKey(place) ? listener::onOtherSpelling : listener::onClear;
     }
 
-    private void take(Bytes stored, boolean isThere) {
-      Bytes own = respell.apply(stored, subject());
-      if (own.equals(stored)) {
-        return;
-      }
-      List<Listener> warned = List.of();
+    private void take(Bytes stored, List<Row> rows) {
+      List<Bytes> owns =
+          rows.stream()
+              .map(row -> spellings.meant(row, level))
+              .distinct()
+              .map(meant -> spellings.respell(meant, subject()))
+              .filter(own -> !own.equals(stored))
+              .toList();
+      var warned = new ArrayList<Listener>(0);
       synchronized (Lookouts.this) {
-        if (isThere) {
+        List<Bytes> former =
+            owns.isEmpty() ? ownsByOther.remove(stored) : ownsByOther.put(stored, owns);
+        if (former != null) {
+          former.forEach(own -> removeFrom(othersByOwn, own, stored));
+        }
+        for (Bytes own : owns) {
           othersByOwn.computeIfAbsent(own, _ -> new HashSet<>(2)).add(stored);
-          warned = List.copyOf(listeners.getOrDefault(own, Set.of()));
-        } else {
-          removeFrom(othersByOwn, own, stored);
+          warned.addAll(listeners.getOrDefault(own, Set.of()));
         }
       }
       warned.forEach(Listener::onOtherSpelling);

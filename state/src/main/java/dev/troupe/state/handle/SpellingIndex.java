@@ -6,6 +6,7 @@ import dev.troupe.state.crdt.Dots;
 import dev.troupe.state.crdt.Row;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.handle.Spellings.Level;
+import dev.troupe.state.handle.Spellings.Spelling;
 import dev.troupe.state.message.QueryAnswer;
 import dev.troupe.state.read.MirrorSubject;
 import dev.troupe.state.read.Scan;
@@ -17,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 
 /**
  * The other {@linkplain Spellings spellings} within one collection. It is read through once, and
@@ -44,8 +44,14 @@ final class SpellingIndex {
 
   private static final int BYTES_PER_ENTRY = 256;
 
-  /** {@code homes} are those whose answers it was brought up to date with. */
-  record Found(Map<Bytes, Set<Bytes>> othersByOwn, List<String> homes) {
+  /**
+   * What an update has found.
+   *
+   * @param ambiguous this version's place for the rows that their own place does not identify
+   * @param homes those whose answers it was brought up to date with
+   */
+  record Found(
+      Map<Bytes, Set<Bytes>> othersByOwn, Map<Spelling, Bytes> ambiguous, List<String> homes) {
     /** In the order of their places. */
     List<Bytes> othersOf(Bytes own) {
       return List.copyOf(othersByOwn.getOrDefault(own, Set.of()));
@@ -55,9 +61,10 @@ final class SpellingIndex {
   private final Gateway gateway;
   private final Level level;
   private final MirrorSubject stem;
-  private final UnaryOperator<Bytes> respell;
+  private final Spellings spellings;
 
   private Map<Bytes, Set<Bytes>> othersByOwn = Map.of();
+  private Map<Spelling, Bytes> ambiguous = Map.of();
   private Dots covered = new Dots();
   private Dots doubtful = new Dots();
   private long readAt;
@@ -66,11 +73,11 @@ final class SpellingIndex {
   private boolean asksAll;
   private CompletableFuture<Found> updated = new CompletableFuture<>();
 
-  /** An update fails with whatever {@code respell} throws. */
-  SpellingIndex(Gateway gateway, Level level, UnaryOperator<Bytes> respell) {
+  /** An update fails with whatever {@link Spellings#respell} throws. */
+  SpellingIndex(Gateway gateway, Level level, Spellings spellings) {
     this.gateway = gateway;
     this.level = level;
-    this.respell = respell;
+    this.spellings = spellings;
     stem = level.stem();
   }
 
@@ -101,6 +108,7 @@ final class SpellingIndex {
 
   private void beginPass() {
     othersByOwn = new ConcurrentHashMap<>();
+    ambiguous = new ConcurrentHashMap<>();
     covered = new Dots();
     doubtful = new Dots();
     readAt = gateway.nanoTime();
@@ -174,7 +182,11 @@ final class SpellingIndex {
   private void take(Row row) {
     rows += covered.isEmpty() ? 1 : 0;
     Bytes stored = level.above(row.place());
-    Bytes own = respell.apply(stored);
+    Bytes meant = spellings.meant(row, level);
+    Bytes own = spellings.respell(meant, stem);
+    if (!meant.equals(stored) && ambiguous.put(level.spellingOf(row), own) == null) {
+      listedBytes += BYTES_PER_ENTRY + row.place().length();
+    }
     if (!own.equals(stored)
         && othersByOwn.computeIfAbsent(own, _ -> new ConcurrentSkipListSet<>()).add(stored)) {
       listedBytes += BYTES_PER_ENTRY + own.length() + stored.length();
@@ -183,7 +195,7 @@ final class SpellingIndex {
 
   private void end(QueryAnswer last) {
     uncoverDoubtful();
-    updated.complete(new Found(othersByOwn, last.coverage().homes()));
+    updated.complete(new Found(othersByOwn, ambiguous, last.coverage().homes()));
   }
 
   private void giveUp() {

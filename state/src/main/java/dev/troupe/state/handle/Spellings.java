@@ -4,31 +4,40 @@ import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
+import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.message.Scalar;
 import dev.troupe.process.message.Shape;
 import dev.troupe.state.Kind;
 import dev.troupe.state.WrongTypeException;
+import dev.troupe.state.crdt.Omissions;
 import dev.troupe.state.crdt.Places;
+import dev.troupe.state.crdt.Row;
+import dev.troupe.state.crdt.Stamp;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.handle.SpellingIndex.Found;
 import dev.troupe.state.read.MirrorSubject;
+import dev.troupe.state.write.SpellingSearch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the other places at which an element or a map's key is stored. Its place is its bytes, and
  * a version of the application whose record has other fields <em>spells</em> the same value with
  * other bytes. Only decoding can tell, so each collection has a {@link SpellingIndex}. Thread-safe.
+ *
+ * <p>One place can hold rows of two values, if one writer lacked a field and another left it out.
+ * So a row is {@linkplain #spelledOut spelled out} before its place is decoded.
  *
  * <p>Invariant: each answer comes from an update of that index that began after the question, since
  * the other version may write at any time. Those who ask during one update share the next.
@@ -55,7 +64,14 @@ final class Spellings {
       }
       return place;
     }
+
+    Spelling spellingOf(Row row) {
+      return new Spelling(above(row.place()), Omissions.of(row));
+    }
   }
+
+  /** Rows that agree in both belong to one element or entry. */
+  record Spelling(Bytes place, OmittedFields omitted) {}
 
   /** The update that follows the one that is under way. */
   private static final class NextUpdate {
@@ -80,7 +96,7 @@ final class Spellings {
   Spellings(Gateway gateway, Codec codec) {
     this.gateway = gateway;
     this.codec = codec;
-    lookouts = new Lookouts(gateway, this::respell);
+    lookouts = new Lookouts(gateway, this);
   }
 
   /** Whether another version may spell such a value in another way, as it may hold a named type. */
@@ -107,17 +123,84 @@ final class Spellings {
   }
 
   /** Those that a write must observe, be they stored or only noted. */
-  CompletableFuture<List<Bytes>> toReplace(Bytes place, MirrorSubject stem, List<Bytes> noted) {
+  CompletableFuture<SpellingSearch.Result> toReplace(
+      Bytes place, MirrorSubject stem, List<Row> notedRows, List<Bytes> notedScopes) {
     var level = Level.of(place, stem);
-    Stream<Bytes> late =
-        noted.stream()
-            .filter(each -> Places.isWithin(each, stem.scope()))
-            .filter(each -> Level.of(each, stem).depth >= level.depth)
-            .map(level::above)
-            .filter(each -> !each.equals(place) && respell(each, stem).equals(place));
+    Predicate<Bytes> isAtLevel =
+        each -> Places.isWithin(each, stem.scope()) && Level.of(each, stem).depth >= level.depth;
+    Predicate<Bytes> readsAsPlace = each -> each.equals(place) || respell(each, stem).equals(place);
     return observe(place, stem)
         .thenApply(
-            found -> Stream.concat(found.othersOf(place).stream(), late).distinct().toList());
+            found -> {
+              var places = new LinkedHashSet<>(found.othersOf(place));
+              var noted = new HashMap<Spelling, Bytes>();
+              for (Row row : notedRows) {
+                if (isAtLevel.test(row.place())) {
+                  Bytes own = respell(meant(row, level), stem);
+                  noted.put(level.spellingOf(row), own);
+                  if (own.equals(place)) {
+                    places.add(level.above(row.place()));
+                  }
+                }
+              }
+              notedScopes.stream()
+                  .filter(isAtLevel)
+                  .map(level::above)
+                  .filter(readsAsPlace)
+                  .forEach(places::add);
+              places.remove(place);
+              List<Bytes> ofOthers = places.stream().filter(readsAsPlace.negate()).toList();
+              return new SpellingSearch.Result(
+                  List.copyOf(places),
+                  row -> {
+                    if (!codec.maySpellOut()) {
+                      return false;
+                    }
+                    Spelling spelling = level.spellingOf(row);
+                    Bytes own = noted.getOrDefault(spelling, found.ambiguous().get(spelling));
+                    return own == null ? ofOthers.contains(spelling.place) : !own.equals(place);
+                  });
+            });
+  }
+
+  /**
+   * A row at a place that says by itself what the row's elements and keys are.
+   *
+   * @throws DecodeException see {@link Codec#spelledOut}
+   */
+  Row spelledOut(Row row) {
+    if (!codec.maySpellOut() || Row.isEphemeral(row.writer())) {
+      return row;
+    }
+    Bytes leaf = Omissions.leafOf(row.place());
+    Bytes meant = Places.root(Places.type(leaf));
+    for (int end = meant.length(); end < leaf.length(); end = Places.childLength(leaf, end)) {
+      meant = Places.child(meant, codec.spelledOut(Places.segment(leaf, end), Omissions.of(row)));
+    }
+    return moved(row, leaf, meant);
+  }
+
+  /** The place of a level that a row would lie within if it were spelled out. */
+  Bytes meant(Row row, Level level) {
+    try {
+      return level.above(spelledOut(row).place());
+    } catch (DecodeException _) {
+      // Whoever reads the row is told.
+      return level.above(row.place());
+    }
+  }
+
+  /** A row that lies within one spelling, as if it lay within another. */
+  static Row moved(Row row, Bytes from, Bytes to) {
+    return from.equals(to)
+        ? row
+        : new Row(
+            row.key(),
+            Places.moved(row.place(), from, to),
+            row.writer(),
+            row.counter(),
+            row.value(),
+            Stamp.movedFrom(from, row));
   }
 
   /** Equal for two spellings of a place only if no version takes them for different places. */
@@ -194,7 +277,7 @@ final class Spellings {
       keptBytes -= bytes;
       return index;
     }
-    return new SpellingIndex(gateway, level, place -> respell(place, level.stem));
+    return new SpellingIndex(gateway, level, this);
   }
 
   private void update(

@@ -138,17 +138,17 @@ final class StateSubscriber<C, M>
   }
 
   private void sendSnapshot(List<Row> rows) {
-    List<Row> shown = handle.location.checked(rows);
-    children = handle.mayRespellChildren() ? new ElementRows(handle.location, shown) : null;
+    List<Row> shown = handle.location.ownAmong(handle.location.checked(rows));
+    children = handle.mayRespellChildren() ? new ElementRows(handle.location, rows) : null;
     convertAndSend(handle.snapshot(shown));
   }
 
   private void sendChange(List<Row> arrived, List<Difference> differences) {
     var _ = handle.location.checked(arrived);
-    if (!differences.isEmpty()) {
-      handle
-          .change(children == null ? differences : children.inOneSpelling(differences))
-          .ifPresent(this::convertAndSend);
+    List<Difference> shown =
+        children == null ? handle.location.ownOf(differences) : children.inOneSpelling(differences);
+    if (!shown.isEmpty()) {
+      handle.change(shown).ifPresent(this::convertAndSend);
     }
   }
 

@@ -17,7 +17,6 @@ import dev.troupe.state.crdt.Omissions;
 import dev.troupe.state.crdt.Places;
 import dev.troupe.state.crdt.PresenceOwner;
 import dev.troupe.state.crdt.Row;
-import dev.troupe.state.crdt.Stamp;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.read.MirrorSubject;
 import dev.troupe.state.read.Scan;
@@ -27,8 +26,10 @@ import dev.troupe.state.write.Mutation;
 import dev.troupe.state.write.SpellingSearch;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -88,20 +89,33 @@ record ValueLocation(
       if (!left.equals(omitted)) {
         codec.check(left);
       }
-      if (codec.hasDefaultArguments() && !Row.isEphemeral(row.writer())) {
-        checkDefaultArguments(Omissions.leafOf(row.asWritten().place()), left);
-      }
     }
     return rows;
   }
 
-  private void checkDefaultArguments(Bytes leaf, OmittedFields left) {
+  /**
+   * Those of the rows stored here that are of this value, {@linkplain Spellings#spelledOut spelled
+   * out}.
+   */
+  List<Row> ownAmong(List<Row> rows) {
+    return codec.maySpellOut()
+        ? spelledOut(rows).stream().filter(row -> Places.isWithin(row.place(), place)).toList()
+        : rows;
+  }
+
+  /** The same for the rows of some differences. */
+  List<Difference> ownOf(List<Difference> differences) {
+    return stem == null || !codec.maySpellOut()
+        ? differences
+        : differences.stream()
+            .map(it -> new Difference(it.place(), ownAmong(it.before()), ownAmong(it.after())))
+            .filter(it -> !it.before().isEmpty() || !it.after().isEmpty())
+            .toList();
+  }
+
+  private List<Row> spelledOut(List<Row> rows) {
     try {
-      for (int end = Places.rootLength(leaf);
-          end < leaf.length();
-          end = Places.childLength(leaf, end)) {
-        codec.checkDefaultArguments(Places.segment(leaf, end), left);
-      }
+      return rows.stream().map(spellings::spelledOut).toList();
     } catch (DecodeException unreadable) {
       throw explained(unreadable);
     }
@@ -221,7 +235,7 @@ record ValueLocation(
     }
     var collection = new MirrorSubject(key, stem, null);
     return new SpellingSearch(
-        noted -> spellings.toReplace(place, collection, noted),
+        (rows, scopes) -> spellings.toReplace(place, collection, rows, scopes),
         spelling -> mayErase ? List.of() : spellings.unknownIdentity(spelling, collection));
   }
 
@@ -242,7 +256,10 @@ record ValueLocation(
   /** Reads up to {@code limit} rows from here, and as many from each other spelling. */
   <T> CompletableFuture<T> read(int limit, Function<List<Row>, T> toValue) {
     return stem == null
-        ? readAt(readable(), limit, toValue)
+        ? gateway.read(
+            new Scan(key, readable(), Bytes.EMPTY, limit),
+            replica,
+            slice -> toValue.apply(ownAmong(checked(slice.rows()))))
         : readSpellings(new TreeSet<>(Set.of(readable())), limit).thenApply(toValue);
   }
 
@@ -268,20 +285,30 @@ record ValueLocation(
       all =
           all.thenCompose(
               rows ->
-                  readAt(
-                      each,
-                      limit,
-                      more -> {
-                        moved(more, each).forEach(rows::add);
-                        return rows;
-                      }));
+                  readAt(each, limit)
+                      .thenApply(
+                          more -> {
+                            rows.addAll(more);
+                            return rows;
+                          }));
     }
     return all;
   }
 
-  private <T> CompletableFuture<T> readAt(Bytes at, int limit, Function<List<Row>, T> toValue) {
-    var scan = new Scan(key, at, Bytes.EMPTY, limit);
-    return gateway.read(scan, replica, slice -> toValue.apply(checked(slice.rows())));
+  /** This value's rows in one spelling. It reads past the limit if it has found only another's. */
+  private CompletableFuture<List<Row>> readAt(Bytes spelling, int limit) {
+    var collection = new MirrorSubject(key, requireNonNull(stem), null);
+    return gateway
+        .read(
+            new Scan(key, spelling, Bytes.EMPTY, limit),
+            replica,
+            slice -> {
+              List<Row> own = inAnySpelling(slice.rows(), collection);
+              return own.isEmpty() && slice.hasMore() && limit < Integer.MAX_VALUE
+                  ? readAt(spelling, Integer.MAX_VALUE)
+                  : completedFuture(own);
+            })
+        .thenCompose(rows -> rows);
   }
 
   /** See {@link Scan#counting}. Only for a place that has no other spellings. */
@@ -294,7 +321,9 @@ record ValueLocation(
   <T> CompletableFuture<Agreed<T>> readAgreed(Function<List<Row>, T> toValue) {
     var own =
         new AgreedRead<>(
-            gateway, Scan.all(key, readable()), slice -> toValue.apply(checked(slice.rows())));
+            gateway,
+            Scan.all(key, readable()),
+            slice -> toValue.apply(ownAmong(checked(slice.rows()))));
     return stem == null ? own.start() : own.start().thenCompose(it -> confirm(own, it, toValue));
   }
 
@@ -305,8 +334,7 @@ record ValueLocation(
   private <T> CompletableFuture<Agreed<T>> confirm(
       AgreedRead<T> own, Agreed<T> agreed, Function<List<Row>, T> toValue) {
     var collection = new MirrorSubject(key, requireNonNull(stem), null);
-    Function<Slice, T> ofAll =
-        slice -> toValue.apply(checked(inAnySpelling(slice.rows(), collection)));
+    Function<Slice, T> ofAll = slice -> toValue.apply(inAnySpelling(slice.rows(), collection));
     return spellings
         .observe(place, collection)
         .thenCompose(
@@ -317,14 +345,19 @@ record ValueLocation(
                     : new AgreedRead<>(gateway, Scan.all(key, collection.scope()), ofAll).start());
   }
 
-  private List<Row> inAnySpelling(List<Row> rows, MirrorSubject collection) {
+  private List<Row> inAnySpelling(List<Row> stored, MirrorSubject collection) {
     var level = Spellings.Level.of(place, collection);
-    return rows.stream()
-        .map(row -> level.above(row.place()))
-        .distinct()
-        .filter(
-            stored -> stored.equals(place) || spellings.respell(stored, collection).equals(place))
-        .flatMap(spelling -> moved(rows, spelling))
+    var isOwn = new HashMap<>(Map.of(place, true));
+    List<Row> own =
+        stored.stream()
+            .filter(
+                row ->
+                    isOwn.computeIfAbsent(
+                        spellings.meant(row, level),
+                        meant -> spellings.respell(meant, collection).equals(place)))
+            .toList();
+    return spelledOut(checked(own)).stream()
+        .map(row -> Spellings.moved(row, level.above(row.place()), place))
         .toList();
   }
 
@@ -332,15 +365,7 @@ record ValueLocation(
   Stream<Row> moved(List<Row> rows, Bytes spelling) {
     return rows.stream()
         .filter(row -> Places.isWithin(row.place(), spelling))
-        .map(
-            row ->
-                new Row(
-                    row.key(),
-                    Places.moved(row.place(), spelling, place),
-                    row.writer(),
-                    row.counter(),
-                    row.value(),
-                    spelling.equals(place) ? row.stamp() : Stamp.movedFrom(spelling, row)));
+        .map(row -> Spellings.moved(row, spelling, place));
   }
 
   /** A child's place as this version spells it. */
@@ -350,10 +375,11 @@ record ValueLocation(
 
   /** Whether there is any row here. */
   CompletableFuture<Boolean> exists() {
-    CompletableFuture<Boolean> own = readAt(readable(), 1, rows -> !rows.isEmpty());
     return stem == null
-        ? own
-        : own.thenCompose(isThere -> isThere ? own : read(1, rows -> !rows.isEmpty()));
+        ? read(1, rows -> !rows.isEmpty())
+        : readAt(readable(), 1)
+            .thenCompose(
+                own -> own.isEmpty() ? read(1, rows -> !rows.isEmpty()) : completedFuture(true));
   }
 
   /** The segments of the first children; of those that follow {@code after}, if it is given. */
@@ -361,27 +387,42 @@ record ValueLocation(
     requirePositive(limit);
     Bytes from = after == null ? Bytes.EMPTY : Places.after(child(after).readable());
     var scan = new Scan(key, readable(), from, limit);
+    CompletableFuture<Boolean> skipsNothing =
+        after == null ? completedFuture(true) : hasOwnPlace(child(after));
     return otherSpellings()
         .thenCompose(others -> readInOrder(others, 1))
+        .thenCombine(skipsNothing, (others, isAlone) -> others.isEmpty() && isAlone)
         .thenCompose(
-            others ->
-                others.isEmpty()
+            isInOrder ->
+                isInOrder
                     ? gateway.read(scan, replica, slice -> page(type, slice, limit, after == null))
                     : CompletableFuture.failedFuture(hasOtherSpellings("read in pages")));
   }
 
+  /** Whether no other element or entry is stored at a child's place. */
+  private CompletableFuture<Boolean> hasOwnPlace(ValueLocation child) {
+    return codec.maySpellOut(Places.segment(child.place, place.length()))
+        ? gateway.read(
+            Scan.all(key, child.place),
+            replica,
+            slice -> child.ownAmong(slice.rows()).size() == slice.rows().size())
+        : completedFuture(true);
+  }
+
+  private List<Bytes> childOfEach(List<Row> rows) {
+    return rows.stream().map(row -> Places.childToward(row.place(), place.length())).toList();
+  }
+
   /** The next page starts after this version's bytes, which says nothing about any others. */
   private <T> Page<T> page(Class<T> type, Slice slice, int limit, boolean isFirst) {
-    List<Bytes> all =
-        checked(slice.rows()).stream()
-            .map(row -> Places.childToward(row.place(), place.length()))
-            .distinct()
-            .toList();
+    List<Bytes> meant = childOfEach(ownAmong(checked(slice.rows())));
+    List<Bytes> all = meant.stream().distinct().toList();
     List<Bytes> children = all.subList(0, Math.min(limit, all.size()));
     boolean hasMore = slice.hasMore() || all.size() > limit;
     List<T> segments = children.stream().map(child -> segment(child, type)).toList();
-    if (!Spellings.mayDiffer(type)
-        || children.stream().allMatch(child -> respell(child).equals(child))) {
+    if (meant.equals(childOfEach(slice.rows()))
+        && (!Spellings.mayDiffer(type)
+            || children.stream().allMatch(child -> respell(child).equals(child)))) {
       return new Page<>(segments, hasMore);
     } else if (isFirst && !hasMore) {
       return new Page<>(segments.stream().distinct().toList(), false);

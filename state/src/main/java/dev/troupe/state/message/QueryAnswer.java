@@ -97,6 +97,11 @@ public record QueryAnswer(
     return new QueryAnswer(id, other, slice, intents, removed, unseen, coverage);
   }
 
+  /** The same with only some of its rows. */
+  public QueryAnswer withRows(List<Row> some) {
+    return new QueryAnswer(id, standing, slice.withRows(some), intents, removed, unseen, coverage);
+  }
+
   /** Its removal intents and some more, each once. */
   public List<Row> withIntents(List<Row> more) {
     return intents.equals(more)

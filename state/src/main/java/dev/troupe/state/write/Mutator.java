@@ -22,11 +22,9 @@ import dev.troupe.state.peer.StatePeers;
 import dev.troupe.state.read.ReadCoordinator;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.replica.JobQueue;
-import dev.troupe.state.store.Slice;
 import dev.troupe.state.write.Mutation.*;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -215,7 +213,7 @@ public final class Mutator {
                     seen.caughtUp() ? replace.others() : null,
                     Omissions.leafOf(replace.place()),
                     seen,
-                    others ->
+                    observed ->
                         notes.awaitRoom(
                             attempt,
                             () ->
@@ -223,7 +221,7 @@ public final class Mutator {
                                     shard,
                                     replace,
                                     seen,
-                                    others,
+                                    observed,
                                     own.orElseGet(Dots::new),
                                     known,
                                     attempt)));
@@ -257,24 +255,23 @@ public final class Mutator {
       int shard,
       Replace replace,
       QueryAnswer seen,
-      Map<Bytes, QueryAnswer> others,
+      Sightings observed,
       Dots own,
       List<Row> carrying,
       Attempt attempt) {
-    QueryAnswer all = others.values().stream().reduce(seen, QueryAnswer::join);
-    Bytes leaf = Omissions.leafOf(replace.place());
-    var observed = new TreeMap<>(others);
-    observed.put(leaf, seen);
+    QueryAnswer all = observed.joined();
     var replacedAt = new TreeMap<Bytes, Dots>();
     var noted = new ArrayList<Row>(0);
-    observed.forEach(
-        (at, answer) -> {
-          List<Row> late = attempt.noted.within(at);
-          Dots dots = Dots.of(answer.slice().rows());
-          dots.addAll(Dots.of(late));
-          replacedAt.put(at, dots);
-          noted.addAll(late);
-        });
+    observed
+        .byPlace()
+        .forEach(
+            (at, answer) -> {
+              List<Row> late = observed.notedWithin(at);
+              Dots dots = Dots.of(answer.slice().rows());
+              dots.addAll(Dots.of(late));
+              replacedAt.put(at, dots);
+              noted.addAll(late);
+            });
     var known = new ArrayList<>(carrying);
     known.addAll(noted);
     CarriedValue carried;
@@ -300,7 +297,7 @@ public final class Mutator {
     }
     var rows = new ArrayList<>(values);
     if (by != null) {
-      rows.addAll(fences(shard, row.key(), replacedAt.keySet(), by, serial));
+      rows.addAll(fences(shard, row.key(), observed.toFence(replacedAt.keySet()), by, serial));
     }
     Dots live = Dots.of(carried.replaced());
     if (!seen.caughtUp()) {
@@ -322,7 +319,7 @@ public final class Mutator {
               point(by, serial),
               Dots.of(delta.rows()),
               values,
-              List.copyOf(replacedAt.keySet()),
+              observed.toFence(replacedAt.keySet()),
               live,
               carried.alone());
     }
@@ -353,9 +350,9 @@ public final class Mutator {
                     remove.others(),
                     remove.scope(),
                     seen,
-                    others ->
+                    observed ->
                         notes.awaitRoom(
-                            attempt, () -> removeObserved(shard, remove, seen, others, attempt)));
+                            attempt, () -> removeObserved(shard, remove, seen, observed, attempt)));
           } else {
             attempt.decline(WriteOutcome.Why.UNAVAILABLE, MutationEnding.doubt(remove, seen));
           }
@@ -368,21 +365,19 @@ public final class Mutator {
 
   /** Only the last part has fences, which then have few rows left to look at. */
   private void removeObserved(
-      int shard, Remove remove, QueryAnswer seen, Map<Bytes, QueryAnswer> others, Attempt attempt) {
-    var slices = new TreeMap<>(Map.of(remove.scope(), seen.slice()));
-    others.forEach((other, answer) -> slices.put(other, answer.slice()));
-    boolean hasMore = slices.values().stream().anyMatch(Slice::hasMore);
+      int shard, Remove remove, QueryAnswer seen, Sightings observed, Attempt attempt) {
+    Set<Bytes> places = observed.byPlace().keySet();
+    boolean hasMore = places.stream().anyMatch(place -> observed.at(place).slice().hasMore());
     Stamp by = attempt.stamp().orElse(null);
     long serial = dotAllocator.peek(shard);
-    Set<Bytes> fenced = hasMore ? Set.of() : slices.keySet();
+    List<Bytes> fenced = hasMore ? List.of() : observed.toFence(places);
     List<Row> fences = by == null ? List.of() : fences(shard, remove.key(), fenced, by, serial);
-    QueryAnswer all = others.values().stream().reduce(seen, QueryAnswer::join);
-    Delta delta = intents.completing(shard, fences, all.intents());
+    Delta delta = intents.completing(shard, fences, observed.joined().intents());
     var removed = new ArrayList<Row>();
-    for (var each : slices.entrySet()) {
-      var rows = new ArrayList<>(each.getValue().rows());
-      rows.addAll(attempt.noted.within(each.getKey()));
-      delta = intents.removingObserved(delta, remove.key(), each.getKey(), rows);
+    for (Bytes place : places) {
+      var rows = new ArrayList<>(observed.at(place).slice().rows());
+      rows.addAll(observed.notedWithin(place));
+      delta = intents.removingObserved(delta, remove.key(), place, rows);
       removed.addAll(rows);
     }
     Note note = null;
@@ -394,7 +389,7 @@ public final class Mutator {
               point(by, serial),
               Dots.of(delta.rows()),
               List.of(),
-              List.copyOf(fenced),
+              fenced,
               Dots.of(removed),
               Bytes.EMPTY);
     }
@@ -404,7 +399,7 @@ public final class Mutator {
   }
 
   /** The rows of a fence over each spelling of a scope. */
-  private List<Row> fences(int shard, String key, Set<Bytes> scopes, Stamp by, long serial) {
+  private List<Row> fences(int shard, String key, List<Bytes> scopes, Stamp by, long serial) {
     return scopes.stream()
         .map(
             scope ->

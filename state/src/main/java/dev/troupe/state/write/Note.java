@@ -66,7 +66,7 @@ record Note(
   }
 
   /** Where it writes or fences. */
-  Stream<Bytes> places() {
+  private Stream<Bytes> places() {
     return Stream.concat(fenced.stream(), rows.stream().map(row -> Omissions.leafOf(row.place())));
   }
 

@@ -42,15 +42,11 @@ record Noted(long entity, List<Note> notes) {
     return dots;
   }
 
-  /** The places that this version may spell in another way. */
-  List<Bytes> toRespell(DotAllocator dotAllocator) {
-    var places = new ArrayList<Bytes>(0);
-    for (Note note : notes) {
-      if (!dotAllocator.isOwn(note.point().writer()) || note.fenced().size() > 1) {
-        note.places().forEach(places::add);
-      }
-    }
-    return places;
+  /** The notes whose places this version may spell in another way. */
+  List<Note> toRespell(DotAllocator dotAllocator) {
+    return notes.stream()
+        .filter(note -> !dotAllocator.isOwn(note.point().writer()) || note.fenced().size() > 1)
+        .toList();
   }
 
   /** Whether the entity wrote a row. */

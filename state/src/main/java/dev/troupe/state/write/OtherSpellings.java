@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -44,35 +43,36 @@ record OtherSpellings(
    * @param seen what is at the write's own place
    */
   void observe(
-      @Nullable SpellingSearch search,
-      Bytes place,
-      QueryAnswer seen,
-      Consumer<Map<Bytes, QueryAnswer>> then) {
+      @Nullable SpellingSearch search, Bytes place, QueryAnswer seen, Consumer<Sightings> then) {
     if (search == null) {
-      then.accept(Map.of());
-    } else {
-      Consumer<Map<Bytes, QueryAnswer>> ifOne =
-          others -> {
-            var all = new TreeMap<>(others);
-            all.put(place, seen);
-            if (!others.isEmpty() && search.areSeveral(inUse(all))) {
-              declineAsSeveral();
-            } else {
-              then.accept(others);
-            }
-          };
-      var _ =
-          search
-              .places(attempt.noted.toRespell(dotAllocator))
-              .whenComplete(
-                  (found, failure) -> steps.execute(() -> onFound(found, failure, ifOne)));
+      then.accept(new Sightings(place, seen, attempt.noted, _ -> false));
+      return;
     }
+    Consumer<SpellingSearch.Result> observeAll =
+        found -> {
+          var all = new Sightings(place, seen, attempt.noted, found.isAnothers());
+          observeEach(
+              found.places().iterator(),
+              all,
+              () -> {
+                if (!found.places().isEmpty() && search.areSeveral(inUse(all))) {
+                  declineAsSeveral();
+                } else {
+                  then.accept(all);
+                }
+              });
+        };
+    var _ =
+        search
+            .places(attempt.noted.toRespell(dotAllocator))
+            .whenComplete(
+                (found, failure) -> steps.execute(() -> onFound(found, failure, observeAll)));
   }
 
   /**
    * Where a {@code set} writes: under the last spelling that has rows, or else under its own. So a
    * value only ever moves to a later place, and a reader that goes through them in order finds it.
-   * The key also keeps the fields that only the other version knows.
+   * The key also keeps the fields that only the other version knows, even those that it left out.
    */
   static Bytes placeFor(Mutation.Replace replace, QueryAnswer seen, List<Row> noted) {
     if (replace.others() == null) {
@@ -84,8 +84,16 @@ record OtherSpellings(
         .filter(row -> !removed.contains(row.writer(), row.counter()))
         .map(row -> row.asWritten().place())
         .max(Comparator.naturalOrder())
-        .filter(last -> !Places.isWithin(last, Omissions.leafOf(replace.place())))
+        .filter(
+            last ->
+                !Places.isWithin(last, Omissions.leafOf(replace.place()))
+                    || omitsMore(last, replace.place()))
         .orElse(replace.place());
+  }
+
+  private static boolean omitsMore(Bytes stored, Bytes own) {
+    OmittedFields omitted = Omissions.at(stored);
+    return omitted.and(Omissions.at(own)).equals(omitted);
   }
 
   /** Whether a row has the same bytes as the write's element or key, but is of another type. */
@@ -100,40 +108,49 @@ record OtherSpellings(
   }
 
   private void onFound(
-      @Nullable List<Bytes> places,
+      SpellingSearch.@Nullable Result found,
       @Nullable Throwable failure,
-      Consumer<Map<Bytes, QueryAnswer>> then) {
+      Consumer<SpellingSearch.Result> then) {
     if (failure != null && failure.getCause() instanceof WrongTypeException unregistered) {
       attempt.decline(WriteOutcome.Why.WRONG_TYPE, String.valueOf(unregistered.getMessage()));
-    } else if (places == null) {
+    } else if (found == null) {
       decline();
     } else if (attempt.mayWrite()) {
-      observeEach(places.iterator(), new TreeMap<>(), then);
+      then.accept(found);
     }
   }
 
-  private void observeEach(
-      Iterator<Bytes> places,
-      Map<Bytes, QueryAnswer> seen,
-      Consumer<Map<Bytes, QueryAnswer>> then) {
+  private void observeEach(Iterator<Bytes> places, Sightings seen, Runnable then) {
     if (!places.hasNext()) {
-      then.accept(seen);
+      then.run();
       return;
     }
     Bytes place = places.next();
     observer.accept(
         place,
         answer -> {
-          if (answer.caughtUp() && answer.hasSeenAll()) {
-            seen.put(place, answer);
-            observeEach(places, seen, then);
-          } else {
+          if (!answer.caughtUp() || !answer.hasSeenAll()) {
             decline();
+            return;
+          }
+          seen.add(place, answer);
+          if (answer.slice().hasMore()
+              && !answer.slice().rows().isEmpty()
+              && seen.at(place).slice().rows().isEmpty()) {
+            // Each part of a large removal begins anew in the other spellings, so it would never
+            // end.
+            attempt.decline(
+                WriteOutcome.Why.WRONG_TYPE,
+                "'%s' holds a large entry whose key has the same bytes. Remove that one first"
+                    .formatted(key));
+          } else {
+            observeEach(places, seen, then);
           }
         });
   }
 
-  private List<Bytes> inUse(Map<Bytes, QueryAnswer> observed) {
+  private List<Bytes> inUse(Sightings all) {
+    Map<Bytes, QueryAnswer> observed = all.byPlace();
     var removed = new Dots();
     for (QueryAnswer answer : observed.values()) {
       removed.addAll(Dots.decode(answer.removed()));
@@ -144,7 +161,7 @@ record OtherSpellings(
             at ->
                 Stream.concat(
                         at.getValue().slice().rows().stream(),
-                        attempt.noted.within(at.getKey()).stream())
+                        all.notedWithin(at.getKey()).stream())
                     .anyMatch(
                         row ->
                             !removed.contains(row.writer(), row.counter())

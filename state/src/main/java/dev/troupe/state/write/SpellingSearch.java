@@ -1,9 +1,11 @@
 package dev.troupe.state.write;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.crdt.Row;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +16,21 @@ import org.jspecify.annotations.Nullable;
 public final class SpellingSearch {
   /** Does the work, and runs the application's constructors on another thread. */
   public interface Finder {
-    /** It also looks among some noted places. */
-    CompletableFuture<List<Bytes>> find(List<Bytes> noted);
+    /** It also looks among some noted rows, and the scopes of noted fences. */
+    CompletableFuture<Result> find(List<Row> rows, List<Bytes> scopes);
   }
+
+  /**
+   * The other places of a value.
+   *
+   * @param isAnothers whether a row at one of them, or at the value's own, is of another value. It
+   *     runs none of the application's code
+   */
+  public record Result(List<Bytes> places, Predicate<Row> isAnothers) {}
 
   private final Finder finder;
   private final Function<Bytes, List<Bytes>> identity;
-  private @Nullable CompletableFuture<List<Bytes>> places;
+  private @Nullable CompletableFuture<Result> places;
 
   /**
    * It does not begin yet.
@@ -38,9 +48,12 @@ public final class SpellingSearch {
   }
 
   /** What it finds. A search that has failed is begun again. */
-  CompletableFuture<List<Bytes>> places(List<Bytes> noted) {
+  CompletableFuture<Result> places(List<Note> noted) {
     if (places == null || places.isCompletedExceptionally()) {
-      places = finder.find(noted);
+      places =
+          finder.find(
+              noted.stream().flatMap(note -> note.rows().stream()).toList(),
+              noted.stream().flatMap(note -> note.fenced().stream()).toList());
     }
     return places;
   }

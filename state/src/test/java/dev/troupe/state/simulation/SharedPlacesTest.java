@@ -1,0 +1,186 @@
+package dev.troupe.state.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.process.TypeName;
+import dev.troupe.state.Kind;
+import dev.troupe.state.SharedCounter;
+import dev.troupe.state.SharedMap;
+import dev.troupe.state.SharedRegister;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.simulation.HiddenWritesTest.User;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** C741 and C731. A key from before a field has the bytes of one that leaves the field out. */
+class SharedPlacesTest {
+  @TypeName("test.Member")
+  record Old(String name) {}
+
+  @TypeName("test.Member")
+  record New(String name, @Nullable Collection<String> tags) {}
+
+  private static final Old ADA = new Old("ada");
+  private static final New EMPTY = new New("ada", List.of());
+  private static final New NULL = new New("ada", null);
+
+  private final Simulation simulation = new Simulation(1);
+  private final TimedCluster cluster =
+      new TimedCluster(simulation, 64) {
+        @Override
+        Codec codecForValues() {
+          return new Codec();
+        }
+      };
+
+  @BeforeEach
+  void start() {
+    cluster.start(5);
+  }
+
+  @Test
+  void everyReadTellsThemApart() {
+    await(set(Old.class).add(ADA));
+    SharedSet<New> set = set(New.class);
+
+    assertThat(await(set.readAgreed()).value()).containsOnly(EMPTY);
+    assertThat(await(set.read())).containsOnly(EMPTY);
+    assertThat(await(set.contains(EMPTY))).isTrue();
+    assertThat(await(set.contains(NULL))).isFalse();
+
+    await(set.add(NULL));
+
+    assertThat(await(set.readAgreed()).value()).containsOnly(EMPTY, NULL);
+    assertThat(await(set.contains(EMPTY))).isTrue();
+    assertThat(await(set.contains(NULL))).isTrue();
+    assertThat(await(set.page(5)).items()).containsExactlyInAnyOrder(EMPTY, NULL);
+    assertThatThrownBy(() -> await(set.page(await(set.page(1)).items().getLast(), 1)))
+        .hasMessageContaining("cannot be read in pages");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aRemovalTakesOnlyItsOwnAndASubscriberIsToldSo(boolean byAnEntity, boolean ofTheOld) {
+    cluster.author = byAnEntity ? new User(1) : null;
+    await(set(Old.class).add(ADA));
+    cluster.author = byAnEntity ? new User(2) : null;
+    SharedSet<New> set = set(New.class);
+    settle();
+    var told = new ArrayList<SharedSet.Change<New>>();
+    set.subscribe(told::add);
+    settle();
+    await(set.add(NULL));
+    settle();
+
+    await(set.remove(ofTheOld ? EMPTY : NULL));
+    settle();
+
+    assertThat(await(set.readAgreed()).value()).containsOnly(ofTheOld ? NULL : EMPTY);
+    assertThat(told)
+        .containsExactly(
+            new SharedSet.Change<>(true, Set.of(EMPTY), Set.of()),
+            new SharedSet.Change<>(false, Set.of(NULL), Set.of()),
+            new SharedSet.Change<>(false, Set.of(), Set.of(ofTheOld ? EMPTY : NULL)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void anEntitysLateAddGoesOnlyWithItsOwnRemoval(boolean ofTheOld) {
+    var cut = simulation.network().isolate(simulation.machine(1));
+    cluster.author = new User(1);
+    assertThat(await(set(Old.class).add(ADA).outcome())).isInstanceOf(WriteOutcome.Unknown.class);
+    cluster.author = new User(2);
+    await(set(New.class).add(NULL));
+    await(set(New.class).remove(ofTheOld ? EMPTY : NULL));
+
+    cut.heal();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(await(set(New.class).readAgreed()).value()).containsOnly(ofTheOld ? NULL : EMPTY);
+  }
+
+  @Test
+  void aSetReplacesOnlyItsOwnEntry() {
+    await(cities(Old.class).at(ADA).set("London"));
+    var cities = cities(New.class);
+
+    await(cities.at(NULL).set("Paris"));
+    assertThat(await(cities.at(EMPTY).readAgreed()).value()).containsOnly("London");
+    await(cities.at(EMPTY).set("Rome"));
+
+    assertThat(await(cities.at(NULL).readAgreed()).value()).containsOnly("Paris");
+    assertThat(await(cities.readAgreed()).value())
+        .isEqualTo(Map.of(EMPTY, Set.of("Rome"), NULL, Set.of("Paris")));
+  }
+
+  @Test
+  void anOldVersionsSetLeavesTheKeyAsItIs() {
+    await(cities(New.class).at(NULL).set("Paris"));
+
+    await(cities(Old.class).at(ADA).set("London"));
+
+    assertThat(await(cities(New.class).readAgreed()).value())
+        .isEqualTo(Map.of(NULL, Set.of("London")));
+  }
+
+  @Test
+  void anEntrysSubscriberHearsOnlyOfItOrIsRefused() {
+    await(counts(Old.class).at(ADA).add(5));
+    settle();
+    var counts = counts(New.class);
+    var told = new ArrayList<Long>();
+    counts.at(NULL).subscribe(told::add);
+    var refused = counts.at(EMPTY).subscribe(told::add);
+    settle();
+
+    await(counts(Old.class).at(ADA).add(5));
+    await(counts.at(NULL).add(1));
+    settle();
+
+    assertThat(told).containsExactly(0L, 1L);
+    assertThat(refused.ended()).isCompletedExceptionally();
+    assertThat(await(counts.read())).isEqualTo(Map.of(EMPTY, 10L, NULL, 1L));
+    await(counts.at(EMPTY).reset());
+    assertThat(await(counts.readAgreed()).value()).isEqualTo(Map.of(NULL, 1L));
+  }
+
+  private <K> SharedSet<K> set(Class<K> version) {
+    return state(version).set("members", version);
+  }
+
+  private <K> SharedMap<K, SharedRegister<String>, Set<String>> cities(Class<K> version) {
+    return state(version).map("cities", version, Kind.register(String.class));
+  }
+
+  private <K> SharedMap<K, SharedCounter, Long> counts(Class<K> version) {
+    return state(version).map("counts", version, Kind.counter());
+  }
+
+  private State state(Class<?> version) {
+    return StateCluster.state(simulation.machine(version == Old.class ? 1 : 0).node());
+  }
+
+  private void settle() {
+    simulation.runFor(Duration.ofSeconds(3));
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    simulation.runUntil(Duration.ofSeconds(30), future::isDone);
+    return future.join();
+  }
+}
