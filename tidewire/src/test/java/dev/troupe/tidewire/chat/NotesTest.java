@@ -245,9 +245,9 @@ class NotesTest {
   private void fillHerNotes(Person ada) {
     awaitTheEndOfUnknownLeases();
     for (int from = 0; from < Memberships.MOST_NOTES; from += 100) {
-      IntStream.range(from, from + 100).forEach(room -> ada.send(new Request.Leave(1, "r" + room)));
-      IntStream.range(0, 100)
-          .forEach(_ -> assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Done(1)));
+      ada.insist(
+          IntStream.range(from, from + 100).mapToObj(room -> "r" + room).toList(),
+          Request.Leave::new);
     }
   }
 

@@ -6,12 +6,17 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 /** W20. "The last join or leave that was answered with done stands", also in a slow session. */
 class OrderOfAnswersTest {
+  /** So few posts make a long backlog for the {@link Audience}. */
+  private static final String EIGHT_UNITS = "x".repeat(15_000);
+
   @Test
   void aJoinIsNotAnsweredBeforeAnOlderLeaveIsTold() {
     try (Node node =
@@ -29,16 +34,16 @@ class OrderOfAnswersTest {
           new CompletableFuture<Boolean>() {
             @Override
             public Boolean get() {
-              LockSupport.parkNanos(100_000);
+              LockSupport.parkNanos(1_000_000);
               return stall.join();
             }
           };
-      for (int post = 0; post < 8000; post++) {
-        host.say("hall", "post " + post);
+      for (int post = 0; post < 1000; post++) {
+        host.say("hall", EIGHT_UNITS);
       }
-      laptop.send(new Request.Leave(1, "attic"));
-      laptop.next(Notice.Done.class);
+      laptop.insist(List.of("attic"), Request.Leave::new);
 
+      long sentAt = System.nanoTime();
       phone.send(new Request.Join(2, "attic"));
       stall.complete(true);
 
@@ -47,7 +52,13 @@ class OrderOfAnswersTest {
       assertThat(phone.notices.peek()).isNotInstanceOf(Notice.Done.class);
       assertThat(phone.notices).contains(new Notice.Left("attic"));
       assertThat(phone.notices).hasAtLeastOneElementOfType(Notice.Answer.class);
-      await().atMost(PATIENCE).until(() -> phone.positions.containsKey("attic"));
+      if (!phone.notices.contains(new Notice.Done(2))) { // W871. It may have had no effect.
+        assertThat(Duration.ofNanos(System.nanoTime() - sentAt))
+            .isGreaterThan(Change.ANSWER_WITHIN);
+        phone.notices.clear();
+        phone.insist(List.of("attic"), Request.Join::new);
+      }
+      assertThat(phone.positions).containsKey("attic");
     }
   }
 }

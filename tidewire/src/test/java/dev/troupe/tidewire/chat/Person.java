@@ -18,7 +18,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A client that keeps its positions, and all that it is told. */
@@ -44,8 +47,7 @@ final class Person implements Client {
     this.name = name;
     signIn(chat);
     for (String room : rooms) {
-      send(new Request.Join(0, room));
-      next(Notice.Done.class);
+      insist(List.of(room), Request.Join::new);
     }
   }
 
@@ -122,6 +124,34 @@ final class Person implements Client {
 
   void send(Request request) {
     session().send(request);
+  }
+
+  /**
+   * Changes all these rooms at once, and returns when each change is done. One that runs out of its
+   * 3 s is sent again, as a client would.
+   */
+  void insist(List<String> rooms, BiFunction<Long, String, Request> change) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    var sentAt = new long[rooms.size()];
+    LongConsumer ask =
+        tag -> {
+          sentAt[(int) tag] = System.nanoTime();
+          send(change.apply(tag, rooms.get((int) tag)));
+        };
+    LongStream.range(0, rooms.size()).forEach(ask);
+    for (int open = rooms.size(); open > 0; ) {
+      Notice.Answer answer = next(Notice.Answer.class);
+      long now = System.nanoTime();
+      if (answer instanceof Notice.Done) {
+        open--;
+      } else if (now - sentAt[(int) answer.tag()] >= Change.ANSWER_WITHIN.toNanos()
+          && now - deadline < 0) {
+        System.out.println(name + " sends a change again after " + answer);
+        ask.accept(answer.tag());
+      } else {
+        fail(name + " was told " + answer);
+      }
+    }
   }
 
   /** Posts, and returns the answer. */
