@@ -8,6 +8,6 @@
 
 **Fix.** That attempt is undone.
 
-**Test.** `UnseenMembershipsTest#aGapStandsForThePostsOfAnImportedStay`.
+**Test.** `UnseenMembershipsTest#thePostsOfAnImportedStayAreReplayed`.
 
 **Cost.** W813 stays open.

@@ -6,6 +6,8 @@
 
 **Cause.** The room is withheld from the reader, so `Following.findEnded` has no position, and owes nothing.
 
-**Fix.** **Open.** A withheld room should be owed from its join.
+**Fix.** What ends while a room waits is owed from its join, like what the search finds. So a room of `signed_in` also gets its `left`, which it lacked for the same reason.
 
-**Test.** `UnseenMembershipsTest#aStayThatEndsDuringTheSearchIsTold`, marked.
+**Test.** `UnseenMembershipsTest#aStayThatEndsDuringTheSearchIsTold` and `#aRoomOfTheSignInGetsItsLeftEvenIfItHadNoPost`.
+
+**Cost.** None.

@@ -71,7 +71,7 @@ final class Following {
     findEnded(listed, joinedAt, ended);
     listed = joinedAt;
     if (unseen != null) {
-      unseen.onListed(joinedAt.keySet());
+      unseen.onListed(joinedAt);
     }
     Map<String, Position> known = client.positions().orElse(Map.of());
     if (omitted != null) {
@@ -126,8 +126,7 @@ final class Following {
     findRejoined(joinedAt, known, false);
     if (brought.isPresent() && left.areKnown()) {
       unseen =
-          new UnseenMemberships(
-              self, chat, client, left, known.keySet(), joinedAt.keySet(), this::onUnseen);
+          new UnseenMemberships(self, chat, client, left, known.keySet(), joinedAt, this::onUnseen);
     }
     follow(joinedAt, known, brought.isEmpty());
     if (!joinedAt.keySet().containsAll(known.keySet())) {
@@ -173,6 +172,9 @@ final class Following {
         (room, from) -> {
           Position join = after.get(room);
           if (!from.equals(join)) {
+            if (unseen != null) {
+              unseen.onEnded(room, from);
+            }
             Position doubted = remainders().doubtedAt(room);
             Position reached = reader.reached(room).orElse(doubted);
             boolean isOwed = reached != null && (join == null || isBefore(reached, join));
@@ -218,7 +220,13 @@ final class Following {
     found
         .owed()
         .forEach((room, start) -> remainders().add(room, start, !listed().containsKey(room)));
-    readAgain(found.released(), Map.of());
+    for (var room : found.released().entrySet()) {
+      for (Position from : room.getValue().ended()) {
+        remainders()
+            .onEnded(room.getKey(), from, null, List.of(), listed().containsKey(room.getKey()));
+      }
+    }
+    readAgain(found.released().keySet(), Map.of());
     session.reviewChanges();
   }
 

@@ -48,6 +48,12 @@ final class LeftRooms {
     }
   }
 
+  boolean hasReached(String room, Position position) {
+    return reached != null
+        && reached.get(room) instanceof Position last
+        && last.offset() >= position.offset();
+  }
+
   /** Where the client stood in the room if that is later, or else {@code start}. */
   Position laterOf(String room, Position start) {
     return reached != null

@@ -57,9 +57,7 @@ record PastMemberships(Chat chat, Duration keepPosts) {
     }
 
     boolean hasPostsAfter(Position reached) {
-      return until.epoch() == reached.epoch()
-          && until.offset() > reached.offset()
-          && !until.equals(from);
+      return until.offset() > reached.offset() && !until.equals(from);
     }
 
     /** Whether a client that has come so far surely lacks none of its posts. */

@@ -199,10 +199,9 @@ final class Remainders {
 
   private void readPage(Remainder rest, Span span) {
     isReadingAPage = true;
-    boolean isBeforeJoin =
-        span.from().epoch() == rest.reached.epoch() && span.from().offset() > rest.reached.offset();
-    long start = (isBeforeJoin ? span.from() : rest.reached).offset();
-    var after = new Position(rest.reached.epoch(), Math.max(start, rest.emptyThrough));
+    Position start = span.from().offset() > rest.reached.offset() ? span.from() : rest.reached;
+    // History reaches back from the last epoch into all earlier ones.
+    var after = new Position(span.until().epoch(), Math.max(start.offset(), rest.emptyThrough));
     long through = Math.min(span.until().offset(), after.offset() + rest.reach);
     self.onComplete(
         chat.history(rest.room, new Position(after.epoch(), through + 1), POSTS_A_PAGE, after),
@@ -215,12 +214,18 @@ final class Remainders {
           if (page.more()) {
             rest.reach = Math.max(1, (through - after.offset()) / 2);
           } else if (page.messages().isEmpty() && through < span.until().offset()) {
+            // An epoch begins with a leap, and all that follows may well fit into one page.
+            long unread = span.until().offset() - through;
+            rest.reach = rest.emptyThrough == 0 ? unread : Math.max(1, unread / 2);
             rest.emptyThrough = through;
-            rest.reach = Math.max(1, (span.until().offset() - through) / 2);
           } else {
             rejoinAt(rest, span.from());
             skipTo(rest, start, Event.Cause.INVALID_POSITION);
-            deliver(rest, page.messages(), through);
+            deliver(rest, page.messages());
+            rest.emptyThrough = through;
+            if (through == span.until().offset()) {
+              skipTo(rest, span.until(), Event.Cause.EVICTED);
+            }
           }
           if (rest.dueAt != null) {
             rest.dueAt = chat.nanoTime() + PATIENCE.toNanos();
@@ -233,19 +238,17 @@ final class Remainders {
         });
   }
 
-  private void deliver(Remainder rest, List<Event.Published<Post>> posts, long through)
-      throws Exception {
+  private void deliver(Remainder rest, List<Event.Published<Post>> posts) throws Exception {
     rest.reach = POSTS_A_PAGE;
     for (Event.Published<Post> post : posts) {
-      if (post.position().epoch() != rest.reached.epoch()) {
-        break; // The cluster was restored.
-      }
       client.awaitCapacity();
-      skipTo(rest, post.position().offset() - 1, Event.Cause.EVICTED);
+      if (!rest.reached.equals(Joins.LONG_AGO)) { // An import begins with what is retained.
+        Position at = post.position();
+        skipTo(rest, new Position(at.epoch(), at.offset() - 1), Event.Cause.EVICTED);
+      }
       rest.reached = post.position();
       client.onEvent(post);
     }
-    skipTo(rest, through, Event.Cause.EVICTED);
   }
 
   /** Where it is not sure that the client is owed nothing before the join, a gap must say so. */
@@ -264,7 +267,7 @@ final class Remainders {
       return;
     }
     if (!rest.lacksNothingBefore(Long.MAX_VALUE)) {
-      giveUp(rest);
+      tellGap(rest, rest.end(), Event.Cause.EVICTED);
     }
     if (join != null) {
       client.onNotice(new Notice.Left(rest.room));
@@ -272,18 +275,16 @@ final class Remainders {
     }
   }
 
-  private void giveUp(Remainder rest) throws Exception {
-    Position end = rest.end();
-    var cause = end.epoch() == rest.reached.epoch() ? Event.Cause.EVICTED : Event.Cause.NEW_EPOCH;
-    rest.reached = end;
-    client.onEvent(new Event.Gap<>(rest.room, end, cause));
+  private void skipTo(Remainder rest, Position next, Event.Cause cause) throws Exception {
+    if (!next.equals(rest.reached)) {
+      tellGap(rest, next, cause);
+    }
   }
 
-  private void skipTo(Remainder rest, long offset, Event.Cause cause) throws Exception {
-    if (offset > rest.reached.offset()) {
-      rest.reached = new Position(rest.reached.epoch(), offset);
-      client.onEvent(new Event.Gap<>(rest.room, rest.reached, cause));
-    }
+  private void tellGap(Remainder rest, Position next, Event.Cause cause) throws Exception {
+    var told = next.epoch() == rest.reached.epoch() ? cause : Event.Cause.NEW_EPOCH;
+    rest.reached = next;
+    client.onEvent(new Event.Gap<>(rest.room, next, told));
   }
 
   private void goOn() {

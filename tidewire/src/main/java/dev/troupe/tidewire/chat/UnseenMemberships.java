@@ -4,6 +4,7 @@ import dev.troupe.process.Context;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.tidewire.chat.PastMemberships.Span;
+import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.HashMap;
@@ -11,14 +12,20 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 
 /**
  * Finds the memberships that began and ended while a client was away, in rooms for which it
  * therefore brings no position. It runs inside its session, once.
+ *
+ * <p>Invariant: such a room begins only after the search, or after a gap. Whatever ends while it
+ * waits is owed like what the search finds.
  */
 final class UnseenMemberships {
-  /** For so long at most, a room that the user is in waits for the posts of an earlier stay. */
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+
+  /** A room waits for so many. In that time a cut is noticed, and a second search ends. */
+  private static final int MOST_LOOKS = 10;
 
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(500), Duration.ofSeconds(10));
@@ -26,8 +33,16 @@ final class UnseenMemberships {
   /** The session's timers. */
   enum Due implements SessionMessage {
     SEARCH,
-    RELEASE
+    LOOK
   }
+
+  /**
+   * A room that waits for the search.
+   *
+   * @param start where it begins, unless there was an earlier stay
+   * @param ended the starts of the memberships that the session has seen end meanwhile
+   */
+  record Waiting(Position start, Set<Position> ended) {}
 
   /**
    * What the session is to do.
@@ -36,7 +51,7 @@ final class UnseenMemberships {
    * @param released rooms that have waited
    * @param isLast whether the search is over
    */
-  record Findings(Map<String, Position> owed, Set<String> released, boolean isLast) {}
+  record Findings(Map<String, Position> owed, Map<String, Waiting> released, boolean isLast) {}
 
   private final Context<SessionMessage> self;
   private final Chat chat;
@@ -47,8 +62,11 @@ final class UnseenMemberships {
   /** The rooms for which the session answers itself. */
   private final Set<String> seen;
 
-  private final Set<String> waiting = new HashSet<>();
+  private final Map<String, Waiting> waiting = new HashMap<>();
+  private int looks;
   private int failures;
+  private boolean isHurrying;
+  private boolean isOver;
 
   UnseenMemberships(
       Context<SessionMessage> self,
@@ -56,7 +74,7 @@ final class UnseenMemberships {
       Client client,
       LeftRooms left,
       Set<String> brought,
-      Set<String> listed,
+      Map<String, Position> listed,
       Context.Callback<Findings> listener) {
     this.self = self;
     this.chat = chat;
@@ -69,16 +87,30 @@ final class UnseenMemberships {
   }
 
   /** Those of these rooms that are new to the client wait for the search. */
-  void onListed(Set<String> rooms) {
-    boolean isReleaseDue = !waiting.isEmpty();
-    rooms.stream().filter(room -> !seen.contains(room)).forEach(waiting::add);
-    if (!isReleaseDue && !waiting.isEmpty()) {
-      self.sendAfter(PATIENCE, Due.RELEASE);
+  void onListed(Map<String, Position> joinedAt) {
+    boolean isLookDue = !waiting.isEmpty();
+    joinedAt.forEach(
+        (room, join) -> {
+          if (!seen.contains(room)) {
+            waiting.computeIfAbsent(
+                room, _ -> new Waiting(left.laterOf(room, join), new HashSet<>()));
+          }
+        });
+    if (!isLookDue && !waiting.isEmpty()) {
+      looks = 0;
+      self.sendAfter(BETWEEN_LOOKS, Due.LOOK);
+    }
+  }
+
+  /** The session has seen the membership end that began at {@code from}. */
+  void onEnded(String room, Position from) {
+    if (waiting.get(room) instanceof Waiting it) {
+      it.ended().add(from);
     }
   }
 
   boolean withholds(String room) {
-    return waiting.contains(room);
+    return waiting.containsKey(room);
   }
 
   /** No older post of the room may come any more. */
@@ -89,34 +121,62 @@ final class UnseenMemberships {
   }
 
   void onDue(Due due) throws Exception {
-    if (due == Due.RELEASE) {
-      report(Map.of(), false);
-    } else {
-      self.onComplete(
-          WorkClass.RECOVERY.call(() -> chat.pastMemberships().of(client.user())),
-          spans -> report(owedOf(spans.value()), true),
+    if (due == Due.SEARCH) {
+      search(
+          WorkClass.RECOVERY,
           _ -> self.sendAfter(RETRIES.delay(++failures, ThreadLocalRandom.current()), Due.SEARCH));
-    }
-  }
-
-  private Map<String, Position> owedOf(Set<Span> spans) {
-    var owed = new HashMap<String, Position>();
-    for (Span span : spans) {
-      Position start = left.laterOf(span.room(), span.from());
-      if (!seen.contains(span.room())
-          && !span.isRemoval()
-          && span.leftAtMillis() >= client.since()
-          && span.until().offset() > start.offset()) {
-        owed.merge(span.room(), start, (one, other) -> one.offset() < other.offset() ? one : other);
+    } else if (++looks == MOST_LOOKS
+        || (failures > 0 && chat.mayMissWritesSince(chat.viewNumber()))) {
+      giveUp();
+    } else {
+      self.sendAfter(BETWEEN_LOOKS, Due.LOOK);
+      if (!isHurrying) { // The other search may stand in line behind a crowd's.
+        isHurrying = true;
+        search(WorkClass.LIVE, _ -> isHurrying = false);
       }
     }
-    return owed;
   }
 
-  private void report(Map<String, Position> owed, boolean isLast) throws Exception {
-    Set<String> released = Set.copyOf(waiting);
+  private void search(WorkClass urgency, Context.Callback<Throwable> onFailure) {
+    self.onComplete(
+        urgency.call(() -> chat.pastMemberships().of(client.user())),
+        spans -> {
+          if (!isOver) {
+            isOver = true;
+            report(spans.value());
+          }
+        },
+        onFailure);
+  }
+
+  private void giveUp() throws Exception {
+    for (var room : waiting.entrySet()) {
+      client.onEvent(new Event.Gap<>(room.getKey(), room.getValue().start(), Event.Cause.EVICTED));
+    }
+    report(Set.of());
+  }
+
+  private void report(Set<Span> spans) throws Exception {
+    var owed = new HashMap<String, Position>();
+    BiConsumer<String, Position> owe =
+        (room, from) ->
+            owed.merge(
+                room,
+                left.laterOf(room, from),
+                (one, other) -> one.offset() < other.offset() ? one : other);
+    spans.stream().filter(this::isUnseen).forEach(span -> owe.accept(span.room(), span.from()));
+    Map<String, Waiting> released = Map.copyOf(waiting);
+    released.forEach((room, it) -> it.ended().forEach(from -> owe.accept(room, from)));
     waiting.clear();
-    seen.addAll(released);
-    listener.accept(new Findings(owed, released, isLast));
+    seen.addAll(released.keySet());
+    listener.accept(new Findings(owed, released, isOver));
+  }
+
+  /** Whether it may have posts of which the client has not been told. */
+  private boolean isUnseen(Span span) {
+    return !seen.contains(span.room())
+        && span.leftAtMillis() >= client.since()
+        && (span.mayBeLonger() || !span.until().equals(span.from()))
+        && !left.hasReached(span.room(), span.until());
   }
 }

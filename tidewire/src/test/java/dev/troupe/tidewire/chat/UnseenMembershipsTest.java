@@ -2,18 +2,20 @@ package dev.troupe.tidewire.chat;
 
 import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
+import dev.troupe.tidewire.chat.PastMemberships.Span;
 import dev.troupe.topics.Event;
+import dev.troupe.topics.Position;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.awaitility.core.ConditionTimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +24,7 @@ class UnseenMembershipsTest {
   private static final String ROOM = "attic";
 
   private final CompletableFuture<Boolean> spansAreRead = new CompletableFuture<>();
+  private final AtomicInteger slowSearches = new AtomicInteger(Integer.MAX_VALUE);
   private final Node node =
       Node.builder()
           .unsafeSingleCopy()
@@ -50,20 +53,43 @@ class UnseenMembershipsTest {
     node.close();
   }
 
-  /** W703. */
+  /** W703, W813. */
   @Test
-  void aGapStandsForThePostsOfAnImportedStay() {
-    returnAfterAnImportedStay();
-
-    assertThat(laptop.events).singleElement().isInstanceOf(Event.Gap.class);
-  }
-
-  @Test
-  @KnownBug("W813")
   void thePostsOfAnImportedStayAreReplayed() {
     returnAfterAnImportedStay();
 
     assertThat(laptop.events).singleElement().isInstanceOf(Event.Published.class);
+  }
+
+  @Test
+  void alsoIfTheyTakeManyPages() {
+    List<String> older = IntStream.range(0, 300).mapToObj(i -> "post " + i).toList();
+    older.forEach(text -> host.say(ROOM, text));
+
+    returnAfterAnImportedStay();
+
+    assertThat(laptop.hearUpTo(older.getLast())).isEqualTo(older);
+    assertThat(laptop.hearUpTo("first")).containsExactly("first");
+    assertThat(laptop.events).isEmpty();
+  }
+
+  /** W872. */
+  @Test
+  void aStayWhoseEndIsNotKnownGetsOneGap() {
+    Position join = ((Notice.Accepted) host.say(ROOM, "before")).position();
+    chat.pastMemberships().add("ada", Span.endingNow(ROOM, join, null, false)).join();
+    spansAreRead.complete(true);
+
+    laptop.signIn(chat);
+    laptop.next(Notice.Left.class);
+    laptop.send(new Request.Close());
+    node.whenDown(laptop.session()).join();
+    laptop.left = Map.of(ROOM, join);
+    join();
+    laptop.signIn(chat);
+    host.say(ROOM, "next");
+
+    assertThat(laptop.hearUpTo("next")).containsExactly("Gap", "next");
   }
 
   /** W704. */
@@ -80,8 +106,8 @@ class UnseenMembershipsTest {
     assertThat(laptop.hearUpTo("second")).containsExactly("first", "second");
   }
 
+  /** W705. */
   @Test
-  @KnownBug("W705")
   void norDoesASlowSearch() {
     join();
     postAndLeave();
@@ -90,23 +116,51 @@ class UnseenMembershipsTest {
 
     laptop.signIn(chat);
 
-    assertThat(laptop.hearUpTo("second")).containsAnyOf("first", "Gap");
+    assertThat(laptop.hearUpTo("second")).containsExactly("Gap", "second");
   }
 
   @Test
-  @KnownBug(value = "W769", failsWith = ConditionTimeoutException.class, race = true)
+  void aSecondSearchSparesTheGap() {
+    join();
+    postAndLeave();
+    join();
+    host.say(ROOM, "second");
+    slowSearches.set(1);
+
+    laptop.signIn(chat);
+
+    assertThat(laptop.hearUpTo("second")).containsExactly("first", "second");
+  }
+
+  /** W769. */
+  @Test
   void aStayThatEndsDuringTheSearchIsTold() {
     laptop.signIn(chat);
     join();
     postAndLeave();
     spansAreRead.complete(true);
 
-    await().atMost(Duration.ofSeconds(5)).until(() -> !laptop.events.isEmpty());
+    assertThat(laptop.next(Notice.class)).isEqualTo(new Notice.Left(ROOM));
+    assertThat(laptop.events).anyMatch(Event.Published.class::isInstance);
+  }
+
+  @Test
+  void aRoomOfTheSignInGetsItsLeftEvenIfItHadNoPost() {
+    join();
+    laptop.signIn(chat);
+    phone.insist(List.of(ROOM), Request.Leave::new);
+    spansAreRead.complete(true);
+
+    assertThat(laptop.next(Notice.class)).isEqualTo(new Notice.Left(ROOM));
   }
 
   private Node withSlowSpans() {
     Detour.Change late =
-        read -> ((CompletableFuture<?>) read.call()).thenCombine(spansAreRead, (spans, _) -> spans);
+        read ->
+            slowSearches.getAndDecrement() <= 0
+                ? read.call()
+                : ((CompletableFuture<?>) read.call())
+                    .thenCombine(spansAreRead, (spans, _) -> spans);
     State state =
         Detour.of(
             State.class,
@@ -119,20 +173,19 @@ class UnseenMembershipsTest {
   private void returnAfterAnImportedStay() {
     chat.enroll("ada", ROOM).join();
     postAndLeave();
+    host.say(ROOM, "secret");
     spansAreRead.complete(true);
     laptop.signIn(chat);
     laptop.next(Notice.Left.class);
   }
 
   private void join() {
-    phone.send(new Request.Join(1, ROOM));
-    phone.next(Notice.Done.class);
+    phone.insist(List.of(ROOM), Request.Join::new);
   }
 
   private void postAndLeave() {
     host.say(ROOM, "first");
     phone.hearUpTo("first");
-    phone.send(new Request.Leave(2, ROOM));
-    phone.next(Notice.Done.class);
+    phone.insist(List.of(ROOM), Request.Leave::new);
   }
 }

@@ -4,13 +4,11 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.topics.Event;
 import java.time.Duration;
 import java.util.Map;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,18 +30,16 @@ class UnseenRemovalTest {
     node.close();
   }
 
+  /** W765. */
   @Test
-  @KnownBug(value = "W765", failsWith = ConditionTimeoutException.class)
   void itGetsAGapAndLeftIfTheUserWasRemoved() {
     Person laptop = awayDuringAPost();
     chat.backend().removeMember("ada", ROOM, PATIENCE).join();
 
     laptop.signIn(chat);
 
-    await()
-        .atMost(Duration.ofSeconds(3))
-        .until(() -> laptop.notices.contains(new Notice.Left(ROOM)));
-    assertThat(laptop.events).anyMatch(Event.Gap.class::isInstance);
+    await().atMost(PATIENCE).until(() -> laptop.notices.contains(new Notice.Left(ROOM)));
+    assertThat(laptop.events).singleElement().isInstanceOf(Event.Gap.class);
   }
 
   @Test

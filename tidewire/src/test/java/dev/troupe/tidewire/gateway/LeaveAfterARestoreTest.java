@@ -5,7 +5,6 @@ import static dev.troupe.tidewire.gateway.Talker.type;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.NodeBuilder;
 import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.tidewire.chat.Chat;
@@ -68,7 +67,6 @@ class LeaveAfterARestoreTest {
   }
 
   @Test
-  @KnownBug("W820")
   void itGetsThePost() {
     assertThat(beforeLeft).anyMatch(it -> it.path("text").asString().equals("missed"));
   }
