@@ -89,6 +89,28 @@ class AudienceTest {
     assertThat(got.stream().takeWhile(message -> !message.equals(end)).count()).isEqualTo(6000);
   }
 
+  /** W20. */
+  @Test
+  void anAnswerWaitsBehindWhatIsHeldBack() {
+    var got = new ConcurrentLinkedQueue<SessionMessage>();
+    Pid<SessionMessage> session = session(got, true);
+    Pid<Notice.Answer> reply = node.spawn((_, _) -> {});
+    var done = new Notice.Done(1);
+    var audience = new Audience(new Blockages(node));
+    audience.add(session);
+    Pid<ForwarderMessage> user =
+        node.spawn(
+            (self, _) -> {
+              messages.forEach(message -> audience.sendAll(self, message));
+              audience.answer(self, new ForwarderMessage.Confirm(session, done, reply));
+            });
+
+    user.send(new ForwarderMessage.Retire());
+
+    await().atMost(PATIENCE).until(() -> got.size() > messages.size());
+    assertThat(List.copyOf(got).getLast()).isEqualTo(new FromUser.Saved(done, reply));
+  }
+
   private Pid<SessionMessage> session(Queue<SessionMessage> got, boolean answers) {
     return node.spawn(
         (_, message) -> {

@@ -71,8 +71,7 @@ class NotesTest {
     Person ada = inTheHallSinceLongAgo();
     awaitTheEndOfUnknownLeases();
     homesMissLeaves = true;
-    ada.send(new Request.Leave(1, "hall"));
-    ada.next(Notice.Done.class);
+    ada.insist(List.of("hall"), Request.Leave::new);
 
     areRemoved = true;
     restartHerUser();
@@ -184,8 +183,7 @@ class NotesTest {
     node.whenDown(laptop.session()).join();
     phone.say("attic", "goodbye");
     awaitTheEndOfUnknownLeases();
-    phone.send(new Request.Leave(1, "attic"));
-    phone.next(Notice.Done.class);
+    phone.insist(List.of("attic"), Request.Leave::new);
 
     laptop.signIn(chat);
 

@@ -10,13 +10,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** W20. "The last join or leave that was answered with done stands", also in a slow session. */
 class OrderOfAnswersTest {
-  /** So few posts make a long backlog for the {@link Audience}. */
-  private static final String EIGHT_UNITS = "x".repeat(15_000);
-
   @Test
   void aJoinIsNotAnsweredBeforeAnOlderLeaveIsTold() {
     try (Node node =
@@ -34,12 +32,17 @@ class OrderOfAnswersTest {
           new CompletableFuture<Boolean>() {
             @Override
             public Boolean get() {
-              LockSupport.parkNanos(1_000_000);
+              LockSupport.parkNanos(100_000);
               return stall.join();
             }
           };
-      for (int post = 0; post < 1000; post++) {
-        host.say("hall", EIGHT_UNITS);
+      for (int post = 0;
+          post < 8000;
+          post += 20) { // One by one, they could outlast the forwarder's patience.
+        IntStream.range(post, post + 20)
+            .forEach(
+                it -> host.send(new Request.Say(7, "hall", "post " + it, null, chat.nanoTime())));
+        IntStream.range(0, 20).forEach(_ -> host.next(Notice.Answer.class));
       }
       laptop.insist(List.of("attic"), Request.Leave::new);
 
@@ -55,6 +58,7 @@ class OrderOfAnswersTest {
       if (!phone.notices.contains(new Notice.Done(2))) { // W871. It may have had no effect.
         assertThat(Duration.ofNanos(System.nanoTime() - sentAt))
             .isGreaterThan(Change.ANSWER_WITHIN);
+        phone.reading = stall;
         phone.notices.clear();
         phone.insist(List.of("attic"), Request.Join::new);
       }
