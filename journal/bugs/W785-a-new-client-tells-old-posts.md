@@ -6,6 +6,8 @@
 
 **Cause.** The next sign-in had `positions` without that room, which then begins at the join.
 
-**Fix.** **Open.** One attempt had the client tell nothing of such a room before its `live`. A model's attempt to break that showed that it also dropped all that was posted while the client was away, with no gap. That is worse, so it was undone. Only the server can tell where the client began.
+**Fix.** The client tells no post of such a room before its `live`. If it has skipped any, it tells a lost `gap` first, since nothing shows which were made after it began. A first attempt had no such gap, and was undone.
 
-**Test.** `client.test.js`, marked `todo`.
+**Test.** `client.test.js`.
+
+**Cost.** What is posted to such a room between the two connections must be fetched from its history. A snapshot may have `pending`.

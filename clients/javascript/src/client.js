@@ -194,6 +194,14 @@ export class Tidewire {
       this.#use(connection);
       if (typeof this.#options.token === "function") keepFresh(connection, token, this.#options.token);
     }
+    if (this.#positions.skips(notice)) return;
+    const gap = this.#positions.gapBefore(notice);
+    if (gap) this.#tell(gap);
+    if (!this.#isClosed) this.#tell(notice);
+  }
+
+  /** @param {Message} notice */
+  #tell(notice) {
     this.#positions.advance(notice);
     this.#interests.onNotice(notice);
     if (!this.#positions.isRepeat(notice)) this.#emit(notice.type, notice);

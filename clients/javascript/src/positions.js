@@ -25,6 +25,17 @@ export class Positions {
    * @type {number | undefined}
    */
   #since;
+  /**
+   * Rooms of a new client's first sign-in that have no position yet. They begin at their `live`.
+   * @type {Set<string>}
+   */
+  #pending;
+  /**
+   * Those of them that are owed a gap, each with the last position that was skipped.
+   * @type {Map<string, string>}
+   */
+  #skipped = new Map();
+  #hasResumed = false;
   /** @type {Set<string>} */
   #keys = new Set();
   /** @type {Set<string>} */
@@ -36,13 +47,18 @@ export class Positions {
     this.#rooms = new Map(snapshot?.positions);
     this.#left = new Map(snapshot?.left);
     this.#since = snapshot && (snapshot.since ?? 0);
+    this.#pending = new Set(snapshot?.pending);
   }
 
   /** @returns {Snapshot | undefined} */
   snapshot() {
     if (this.user === undefined) return undefined;
     const snapshot = {user: this.user, positions: [...this.#rooms], left: [...this.#left]};
-    return this.#since ? {...snapshot, since: this.#since} : snapshot;
+    return {
+      ...snapshot,
+      ...(this.#since ? {since: this.#since} : {}),
+      ...(this.#pending.size > 0 ? {pending: [...this.#pending]} : {}),
+    };
   }
 
   /**
@@ -50,6 +66,7 @@ export class Positions {
    * @param {string} token
    */
   *signIn(token) {
+    this.#hasResumed = this.user !== undefined;
     const rooms = [...this.#rooms];
     const left = [...this.#left];
     do {
@@ -65,10 +82,34 @@ export class Positions {
     } while (rooms.length + left.length > 0);
   }
 
+  /**
+   * The server begins a room without a position at the user's join, which may be long before this client.
+   * @param {Message} notice
+   */
+  skips({type, room = "", position, rejoined}) {
+    if (!this.#hasResumed || !this.#pending.has(room) || type === "live") return false;
+    if (position !== undefined) this.#skipped.set(room, position);
+    return (position ?? rejoined) !== undefined;
+  }
+
+  /**
+   * Nothing tells which of the skipped posts were made after this client began.
+   * @param {Message} notice
+   * @returns {Message | undefined}
+   */
+  gapBefore({type, room = ""}) {
+    const position = this.#skipped.get(room);
+    if ((type !== "live" && type !== "left") || !this.#skipped.delete(room)) return undefined;
+    return {type: "gap", room, reason: "invalid_position", lost: true, position};
+  }
+
   /** @param {Message} notice */
-  advance({type, room, rejoined, position = rejoined, time}) {
+  advance({type, room, rooms, rejoined, position = rejoined, time}) {
     if (type === "signed_in") this.#since ??= time;
+    if (type === "signed_in" && !this.#hasResumed)
+      rooms?.filter(each => !this.#rooms.has(each)).forEach(each => this.#pending.add(each));
     if (room === undefined) return;
+    if (position !== undefined) this.#pending.delete(room);
     const last = this.#rooms.get(room);
     if (position !== undefined) {
       this.#rooms.set(room, position);

@@ -27,6 +27,8 @@ export interface Snapshot {
   positions: [room: string, position: string][];
   left: [room: string, position: string][];
   since?: number;
+  /** Rooms that were not live yet, and whose old posts are not wanted. */
+  pending?: string[];
 }
 
 export interface Draft<Data = Json> {
@@ -105,6 +107,8 @@ export interface Message {
   id?: number;
   user?: string;
   room?: string;
+  rooms?: string[];
+  lost?: boolean;
   position?: string;
   author?: string;
   key?: string;

@@ -34,28 +34,52 @@ test("a new connection goes to the next URL and brings the positions", async con
   assert.notEqual(stage.sockets[0].url, stage.sockets[1].url);
 });
 
-test(
-  "a new client that is cut off before a room is live tells none of its old posts",
-  {todo: "W785"},
-  async context => {
-    const stage = new Stage(context);
-    stage.rooms = ["hall", "attic"];
-    await settle();
-    stage.tell({type: "live", room: "hall", position: "a-1"});
-    stage.drop();
-    await stage.pass(300);
-    stage.tell({type: "post", room: "hall", position: "a-2"}, {type: "post", room: "attic", position: "b-1"});
-    stage.tell(
-      {type: "live", room: "attic", position: "b-1"},
-      {type: "post", room: "attic", position: "b-2"},
-    );
+test("a new client that is cut off before a room is live tells none of its old posts", async context => {
+  const stage = new Stage(context);
+  stage.rooms = ["hall", "attic"];
+  await settle();
+  stage.tell({type: "live", room: "hall", position: "a-1"});
+  stage.drop();
+  await stage.pass(300);
+  stage.tell({type: "post", room: "hall", position: "a-2"}, {type: "post", room: "attic", position: "b-1"});
+  stage.tell({type: "live", room: "attic", position: "b-1"}, {type: "post", room: "attic", position: "b-2"});
 
-    assert.deepEqual(
-      stage.eventsOf("post").map(post => post.position),
-      ["a-2", "b-2"],
-    );
-  },
-);
+  assert.deepEqual(
+    stage.eventsOf("post").map(post => post.position),
+    ["a-2", "b-2"],
+  );
+  assert.deepEqual(
+    stage.eventsOf("gap").map(({room, lost}) => [room, lost]),
+    [["attic", true]],
+  );
+});
+
+test("a gap stands for such posts also before a left, and there is none if nothing was skipped", async context => {
+  const stage = new Stage(context);
+  stage.rooms = ["hall", "attic"];
+  await settle();
+  stage.drop();
+  await stage.pass(300);
+  stage.tell(
+    {type: "live", room: "hall", position: "a-1"},
+    {type: "post", room: "attic", position: "b-1"},
+    {type: "left", room: "attic", rejoined: "b-3"},
+    {type: "post", room: "attic", position: "b-4"},
+    {type: "left", room: "attic"},
+    {type: "post", room: "joined meanwhile", position: "c-1"},
+  );
+
+  assert.deepEqual(
+    stage.eventsOf("post").map(post => post.position),
+    ["c-1"],
+  );
+  assert.deepEqual(
+    stage.eventsOf("gap").map(({room, lost}) => [room, lost]),
+    [["attic", true]],
+  );
+  assert.equal(stage.eventsOf("left").length, 1);
+  assert.deepEqual(stage.chat.snapshot().left, [["attic", "b-4"]]);
+});
 
 test("it brings the position of a later join, and the time of its first sign-in", async context => {
   const stage = new Stage(context);

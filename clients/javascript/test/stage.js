@@ -30,7 +30,7 @@ export class Stage {
       return stage.#open(url);
     }
     this.chat = new Tidewire({url: "ws://a/chat", token: "jwt", WebSocket, ...options});
-    for (const type of ["post", "reconnecting", "closed"])
+    for (const type of ["post", "gap", "left", "reconnecting", "closed"])
       this.chat.on(type, event => this.events.push({...event, type}));
     context.after(() => this.chat.close());
   }
