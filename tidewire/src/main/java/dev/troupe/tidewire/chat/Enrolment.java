@@ -46,6 +46,7 @@ final class Enrolment implements Behavior<SessionMessage> {
   private final @Nullable Long arrivedAt;
 
   private boolean mayHaveEffect;
+  private long proposedAt;
 
   Enrolment(
       Chat chat,
@@ -93,7 +94,13 @@ final class Enrolment implements Behavior<SessionMessage> {
   private void tell(FromUser.IsOpen question) {
     if (arrivedAt != null
         && chat.nanoTime() - arrivedAt > Math.max(PROMPT, question.unopposedFor())) {
-      done.completeExceptionally(mayHaveEffect ? new TimeoutException() : new OvertakenException());
+      // The question's own way may account for that. Unless it cannot, the next try decides.
+      if (proposedAt - arrivedAt > question.unopposedFor()) {
+        done.completeExceptionally(
+            mayHaveEffect ? new TimeoutException() : new OvertakenException());
+      }
+      question.reply().send(false);
+      return;
     }
     mayHaveEffect = true;
     question.reply().send(!done.isDone());
@@ -117,6 +124,7 @@ final class Enrolment implements Behavior<SessionMessage> {
       @Nullable Position head,
       @Nullable Position end,
       CompletableFuture<Boolean> over) {
+    proposedAt = chat.nanoTime();
     self.<UserMessage, Answer>ask(
         chat.users().get(user),
         reply -> new Propose(new Save(self.pid(), 0, room, head, end, true, reply)),

@@ -1,0 +1,47 @@
+package dev.troupe.tidewire.chat;
+
+import static dev.troupe.tidewire.chat.Person.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.node.Node;
+import dev.troupe.process.supervision.RestartLimit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** W873. The user's question whether a change is still open is long on its way. */
+class LateQuestionTest {
+  private final AtomicBoolean isNextLate = new AtomicBoolean();
+
+  @Test
+  void aRemovalThatCameAfterAnAdditionIsNotTakenForOlder() {
+    try (Node node =
+        Node.builder()
+            .unsafeSingleCopy()
+            .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
+            .start()
+            .awaitReady(PATIENCE)) {
+      Backend backend =
+          new Chat(Detour.of(Node.class, node, "nanoTime", this::readClock), RestartLimit.DEFAULT)
+              .backend();
+      backend.addMember("ada", "hall", PATIENCE).join();
+      isNextLate.set(true);
+
+      assertThat(backend.setMember("ada", "hall", false, PATIENCE, node.nanoTime()))
+          .succeedsWithin(PATIENCE);
+      assertThat(isNextLate).isFalse();
+    }
+  }
+
+  private Object readClock(Detour.RealCall clock) {
+    boolean isForTheQuestion =
+        StackWalker.getInstance()
+            .walk(
+                frames ->
+                    frames.anyMatch(
+                        it ->
+                            it.getClassName().equals(Enrolment.class.getName())
+                                && it.getMethodName().equals("tell")));
+    return (long) clock.call()
+        + (isForTheQuestion && isNextLate.getAndSet(false) ? PATIENCE.toNanos() : 0);
+  }
+}
