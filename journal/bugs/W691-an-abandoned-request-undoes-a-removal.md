@@ -6,8 +6,13 @@
 
 **Cause.** `Enrolment` tried for 10 s from when the request was read, whether or not its sender still waited.
 
-**Fix.** A closed connection cancels its change. Since a proxy may keep it open, a request is also dated, from the start of a standstill if it is read just after one (`Arrivals`). The user says for how long it has taken up no opposite change (`RecentChanges`), and a request that is older than that, and than 500 ms, fails. Only spans of time on steady clocks are compared.
+**Fix.** A closed connection cancels its change. Since a proxy may keep it open, a request is also dated: by its first bytes, and from the start of a standstill if it is read just after one (`Arrivals`). The user says for how long it has taken up no opposite change (`RecentChanges`), and a request that is older than that, and than 500 ms, fails. Only spans of time on steady clocks are compared.
 
-**Test.** `RightsTest` and `ArrivalsTest`. `ProxiedChangeTest` shows what is open.
+**Test.** `RightsTest`, `ArrivalsTest` and `ProxiedChangeTest`, which also shows what is open.
 
-**Cost.** A change begins 1 ms later. One that has waited for its user to be restarted gets 503 or 504 and must be sent again, since the new run does not know what the old one did last. Behind a proxy that hides the close, a request that has waited in the node for under a second may still win, and so may one that the proxy itself has held. No node can tell that from a new request unless the sender dates it.
+**Cost.** A change begins 1 ms later. One that has waited for its user to be restarted gets 503 or 504 and must be sent again, since the new run does not know what the old one did last.
+
+**What is open.** Both cases need a proxy that hides the close.
+
+- A request that the proxy has held whole. No fix in the node is possible: take one run in which a backend gives up a `PUT` and then removes the user, and another in which it removes the user and then sends that `PUT`. If the proxy holds the first until the second would be sent, all nodes get the same bytes at the same times, and must act in opposite ways. Only a date or a version from the sender would tell them apart, and the API has neither.
+- A request whose first bytes came under 500 ms ago. Dates err on the early side, so without that margin a `DELETE` that follows a `PUT`'s answer on another connection would often get 503.

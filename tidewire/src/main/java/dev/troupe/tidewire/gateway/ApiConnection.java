@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.troupe.node.http.Lobby;
 import dev.troupe.topics.Receipt;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,6 +23,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpContentException;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ByteProcessor;
 import io.netty.util.ReferenceCountUtil;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -66,11 +68,38 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   /** On the clock of the arrivals. What is read after a response was not there before it. */
   private @Nullable Long answeredAt;
 
+  /** When the first bytes came of the request that is being read. */
+  private @Nullable Long beganAt;
+
   ApiConnection(byte[] key, ApiRoutes routes, LongPauses pauses, Arrivals arrivals) {
     this.arrivals = arrivals;
     this.pauses = pauses;
     this.key = key;
     this.routes = routes;
+  }
+
+  /** A handler that dates each request by its first bytes. It goes before the codec. */
+  ChannelHandler onBytes() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object bytes) {
+        // Some clients send an empty line after a request.
+        if (beganAt == null && ((ByteBuf) bytes).forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0) {
+          beganAt = date(context);
+        }
+        context.fireChannelRead(bytes);
+      }
+    };
+  }
+
+  /** The earliest time at which what is being read may have reached this machine. */
+  private long date(ChannelHandlerContext context) {
+    long earliest = arrivals.earliest() - waitInTheLobby(context);
+    return answeredAt != null && answeredAt - earliest > 0 ? answeredAt : earliest;
+  }
+
+  private long waitInTheLobby(ChannelHandlerContext context) {
+    return System.nanoTime() - openedAt < TO_ACCEPT ? Lobby.longestWaitOf(context.channel()) : 0;
   }
 
   /** A handler that tells of each head with the key, however long its body may take. */
@@ -93,14 +122,13 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest pooled) {
     FullHttpRequest request = pooled.replace(Unpooled.copiedBuffer(pooled.content()));
-    long readAt = System.nanoTime();
-    long queued = readAt - openedAt < TO_ACCEPT ? Lobby.longestWaitOf(context.channel()) : 0;
-    long earliest = arrivals.earliest() - queued;
-    long arrivedAt = answeredAt != null && answeredAt - earliest > 0 ? answeredAt : earliest;
-    var sender = new ApiRequest.Sender(context.channel(), arrivedAt);
+    long readAt = System.nanoTime() - waitInTheLobby(context);
+    var sender =
+        new ApiRequest.Sender(context.channel(), beganAt != null ? beganAt : date(context));
+    beganAt = null;
     lastWrite =
         lastWrite
-            .thenCompose(_ -> answer(request, readAt - queued, sender))
+            .thenCompose(_ -> answer(request, readAt, sender))
             .thenComposeAsync(response -> write(context, response), context.executor());
   }
 

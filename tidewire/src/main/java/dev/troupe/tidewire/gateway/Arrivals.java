@@ -17,12 +17,20 @@ final class Arrivals {
 
   private final LongSupplier clock;
   private long tickedAt;
+
+  /**
+   * The tick before. The loop has looked at its sockets since, which it may not have since the
+   * last.
+   */
+  private long lookedAfter;
+
   private long stoodStillSince;
   private int ticksBehind;
 
   Arrivals(LongSupplier clock) {
     this.clock = clock;
     tickedAt = clock.getAsLong();
+    lookedAfter = tickedAt;
   }
 
   void tick() {
@@ -33,6 +41,7 @@ final class Arrivals {
     } else if (ticksBehind > 0) {
       ticksBehind--;
     }
+    lookedAfter = tickedAt;
     tickedAt = now;
   }
 
@@ -42,7 +51,6 @@ final class Arrivals {
 
   /** The earliest time at which a request that is read now may have reached this machine. */
   long earliest() {
-    long now = clock.getAsLong();
-    return ticksBehind > 0 ? stoodStillSince : now - tickedAt > A_STANDSTILL ? tickedAt : now;
+    return ticksBehind > 0 ? stoodStillSince : lookedAfter;
   }
 }

@@ -103,6 +103,7 @@ public final class ServerApi implements AutoCloseable {
         .pipeline()
         .addLast(
             new IdleStateHandler(0, IDLE_SECONDS, 0),
+            connection.onBytes(),
             HttpRequests.codec(),
             connection.onKey(() -> admit(channel)),
             new HttpServerKeepAliveHandler(),

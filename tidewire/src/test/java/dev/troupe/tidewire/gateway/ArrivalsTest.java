@@ -16,11 +16,11 @@ class ArrivalsTest {
     long pausedAt = now;
     now += Duration.ofSeconds(2).toNanos();
 
-    assertThat(arrivals.earliest()).isEqualTo(pausedAt);
+    assertThat(arrivals.earliest()).isEqualTo(pausedAt - Arrivals.BETWEEN_TICKS.toNanos());
     tick(ServerApi.MAX_CONNECTIONS / 16);
     assertThat(arrivals.earliest()).isEqualTo(pausedAt);
     tick(20);
-    assertThat(arrivals.earliest()).isEqualTo(now);
+    assertThat(arrivals.earliest()).isEqualTo(now - Arrivals.BETWEEN_TICKS.toNanos());
   }
 
   private void tick(int times) {

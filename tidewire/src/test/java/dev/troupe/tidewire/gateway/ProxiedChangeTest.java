@@ -20,11 +20,30 @@ import org.junit.jupiter.api.io.TempDir;
 /** W691. A backend has given up a request, and a proxy keeps the node from seeing the close. */
 class ProxiedChangeTest {
   private static final String KEY = "k".repeat(32);
+  private static final String REQUEST =
+      String.join(
+          "\r\n",
+          "PUT /v1/rooms/board/members/eve HTTP/1.1",
+          "Host: localhost",
+          "Authorization: Bearer " + KEY,
+          "Content-Length: 0",
+          "Connection: close",
+          "",
+          "");
 
-  /** The test is the proxy, which passes on the request's last line late. */
+  @Test
+  void aRequestWhoseEndTheProxyHasHeldUndoesNoLaterRemoval(@TempDir Path folder) throws Exception {
+    assertThatItUndoesNoRemoval(folder, REQUEST.length() - 2);
+  }
+
   @Test
   @KnownBug("W691")
-  void aRequestThatTheProxyHasHeldUndoesNoLaterRemoval(@TempDir Path folder) throws Exception {
+  void norDoesOneThatItHasHeldWhole(@TempDir Path folder) throws Exception {
+    assertThatItUndoesNoRemoval(folder, 0);
+  }
+
+  /** The test is the proxy, which passes on only so many bytes in time. */
+  private static void assertThatItUndoesNoRemoval(Path folder, int inTime) throws Exception {
     Path key = Files.writeString(folder.resolve("key"), KEY);
     var address = new InetSocketAddress("127.0.0.1", 0);
     try (var lone = LoneServer.start(folder, Hooks.none());
@@ -35,12 +54,11 @@ class ProxiedChangeTest {
 
       proxy.connect(new InetSocketAddress("127.0.0.1", api.uri().getPort()));
       proxy.setSoTimeout((int) PATIENCE.toMillis());
-      pass(proxy, "PUT /v1/rooms/board/members/eve HTTP/1.1", "Host: localhost");
-      pass(proxy, "Authorization: Bearer " + KEY, "Content-Length: 0", "Connection: close");
+      pass(proxy, REQUEST.substring(0, inTime));
       Thread.sleep(Duration.ofSeconds(1));
       backend.addMember("eve", "board", PATIENCE).join();
       backend.removeMember("eve", "board", PATIENCE).join();
-      pass(proxy, "");
+      pass(proxy, REQUEST.substring(inTime));
       String answer = new String(proxy.getInputStream().readAllBytes(), US_ASCII);
 
       assertThat(lone.signIn("eve").first("signed_in").path("rooms"))
@@ -50,7 +68,6 @@ class ProxiedChangeTest {
   }
 
   @Test
-  @KnownBug("W691")
   void aRequestThatHasWaitedThroughAShortPauseIsDatedFromItsStart() {
     var now = new AtomicLong();
     var arrivals = new Arrivals(now::get);
@@ -60,7 +77,7 @@ class ProxiedChangeTest {
     assertThat(arrivals.earliest()).isZero();
   }
 
-  private static void pass(Socket proxy, String... lines) throws IOException {
-    proxy.getOutputStream().write((String.join("\r\n", lines) + "\r\n").getBytes(US_ASCII));
+  private static void pass(Socket proxy, String part) throws IOException {
+    proxy.getOutputStream().write(part.getBytes(US_ASCII));
   }
 }
