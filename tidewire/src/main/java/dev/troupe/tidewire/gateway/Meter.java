@@ -6,6 +6,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import java.time.Duration;
@@ -35,7 +36,14 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
-    quietSince = System.nanoTime();
+    long now = System.nanoTime();
+    if (isPinged && !(frame instanceof PongWebSocketFrame)) {
+      connection.socketWait.onPongOvertaken(quietSince, now);
+    }
+    if (frame instanceof TextWebSocketFrame) {
+      connection.socketWait.onMessageBegun(now);
+    }
+    quietSince = now;
     isPinged = false;
     outbox.onHeard(quietSince);
     if (frame instanceof PongWebSocketFrame && outbox.onPong(frame.content())) {

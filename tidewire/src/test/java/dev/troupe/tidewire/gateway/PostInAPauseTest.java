@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -7,7 +8,10 @@ import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.tidewire.chat.Hooks;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +55,6 @@ class PostInAPauseTest {
 
   /** A keyed post that is 7 s old must be refused. This one takes longer to arrive. */
   @Test
-  @KnownBug("W663")
   void soIsWhatWasHeldUpOnItsWay(@TempDir Path folder) throws Exception {
     try (var servers = new StallingServers(folder, 3, new Hooks() {})) {
       Talker ada = servers.signIn(0, "ada", "hall");
@@ -63,6 +66,52 @@ class PostInAPauseTest {
 
       assertThat(Talker.type(ada.answerTo(99))).isNotEqualTo("accepted");
     }
+  }
+
+  /** The client's pong is held up too, behind its post. */
+  @Test
+  void andWhatComesLongAfterAPingButAheadOfItsPong(@TempDir Path folder) throws Exception {
+    assertThat(answerToAPostThatIsHeldUp(folder, true)).contains("overloaded");
+  }
+
+  @Test
+  @KnownBug("W663")
+  void andWhatIsHeldUpWholeWhileNoPingIsDue(@TempDir Path folder) throws Exception {
+    assertThat(answerToAPostThatIsHeldUp(folder, false)).contains("overloaded");
+  }
+
+  private static String answerToAPostThatIsHeldUp(Path folder, boolean beyondAPing)
+      throws Exception {
+    try (var lone = LoneServer.start(folder, Hooks.none());
+        var socket = new Socket()) {
+      lone.server().chat().backend().addMember("ada", "hall", Talker.PATIENCE).join();
+      RawClient.connect(socket, lone.uri());
+      send(
+          socket,
+          "{'type':'sign_in','token':'" + lone.tokens().sign("ada", Talker.TOKEN_LIFE) + "'}");
+      readUpTo(socket, "\"live\"");
+      if (beyondAPing) {
+        socket.setSoTimeout((int) Limits.DEFAULT.maxSilence().toMillis());
+        readUpTo(socket, RawClient.PING);
+      }
+      Thread.sleep(10_200);
+
+      send(socket, "{'type':'post','id':99,'room':'hall','text':'old','key':'a'}");
+
+      return readUpTo(socket, "\"id\":99");
+    }
+  }
+
+  private static void send(Socket socket, String json) throws IOException {
+    RawClient.send(socket, json.replace('\'', '"').getBytes(UTF_8));
+  }
+
+  private static String readUpTo(Socket socket, String end) throws IOException {
+    var read = new StringBuilder();
+    while (read.indexOf(end) < 0) {
+      read.append((char) new DataInputStream(socket.getInputStream()).readUnsignedByte());
+    }
+    return read.toString();
   }
 
   private static void pause(EventExecutorGroup loops) {
