@@ -75,7 +75,7 @@ class PostInAPauseTest {
   }
 
   @Test
-  @KnownBug("W663")
+  @KnownBug(value = "W663", race = true)
   void andWhatIsHeldUpWholeWhileNoPingIsDue(@TempDir Path folder) throws Exception {
     assertThat(answerToAPostThatIsHeldUp(folder, false)).contains("overloaded");
   }

@@ -37,7 +37,7 @@ class ProxiedChangeTest {
   }
 
   @Test
-  @KnownBug("W691")
+  @KnownBug(value = "W691", race = true)
   void norDoesOneThatItHasHeldWhole(@TempDir Path folder) throws Exception {
     assertThatItUndoesNoRemoval(folder, 0);
   }
