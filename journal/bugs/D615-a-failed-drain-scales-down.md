@@ -10,4 +10,8 @@
 
 **Test.** `CopiesStoriesTest#aDrainThatFailsDoesNotScaleDown` failed before. `#norDoesADrainOfOneOfSixBesideADeath` has the drain that leaves five.
 
-**Cost.** Posts need three disks until a drain has ended. A node that dies during its own drain counts as drained once it is removed.
+**A second way.** A node that died during its own drain counted as drained once it was removed, and so did any node that was still leaving when another's drain ended. A leaver that is lost or declared first ceases to be leaving, and only finished drains count. `#norDoesANodeThatDiesInItsOwnDrain` failed before, with five nodes and with six.
+
+**Why the simulator missed it.** `DiskFaults` took the number of disks that it may lose from the view. `ScalingJudge` works that out from what the leavers themselves have seen, and fails a seed whose view asks for less.
+
+**Cost.** Posts need three disks until a drain has ended. Removing a dead leaver takes one more view.

@@ -6,6 +6,8 @@
 
 **Cause.** `GroupSeats.letGo` drops a declared seat with no dismissal, so groups keep `formerSize = 5` until their next step, however long ago their homes have merged. `Roster.mayBeAllCopies` then holds for two seats.
 
-**Fix.** Open. None was tried.
+**Fix.** Once such a group has settled with all its homes alive, it takes a step that moves no seat, which resets `formerSize` (`GroupSeats.noteThirdCopies`).
 
-**Test.** `CopiesStoriesTest#twoDisksAreNotTakenForAllCopiesLongAfterADown`, marked as a known bug. It checks the roster, not the `Gap`.
+**Test.** `CopiesStoriesTest#twoDisksAreNotTakenForAllCopiesLongAfterADown` failed before. It also empties two disks, and finds the records and no loss.
+
+**Cost.** One more merge of each group after a `down` that leaves fewer than five.

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. `Standing.failIfCalledBack` counts the dead among those who stay until they are removed. They never are, since their groups have no majority.
 
-**Fix.** Open. None was tried.
+**Fix.** A leaver fails its own drain once fewer than three of those who stay have been in its reach for the time after which a silent node is lost. That needs no leader, which two deaths can take too. One that reaches fewer than half of the members waits on, since it may be the one that is cut off.
 
-**Test.** None. In two simulated stories, with D615 fixed, two nodes died as the first group shrank, and the leave did not hang. Real nodes have not been tried since that fix.
+**Test.** `CopiesStoriesTest#aDrainBesideTwoDeathsEnds` and `#soDoesOneThatIsLeftWithoutALeader` hung before.
+
+**Cost.** Such a drain must be ordered again when the nodes are back.

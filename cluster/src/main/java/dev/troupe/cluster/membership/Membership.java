@@ -125,7 +125,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
     heartbeats = new Heartbeats(host);
     pulses = new RollbackDetector(host, disk);
     starts = new Starts(host, disk);
-    standing = new Standing(host, peers, views, handover, removed);
+    standing = new Standing(host, settings.repairAfter(), peers, views, handover, removed);
     declarations = new Declarations(host, peers, agreements);
     gossip = new Gossip(host, peers, agreements, heartbeats, this::report);
     Reconfigurer reconfigurer = new Reconfigurer(self, heartbeats, settings.repairAfter());

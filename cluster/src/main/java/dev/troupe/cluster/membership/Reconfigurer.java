@@ -90,6 +90,9 @@ final class Reconfigurer {
     List<Group> groups = place(view, conditions);
     Set<String> departed = departed(current, conditions);
     departed.removeIf(name -> !conditions.isGone(name) && !reports(view, name, Stage.LEAVING));
+    // One that dies in its drain first ceases to be leaving, or it would pass for drained.
+    leaving.removeIf(conditions::isGone);
+    departed.removeIf(name -> conditions.isGone(name) && view.leaving().contains(name));
     int kept = members.size() - leaving.size();
     long lost = departed.stream().filter(name -> !leaving.contains(name)).count();
     if (kept >= Group.SEATS && kept - lost < Group.SEATS && !departed.containsAll(leaving)) {
@@ -105,7 +108,7 @@ final class Reconfigurer {
         members.put(member.name(), member);
         leaving.remove(member.name());
         replacements.admit(member.id(), report.evidence());
-      } else if (isMember && asksToLeave(report.stage())) {
+      } else if (isMember && asksToLeave(report.stage()) && !conditions.isGone(member.name())) {
         // Several may ask at once, each believing that the others stay.
         if (staying(members, leaving, declared).filter(this::isHeard).count() > Group.HOMES) {
           leaving.add(member.name());

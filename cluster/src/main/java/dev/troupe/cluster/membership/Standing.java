@@ -33,6 +33,7 @@ final class Standing {
 
   private final NodeId self;
   private final LongSupplier clock;
+  private final long repairAfterNanos;
   private final ConnectedPeers peers;
   private final Handover handover;
   private final Consumer<View> views;
@@ -51,6 +52,9 @@ final class Standing {
   /** Whether the last view that was handed on had it as leaving, and with no seat left. */
   private boolean wasAboutToGo;
 
+  /** Since when it has been leaving with too few in reach to take its place. */
+  private @Nullable Long strandedSince;
+
   private @Nullable Stage afterRemoval;
   private long removedIn;
   private long lastForHandover;
@@ -60,12 +64,14 @@ final class Standing {
 
   Standing(
       Host<?> host,
+      Duration repairAfter,
       ConnectedPeers peers,
       Consumer<View> views,
       Handover handover,
       Consumer<String> removed) {
     self = host.self().id();
     clock = host::nanoTime;
+    repairAfterNanos = repairAfter.toNanos();
     this.peers = peers;
     this.handover = handover;
     this.views = views;
@@ -107,7 +113,7 @@ final class Standing {
 
   /** Grants the request to leave once the leader has, and refuses it if the leader cannot. */
   void reviewRequest(View view) {
-    failIfCalledBack(view);
+    failIfTooFewStay(view);
     CompletableFuture<Void> asked = request;
     if (asked == null || asked.isDone()) {
       return;
@@ -122,19 +128,42 @@ final class Standing {
   }
 
   /** The leader calls a node back if one of the three that were to stay has gone meanwhile. */
-  private void failIfCalledBack(View view) {
+  private void failIfTooFewStay(View view) {
     boolean isLeaving = view.leaving().contains(self.name());
     wasLetGo = (wasLetGo || isLeaving) && (wantsToLeave || request != null);
-    if (stage() == Stage.LEAVING
-        && wasLetGo
-        && !isLeaving
-        && view.holds(self)
-        && others(view).count() < Group.HOMES) {
+    boolean isCalledBack =
+        wasLetGo && !isLeaving && view.holds(self) && others(view).count() < Group.HOMES;
+    if (isStrandedForLong(view) || (stage() == Stage.LEAVING && isCalledBack)) {
       CompletableFuture<Void> failed = left;
       left = new CompletableFuture<>();
       wantsToLeave = false;
       refuse(failed, tooFew());
     }
+  }
+
+  /**
+   * The dead stay members while their groups or the voters have no majority. A node that reaches
+   * fewer than half may itself be cut off, and its drain may be going on.
+   */
+  private boolean isStrandedForLong(View view) {
+    if (stage() != Stage.LEAVING
+        || others(view).filter(peers::reaches).count() >= Group.HOMES
+        || !reachesHalfOf(view)) {
+      strandedSince = null;
+      return false;
+    }
+    if (strandedSince == null) {
+      strandedSince = clock.getAsLong();
+    }
+    return clock.getAsLong() - strandedSince >= repairAfterNanos;
+  }
+
+  private boolean reachesHalfOf(View view) {
+    long reached =
+        view.members().keySet().stream()
+            .filter(name -> name.equals(self.name()) || peers.reaches(name))
+            .count();
+    return 2 * reached >= view.members().size();
   }
 
   void stay() {

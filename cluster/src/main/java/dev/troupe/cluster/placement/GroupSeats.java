@@ -121,6 +121,17 @@ final class GroupSeats {
   }
 
   /**
+   * A seat that was dropped with no dismissal may have left commits on two disks. Once the homes
+   * have merged those, a step that moves nothing records that they are on three again.
+   */
+  void noteThirdCopies() {
+    changed |=
+        needsThreeDisks
+            && seats.size() < Math.min(before.formerSize(), Group.SEATS)
+            && seats.stream().limit(Group.HOMES).allMatch(home -> home.live && !home.gone);
+  }
+
+  /**
    * With three live seats of five, a sixth would stop the group until it had caught up. So those
    * three first become the homes, and then a seat that is gone is dropped.
    *

@@ -62,6 +62,7 @@ final class PlacementRound {
       if (settled) {
         repair(group);
         group.endIdleDismissal();
+        group.noteThirdCopies();
       } else if (hasReplacedLastSeat(view.group(shard), lastHeard)) {
         group.dropLast();
       }

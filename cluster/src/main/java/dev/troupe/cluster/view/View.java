@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * @param number grows with every change, not always by one
  * @param members the newest incarnation of each node, in order of name; a silent node stays until
  *     its seats have moved
- * @param leaving members that are giving up their seats
+ * @param leaving members that are giving up their seats. One that goes from here has been drained
  * @param declared members that an operator says are gone for good, so that nothing waits for them
  * @param unconfirmed members that have replaced a node of the same name which may still be running,
  *     each with the number of the view in which it did. They count towards no majority of a group
@@ -93,10 +93,9 @@ public record View(
     members.forEach(
         (name, member) -> since.put(name, holds(member.id()) ? admittedIn(name) : next));
     int kept = members.size() - leaving.size();
-    boolean endsDrain = !members.keySet().containsAll(this.leaving);
-    int keptByDrain = this.members.size() - this.leaving.size();
+    long drained = this.leaving.stream().filter(name -> !members.containsKey(name)).count();
     boolean isScaledDown =
-        (endsDrain && Math.max(kept, keptByDrain) < Group.SEATS)
+        (drained > 0 && Math.max(members.size(), this.members.size() - drained) < Group.SEATS)
             || members.size() - declared.size() < Group.HOMES;
     Logs nextLogs =
         logs.needingThreeDisks(

@@ -12,6 +12,8 @@ import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.state.disk.MemoryStorage.Condition;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,8 +91,52 @@ class CopiesStoriesTest extends RecordsStories {
     assertThatTwoDisksTakeNoRecord();
   }
 
+  /** D615. With six, another drain ends meanwhile, and leaves five. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void norDoesANodeThatDiesInItsOwnDrain(int nodes) {
+    startAndRepairSoon(nodes);
+    for (Machine leaver : simulation.machines().subList(4, nodes)) {
+      var _ = leaver.node().part(Membership.class).leave();
+    }
+    simulation.runUntil(ofSeconds(5), () -> view().leaving().size() == nodes - 4);
+    cluster.machine(4).retire();
+    simulation.runUntil(ofMinutes(1), () -> view().members().size() == 4);
+    simulation.runFor(ofSeconds(20));
+
+    assertThatTwoDisksTakeNoRecord();
+  }
+
+  /** D617. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void aDrainBesideTwoDeathsEnds(int millisBeforeThem) {
+    startAndRepairSoon(5);
+    var leave = cluster.machine(4).node().part(Membership.class).leave();
+    simulation.runUntil(ofSeconds(5), () -> !view().leaving().isEmpty());
+    simulation.runFor(Duration.ofMillis(millisBeforeThem));
+    List.of(cluster.machine(2), cluster.machine(3)).forEach(Machine::retire);
+    simulation.runUntil(ofMinutes(1), leave::isDone);
+
+    assertThat(leave.exceptionNow()).hasMessageContaining("cannot leave");
+  }
+
+  /** D617. The vote has moved to three of those who stay. */
   @Test
-  @KnownBug("D616")
+  void soDoesOneThatIsLeftWithoutALeader() {
+    startAndRepairSoon(5);
+    Membership leaver = cluster.machine(4).node().part(Membership.class);
+    var leave = leaver.leave();
+    simulation.runUntil(ofSeconds(5), () -> leaver.status().voters().size() == 3);
+    simulation.runFor(Duration.ofMillis(200));
+    leaver.status().voters().subList(0, 2).forEach(it -> simulation.machine(it.name()).retire());
+    simulation.runUntil(ofMinutes(1), leave::isDone);
+
+    assertThat(leave.exceptionNow()).hasMessageContaining("cannot leave");
+  }
+
+  /** D616. */
+  @Test
   void twoDisksAreNotTakenForAllCopiesLongAfterADown() {
     start(5);
     Machine dead = cluster.machine(4);
@@ -101,6 +147,20 @@ class CopiesStoriesTest extends RecordsStories {
     simulation.runFor(ofSeconds(30));
 
     assertThat(view().roster(0).mayBeAllCopies(2)).as("two may be all copies").isFalse();
+
+    HeldLog log = open(seats().getLast(), ID);
+    post(log, 3, 1);
+    // At most one of them votes, so that the others keep their leader.
+    var voters = cluster.machine(0).node().part(Membership.class).status().voters();
+    var byVote = Comparator.comparing((Machine it) -> voters.contains(it.node().id()));
+    for (Machine seat : seats().stream().sorted(byVote).limit(2).toList()) {
+      seat.crash();
+      seat.emptyDisk();
+      seat.start();
+    }
+    simulation.runFor(ofSeconds(30));
+    assertThat(view().logs().lostIn()).isEmpty();
+    assertThat(read(cluster.machine(0), log.tip())).isEqualTo(numbers(1, 3));
   }
 
   /** D491. */

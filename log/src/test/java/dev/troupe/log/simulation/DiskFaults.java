@@ -34,6 +34,7 @@ public final class DiskFaults {
 
   private final List<SimulatedNode> onSoundDisks = new ArrayList<>();
   private Optional<View> newest = Optional.empty();
+  private final ScalingJudge scaling = new ScalingJudge();
   private int losses;
   private int mostLost = 2;
   private boolean healed;
@@ -70,6 +71,7 @@ public final class DiskFaults {
       onSoundDisks.add(node);
     }
     everStarted.add(node.machine());
+    scaling.onBoot(node);
   }
 
   /** Also adds a node if fewer than three are left, since a commit needs three disks. */
@@ -92,7 +94,7 @@ public final class DiskFaults {
 
   /** If so, it counts as lost. */
   public boolean mayLose(Machine machine) {
-    boolean bearsTwo = newestView().filter(view -> view.logs().needThreeDisks()).isPresent();
+    boolean bearsTwo = newestView().filter(scaling::owesThreeDisks).isPresent();
     int others = lost.size() - (lost.contains(machine.name()) ? 1 : 0);
     boolean bearable = others < (bearsTwo ? mostLost : 1);
     if (bearable) {
@@ -103,6 +105,7 @@ public final class DiskFaults {
   }
 
   private void look() {
+    simulation.guard(() -> newestView().ifPresent(scaling::check));
     simulation.guard(() -> newestView().ifPresent(this::checkNoLossIsRecorded));
     if (newestView().filter(this::isWhole).isPresent()) {
       lost.clear();

@@ -1,0 +1,53 @@
+package dev.troupe.log.simulation;
+
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.Violation;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Works out whether commits are owed three disks, without the view's word on that. They are from
+ * when every group has five seats, until a node has seen its own drain through and fewer than five
+ * are left, or an operator has given up all but two.
+ */
+final class ScalingJudge {
+  private final List<SimulatedNode> undrained = new ArrayList<>();
+  private Set<String> members = Set.of();
+  private boolean owesThree;
+
+  void onBoot(SimulatedNode node) {
+    undrained.add(node);
+  }
+
+  /** Views may be skipped, so nodes that have joined since the last call do not count as left. */
+  boolean owesThreeDisks(View newest) {
+    long left = members.stream().filter(newest.members()::containsKey).count();
+    boolean hasDrained = undrained.removeIf(node -> isDrained(node, newest));
+    if (left - newest.declared().size() < Group.HOMES || (hasDrained && left < Group.SEATS)) {
+      owesThree = false;
+    } else if (left - newest.leaving().size() >= Group.SEATS) {
+      owesThree |= newest.groups().stream().allMatch(it -> it.seats().size() >= Group.SEATS);
+    }
+    members = newest.members().keySet();
+    return owesThree;
+  }
+
+  void check(View newest) {
+    Violation.check(
+        !owesThreeDisks(newest) || newest.logs().needThreeDisks(),
+        "two disks will do in view %d, though nobody has scaled the cluster down",
+        newest.number());
+  }
+
+  private static boolean isDrained(SimulatedNode node, View newest) {
+    String name = node.id().name();
+    return !newest.holds(node.id())
+        && node.view().orElse(null) instanceof View last
+        && last.number() < newest.number()
+        && last.leaving().contains(name)
+        && last.groups().stream().noneMatch(group -> group.seats().contains(name));
+  }
+}
