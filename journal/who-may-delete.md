@@ -17,4 +17,4 @@
 | Keep the limits in the view | Each declaration would be a change of view, and the time would still need its own exchange |
 | Delete nothing while any member is away | A cluster of three with a dead node would fill its disks and refuse posts |
 
-**What it does not cover.** Most clocks being wrong at once. A node stores the limits of others only where they exceed its own, and only while those are members ([S830](bugs/S830-an-absent-nodes-retention-can-still-be-forgotten.md)).
+**What it does not cover.** Most clocks being wrong at once. The limits of a removed node, once every disk that stored them has been replaced ([S830](bugs/S830-an-absent-nodes-retention-can-still-be-forgotten.md)).

@@ -6,7 +6,7 @@
 
 **Cause.** What a node had asked for was remembered only in the others' memory.
 
-**Fix.** Each node stores the limits that other members ask for beyond its own, in the file `logs.limits` (`LargerLimits`). They can only make it keep more. An entry goes when that member asks for less, or is a member no more. [S830](S830-an-absent-nodes-retention-can-still-be-forgotten.md) has what is left.
+**Fix.** Each node stores the limits that other members ask for beyond its own, in the file `logs.limits` (`StoredLimits`). They can only make it keep more. An entry goes when that member asks for less, or is a member no more. [S830](S830-an-absent-nodes-retention-can-still-be-forgotten.md) widened that.
 
 **Test.** `RetentionStoriesTest#theLongerAgeOfANodeThatIsAwayOutlastsARestartOfTheOthers` failed without the fix. Two more have a crash of all, and a limit that is lowered again.
 

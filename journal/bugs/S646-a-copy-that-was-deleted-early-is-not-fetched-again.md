@@ -6,8 +6,8 @@
 
 **Cause.** A seat counts what it has deleted as not missing. One wrong clock cannot cause that since S241's second fix, but folders of format 7 may be in that state.
 
-**Fix.** None yet. A home would have to compare its floor with the others' after a merge.
+**Fix.** After its first merge of a shard, a home asks the other homes for the lowest block that it has deleted of each log, and for the newest if that is empty. If one keeps it, the home lowers its floor, and the usual repair fills the gap. It compares again after each merge until all homes have answered.
 
-**Test.** `RecordsStoriesTest#aCopyThatWasDeletedEarlyIsFetchedAgain`, marked.
+**Test.** `RecordsStoriesTest#aCopyThatWasDeletedEarlyIsFetchedAgain` failed before, in each of its four cases.
 
-**Cost.** None.
+**Cost.** Once for each start, a home reads the first run of every log, and asks the other homes about each log that has expired records. A log that gets blocks back is read through once. Not measured.

@@ -7,10 +7,10 @@
 - It stayed away until it was removed from the cluster.
 - All five had been raised to a day, and the four were lowered again in its absence. Nobody had opened the log since the raise.
 
-**Cause.** Only members' limits count. And a node stores another's limits only if they exceed its own when it hears them; otherwise those in the log's head stand in.
+**Cause.** Only members' limits counted. And a node stored another's limits only if they exceeded its own when it heard them.
 
-**Fix.** None yet. To heed a removed node for good would keep an operator from ever lowering a limit, so that needs a way to give its limits up. Storing equal limits too should mend the second story. That was not tried.
+**Fix.** Each node stores every member's limits (`StoredLimits`), and passes on those of absent nodes that exceed its own, for nodes that never met them. A removal for silence lowers nothing. Such a limit ends when its node is drained, declared down or back, or when the members' largest limit falls or reaches it. To heed a removed node for good lost: an operator could never have lowered a limit again.
 
-**Test.** `RetentionStoriesTest#theLongerAgeOfANodeThatIsAwayOutlastsItsRemoval` and `#aRaiseThatTheOthersTakeBackHoldsWhileANodeIsAway`, both marked.
+**Test.** `RetentionStoriesTest#theLongerAgeOfANodeThatIsAwayOutlastsItsRemoval`, `#aRaiseThatTheOthersTakeBackHoldsWhileANodeIsAway`, `#nodesThatNeverMetTheRemovedOneHeedItsAgeToo` and `#theAgeOfARemovedNodeEndsOnceAllMembersHaveLoweredTheirs` failed before. Two more have a drain and a `down`.
 
-**Cost.** None.
+**Cost.** A small synced write when a member joins or goes. A limit that is lowered in the minute before a dead node's removal must be lowered once more, and the log says so. The limit is still lost once every disk that stored it has been replaced.

@@ -1,4 +1,4 @@
-# T661. A step of the clock hides keys from the next owner (partly open)
+# T661. A step of the clock hides keys from the next owner
 
 **Found by** a model's review of the code, and then on real nodes.
 
@@ -6,10 +6,10 @@
 
 **Cause.** A new owner read keys back until a record's time of day was a minute below the newest.
 
-**Fix.** `RecentKeys` counts the time between two records as 8 s at most, and reads back 99 s where 75 are needed. So a step of any size, or an owner with another clock, costs 8 s of that reserve, and a step back returns them.
+**First fix.** `RecentKeys` counted the time between two records as 8 s at most. Seven steps still hid keys, and it caused [T683](T683-expired-keys-are-read-back.md).
 
-**Test.** `RetryKeysTest#aNewOwnerFindsAKeyBehindAStepInTheTimeOfDay`.
+**Fix.** Each node watches its stamps against its steady clock. A stamp is even if that clock vouches for the time since the log's last records, and odd if not (`Stamps`). Only the time before even stamps counts towards a key's age. A field for the elapsed time lost: it would have changed every stored block.
 
-**Cost.** A busy topic's opening reads 99 s of keys in place of 60, and no longer stops at 393,216. A quiet one reads the same 16 records, and keeps up to 13 old keys for 75 s.
+**Test.** `RecordsStoriesTest#keysAreFoundBehindAnyNumberOfStepsOfAllClocks` has 20 steps, with and without a move at each, and failed before. Also `RecentKeysTest` and `RetryKeysTest#aNewOwnerFindsAKeyBehindAStepInTheTimeOfDay`.
 
-**What is open.** Each step forward beyond three within 75 s, with none back, takes up to 8 s from the keys that a new owner finds. Seven steps hid keys that were 51 to 54 s old: `RecentKeysTest#andBehindSeven`. The stamps cannot tell a step from a silence, so a fix needs elapsed time in the stored records. That was not tried.
+**Cost.** A stamp may be 1 ms ahead. Half of the stamps of earlier releases are odd by chance, so about twice as many of their keys are read. A silence that ends within 75 s of a node's start or of a step does not count, so the keys before it are read back too.

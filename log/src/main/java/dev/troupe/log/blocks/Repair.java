@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -33,6 +34,9 @@ import java.util.function.Function;
  * <p>A backup may have a head from one folder, and from older folders not the blocks just below it.
  * The last block before that hole is then a stray, which nothing can vouch for any more. So after a
  * restore or a loss, a home files the strays of a gap before it gives up the rest.
+ *
+ * <p>A home may have deleted blocks on other terms than today's. One that <em>compares</em> first
+ * asks whether another seat still keeps any of those, which makes them a gap.
  */
 final class Repair {
   /** So many gaps it fills before other names have their turn. */
@@ -54,6 +58,7 @@ final class Repair {
   private final long era;
   private long wholeThrough = -1;
   private int steps;
+  private Runnable ifUnsure = () -> {};
 
   Repair(
       Host<?> host,
@@ -81,6 +86,47 @@ final class Repair {
     } else {
       onDisk(entries -> entries.get(shard, name), this::offer);
     }
+  }
+
+  /** For a home, in place of {@link #start}. {@code ifUnsure} runs if a home has not answered. */
+  void startByComparing(Runnable ifUnsure) {
+    this.ifUnsure = ifUnsure;
+    onDisk(entries -> entries.blocks().deleted(shard, name), this::compare);
+  }
+
+  private void compare(List<Fetch> deleted) {
+    if (deleted.isEmpty()) {
+      ifUnsure = () -> {};
+      onDisk(entries -> entries.blocks().lackOf(shard, name), this::onLack);
+      return;
+    }
+    var goal =
+        new QuorumRead.Goal<Fetched>(
+            this::haveHomesReplied, _ -> true, replies -> onCompared(deleted, replies));
+    new QuorumRead<>(host, questions, shard, roster, deleted.getFirst(), Fetched.class, goal)
+        .start();
+  }
+
+  private void onCompared(List<Fetch> deleted, Map<NodeId, Fetched> replies) {
+    if (!haveHomesReplied(replies)) {
+      ifUnsure.run();
+    }
+    List<Fetch> rest = deleted.subList(1, deleted.size());
+    Optional<Block> lowest = blocksIn(replies).stream().min(Comparator.comparingLong(Block::after));
+    if (lowest.isEmpty()) {
+      compare(rest);
+      return;
+    }
+    onDisk(
+        entries -> {
+          entries.blocks().onKeptElsewhere(shard, deleted.getFirst(), lowest.get());
+          return rest;
+        },
+        this::compare);
+  }
+
+  private boolean haveHomesReplied(Map<NodeId, Fetched> replies) {
+    return roster.homes().stream().allMatch(home -> replies.containsKey(home.node()));
   }
 
   private void onLack(Blocks.Lack lack) {
@@ -208,6 +254,7 @@ final class Repair {
   }
 
   private void giveUp() {
+    ifUnsure.run();
     done.accept(wholeThrough, false);
   }
 }

@@ -44,6 +44,10 @@ public final class Repairs {
   private final Map<Integer, Shard> shards = new TreeMap<>();
 
   private final SequencedSet<Shard> due = new LinkedHashSet<>();
+
+  /** Those in which this start has compared what it has deleted with all other homes. */
+  private final Set<Integer> compared = new HashSet<>();
+
   private int running;
   private boolean isRoundDue;
   private volatile int shardsInRepair;
@@ -72,6 +76,9 @@ public final class Repairs {
   public void onMerged(int number) {
     Shard shard = shard(number);
     shard.owed.clear();
+    shard.toCompare.clear();
+    shard.compares = seats.isHome(number) && !compared.contains(number);
+    shard.isUnsure = false;
     list(shard, ++shard.listings, Bytes.EMPTY);
   }
 
@@ -127,6 +134,9 @@ public final class Repairs {
       if (listed.hasChain()) {
         shard.now.add(listed.name());
         shard.owed.put(listed.name(), listed.filedThrough());
+        if (shard.compares) {
+          shard.toCompare.add(listed.name());
+        }
       }
     }
     if (page.size() == NAMES_A_PAGE) {
@@ -195,7 +205,8 @@ public final class Repairs {
           forgetIfIdle(shard);
           startMore();
         };
-    new Repair(
+    var repair =
+        new Repair(
             host,
             seats,
             store,
@@ -203,11 +214,18 @@ public final class Repairs {
             shard.number,
             name,
             eraOf.applyAsLong(shard.number),
-            done)
-        .start();
+            done);
+    if (shard.toCompare.remove(name) && seats.isHome(shard.number)) {
+      repair.startByComparing(() -> shard.isUnsure = true);
+    } else {
+      repair.start();
+    }
   }
 
   private void settleIfWhole(Shard shard) {
+    if (!shard.isListing && shard.owed.isEmpty() && shard.compares && !shard.isUnsure) {
+      compared.add(shard.number);
+    }
     if (!shard.isListing
         && (shard.owed.isEmpty() || !seats.isHome(shard.number))
         && seats.onWhole(shard.number)) {
@@ -232,6 +250,12 @@ public final class Repairs {
     /** For each name, the offset up to which a home must be whole before it has settled. */
     final Map<Bytes, Long> owed = new LinkedHashMap<>();
 
+    final Set<Bytes> toCompare = new HashSet<>();
+
+    /** If it is unsure in the end, it compares again after the next merge. */
+    boolean compares;
+
+    boolean isUnsure;
     int listings;
     boolean isListing;
 

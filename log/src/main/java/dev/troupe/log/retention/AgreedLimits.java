@@ -1,11 +1,15 @@
 package dev.troupe.log.retention;
 
+import dev.troupe.cluster.view.View;
 import dev.troupe.log.wire.Cutoff.Rule;
 import dev.troupe.log.wire.KeptLimits;
+import dev.troupe.log.wire.LogMessage.Keeps;
 import dev.troupe.process.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * What each node asks to keep of each kind of log, and the rules that follow from that.
  *
  * <p><b>Invariant:</b> a kind keeps everything unless most members are in reach and have had their
- * say on it. It then keeps the most that any member asks for, or asked for before it went away.
+ * say on it. It then keeps the most that any member asks for, or any node asked for before it went
+ * away, unless an operator has drained that node or given it up.
  */
 final class AgreedLimits {
   /** An application declares its kinds only after its node has joined. */
@@ -29,6 +34,9 @@ final class AgreedLimits {
     @Nullable Map<Bytes, KeptLimits> present;
 
     long presentSince;
+
+    /** What it passes on for nodes that are away, which this one may never have met. */
+    Map<Bytes, KeptLimits> ofAbsent = Map.of();
 
     /** The same, with what it said earlier of the kinds that it may yet declare. */
     final Map<Bytes, KeptLimits> last = new HashMap<>();
@@ -46,30 +54,52 @@ final class AgreedLimits {
   }
 
   private final Map<String, Voice> voices = new HashMap<>();
-  private final LargerLimits stored;
+  private final StoredLimits stored;
   private Set<String> members = Set.of();
+  private Set<String> leaving = Set.of();
 
-  AgreedLimits(LargerLimits stored) {
+  AgreedLimits(StoredLimits stored) {
     this.stored = stored;
   }
 
-  void onMembers(Set<String> names) {
+  /** {@code names} are those of the view's members that are not declared gone. */
+  void onView(View view, Set<String> names) {
+    var givenUp = new HashSet<>(leaving);
+    givenUp.addAll(view.declared());
+    view.horizon().givenUp().forEach(node -> givenUp.add(node.name()));
+    givenUp.removeAll(names);
     members = names;
-    stored.forgetIf((node, _) -> !names.contains(node));
+    leaving = view.leaving();
+    stored.forgetIf((node, _) -> givenUp.contains(node));
+    stored.onMembers(names);
   }
 
-  void onSaid(String node, Map<Bytes, KeptLimits> kinds, long now) {
+  /** What nodes that are away have told this one, where that is more than its own limits. */
+  Map<Bytes, KeptLimits> ofAbsentBeyond(Map<Bytes, KeptLimits> own) {
+    Map<Bytes, KeptLimits> most =
+        stored.mostOf(node -> !(voices.get(node) instanceof Voice it && it.present != null));
+    most.entrySet()
+        .removeIf(
+            it ->
+                !(own.get(it.getKey()) instanceof KeptLimits mine)
+                    || mine.max(it.getValue()).equals(mine));
+    return new LinkedHashMap<>(most);
+  }
+
+  void onSaid(String node, Keeps keeps, long now) {
     Voice voice = voiceOf(node, now);
     if (voice.present == null) {
       voice.presentSince = now;
     }
-    voice.present = kinds;
-    voice.last.putAll(kinds);
+    voice.present = keeps.byPrefix();
+    voice.ofAbsent = keeps.ofAbsent();
+    voice.last.putAll(keeps.byPrefix());
   }
 
   void onAway(String node) {
     if (voices.get(node) instanceof Voice voice) {
       voice.present = null;
+      voice.ofAbsent = Map.of();
     }
   }
 
@@ -87,10 +117,15 @@ final class AgreedLimits {
     }
     voices.forEach(this::store);
     stored.save();
-    stored.forEach((prefix, kept) -> most.computeIfPresent(prefix, (_, said) -> said.max(kept)));
+    raise(most, stored.mostOf(_ -> true));
+    voices.values().forEach(voice -> raise(most, voice.ofAbsent));
     List<Rule> rules = new ArrayList<>();
     most.forEach((prefix, kept) -> rules.add(ruleOf(prefix, kept, now)));
     return List.copyOf(rules);
+  }
+
+  private static void raise(Map<Bytes, KeptLimits> most, Map<Bytes, KeptLimits> by) {
+    most.replaceAll((prefix, kept) -> kept.max(by.getOrDefault(prefix, kept)));
   }
 
   private void store(String node, Voice voice) {

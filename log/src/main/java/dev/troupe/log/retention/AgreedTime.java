@@ -25,6 +25,12 @@ final class AgreedTime {
 
   private static final long A_STEP_MILLIS = 1_000;
 
+  /** The stamps may stray so far from the steady clock before that counts as a step. */
+  private static final long JITTER_MILLIS = 250;
+
+  /** And they may drift from it by so much a second. */
+  private static final long DRIFT_MILLIS = 20;
+
   private final LongSupplier nanoTime;
   private final LongSupplier wallMillis;
   private final Map<String, Lead> leads = new HashMap<>();
@@ -40,6 +46,14 @@ final class AgreedTime {
 
   /** That of this node's own clock when all were last asked. */
   private long ownLead;
+
+  /** That of the stamps, which follows their drift. */
+  private long stampLead = Cutoff.NO_TIME;
+
+  /** By the steady clock. */
+  private long driftedAt;
+
+  private long steppedAt;
 
   AgreedTime(LongSupplier nanoTime, LongSupplier wallMillis) {
     this.nanoTime = nanoTime;
@@ -57,7 +71,26 @@ final class AgreedTime {
   long stamp() {
     long steady = steadyMillis();
     long own = wallMillis.getAsLong() - (isOfMajority ? Math.max(0, ownLead - agreed.most()) : 0);
-    return own < steady + agreed.least() ? steady + agreed.most() : own;
+    long stamp = own < steady + agreed.least() ? steady + agreed.most() : own;
+    noteStep(steady, stamp - steady);
+    return stamp;
+  }
+
+  private void noteStep(long steady, long lead) {
+    long seconds = (steady - driftedAt) / 1_000;
+    if (seconds > 0 && stampLead != Cutoff.NO_TIME) {
+      stampLead += Math.clamp(lead - stampLead, -seconds * DRIFT_MILLIS, seconds * DRIFT_MILLIS);
+      driftedAt += 1_000 * seconds;
+    }
+    if (Math.abs(lead - stampLead) > JITTER_MILLIS) {
+      stampLead = lead;
+      steppedAt = driftedAt = steady;
+    }
+  }
+
+  /** For how many milliseconds the stamps, up to the last, have kept pace with the steady clock. */
+  long steadyFor() {
+    return steadyMillis() - steppedAt;
   }
 
   /** Whether this node's clock was set since all were last asked. */

@@ -34,11 +34,12 @@ public final class RetentionTerms {
   private final Set<NodeId> peers = new LinkedHashSet<>();
   private final Map<Bytes, KeptLimits> own = new LinkedHashMap<>();
   private List<Cutoff.Rule> rules = List.of();
+  private Map<Bytes, KeptLimits> ofAbsent = Map.of();
   private boolean isStarted;
 
   public RetentionTerms(Host<LogMessage> host, Disk disk, LongSupplier wallMillis) {
     this.host = host;
-    limits = new AgreedLimits(new LargerLimits(host, disk, own));
+    limits = new AgreedLimits(new StoredLimits(host, disk));
     time = new AgreedTime(host::nanoTime, wallMillis);
     peers.add(host.self().id());
   }
@@ -53,9 +54,15 @@ public final class RetentionTerms {
     return time.stamp();
   }
 
+  /** For how many milliseconds the stamps have had no step. Ask right after {@link #stamp}. */
+  public long steadyFor() {
+    return time.steadyFor();
+  }
+
   /** This node asks to keep so much of each log whose name has the prefix. */
   public void declare(Bytes prefix, KeptLimits kept) {
     own.merge(prefix, kept, KeptLimits::max);
+    ofAbsent = limits.ofAbsentBeyond(own);
     if (isStarted) {
       peers.forEach(this::tell);
     }
@@ -65,7 +72,7 @@ public final class RetentionTerms {
     var members = new LinkedHashSet<>(view.members().keySet());
     members.removeAll(view.declared());
     time.onMembers(members);
-    limits.onMembers(members);
+    limits.onView(view, members);
     review();
     if (!isStarted && view.logs().since() > 0) {
       isStarted = true;
@@ -92,7 +99,7 @@ public final class RetentionTerms {
   }
 
   public void onKeeps(NodeId from, Keeps keeps) {
-    limits.onSaid(from.name(), keeps.byPrefix(), host.nanoTime());
+    limits.onSaid(from.name(), keeps, host.nanoTime());
     review();
   }
 
@@ -111,14 +118,20 @@ public final class RetentionTerms {
       peers.forEach(peer -> host.send(peer, Lane.LIVE, time.question()));
       review();
     }
+    var _ = time.stamp(); // So that a step is seen when it happens, also on a quiet node.
     host.schedule(BETWEEN_LOOKS, () -> look((asks ? LOOKS_A_ROUND : looksLeft) - 1));
   }
 
   private void tell(NodeId peer) {
-    host.send(peer, Lane.LIVE, new Keeps(new LinkedHashMap<>(own)));
+    host.send(peer, Lane.LIVE, new Keeps(new LinkedHashMap<>(own), ofAbsent));
   }
 
   private void review() {
     rules = limits.rulesAt(host.nanoTime());
+    Map<Bytes, KeptLimits> told = ofAbsent;
+    ofAbsent = limits.ofAbsentBeyond(own);
+    if (isStarted && !ofAbsent.equals(told)) {
+      peers.forEach(this::tell);
+    }
   }
 }

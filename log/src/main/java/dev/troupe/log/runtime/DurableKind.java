@@ -54,7 +54,11 @@ public final class DurableKind<S> {
    */
   public HeldLog open(Ownership ownership, long start, HeldLog.Listener listener) {
     var log =
-        new HeldLog(logContext, kind, ownership, new Tail(start, keptMillis, keptBytes, listener));
+        new HeldLog(
+            logContext,
+            kind,
+            ownership,
+            new Tail(start, keptMillis, keptBytes, keyMillis, listener));
     log.open();
     return log;
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.log.holder.OpenLog;
+import dev.troupe.log.retention.RetentionTerms;
 import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Head;
@@ -232,9 +233,10 @@ public final class HeldLog implements Resource {
           next = next.withState(state).withReminders(reminders);
         }
         if (tail != null) {
+          RetentionTerms terms = logContext.protocol.retention;
           next =
               next.with(
-                  tail.extend(requireNonNull(next.chain()), logContext.protocol.retention.stamp()));
+                  tail.extend(requireNonNull(next.chain()), terms.stamp(), terms.steadyFor()));
         }
       }
       log.commit(next, isSaving);

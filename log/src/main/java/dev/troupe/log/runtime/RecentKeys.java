@@ -6,22 +6,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One reading of a log's keys, from the newest back to those that are surely too old.
- *
- * <p>Records are stamped with a time of day, in which a step of the clock looks like a silence. So
- * the time between two records counts for a few seconds at most, and a step back cancels a step
- * forward.
+ * One reading of a log's keys, from the newest back to those that are too old by their {@link
+ * Stamps}.
  */
 final class RecentKeys {
   /** Gives the records above one offset and up to another, but for those that are gone. */
   interface Pages {
     CompletableFuture<List<LogRecord>> between(long after, long through);
   }
-
-  private static final long LONGEST_STEP_MILLIS = 8000;
-
-  /** Room for three steps forward. */
-  private static final long RESERVE_MILLIS = 3 * LONGEST_STEP_MILLIS;
 
   /** Most logs have few recent records, so pages grow. One is enough for a quiet log. */
   private static final int FIRST_PAGE = 16;
@@ -61,10 +53,9 @@ final class RecentKeys {
   private boolean take(List<LogRecord> page) {
     for (LogRecord record : page.reversed()) {
       if (later != null) {
-        long between = later.timeMillis() - record.timeMillis();
-        ageMillis += Math.clamp(between, -LONGEST_STEP_MILLIS, LONGEST_STEP_MILLIS);
+        ageMillis += Stamps.millisBetween(record.timeMillis(), later.timeMillis());
       }
-      if (ageMillis > spanMillis + RESERVE_MILLIS) {
+      if (ageMillis > spanMillis) {
         return false;
       }
       later = record;

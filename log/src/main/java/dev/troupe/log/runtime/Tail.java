@@ -17,6 +17,7 @@ final class Tail {
   final HeldLog.Listener listener;
   private final long keptMillis;
   private final long keptBytes;
+  private final long keyMillis;
   private @Nullable ByteBuffer records;
   private int releasedBytes;
   private long released;
@@ -24,9 +25,13 @@ final class Tail {
   private long bookmark;
   private long author;
 
-  Tail(long start, long keptMillis, long keptBytes, HeldLog.Listener listener) {
+  /** The stamp of the last block with records, or 0 if that is not known. */
+  private long recordsMillis;
+
+  Tail(long start, long keptMillis, long keptBytes, long keyMillis, HeldLog.Listener listener) {
     this.keptMillis = keptMillis;
     this.keptBytes = keptBytes;
+    this.keyMillis = keyMillis;
     this.listener = listener;
     last = start;
   }
@@ -39,6 +44,7 @@ final class Tail {
       var first = new Epoch(random.nextLong(), era, minute, last);
       return new Chain(first, random.nextLong(), keptMillis, keptBytes, last, Block.origin(last));
     }
+    recordsMillis = found.newest().count() > 0 ? found.newest().timeMillis() : 0;
     Epoch epoch = found.epoch();
     if (epoch.era() != era) {
       epoch = epoch.next(random.nextLong(), era, found.newest().last(), last);
@@ -80,7 +86,7 @@ final class Tail {
   }
 
   /** Takes all that is released, as the block that follows the acknowledged ones. */
-  Chain extend(Chain acknowledged, long nowMillis) {
+  Chain extend(Chain acknowledged, long nowMillis, long steadyMillis) {
     Bytes taken = Bytes.EMPTY;
     if (records != null && releasedBytes > 0) {
       taken = Bytes.copyOf(records.array(), records.arrayOffset(), releasedBytes);
@@ -89,6 +95,10 @@ final class Tail {
     }
     Block newest = acknowledged.newest();
     int count = Math.toIntExact(released - newest.last());
-    return acknowledged.with(bookmark, newest.next(author, count, nowMillis, taken));
+    long stamp = Stamps.after(recordsMillis, nowMillis, steadyMillis, keyMillis);
+    if (count > 0) {
+      recordsMillis = stamp;
+    }
+    return acknowledged.with(bookmark, newest.next(author, count, stamp, taken));
   }
 }

@@ -3,7 +3,9 @@ package dev.troupe.log.runtime;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Mark;
+import java.util.LinkedHashMap;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 
 /**
  * How far a log's records are acknowledged. Whoever has one may read up to it. Its offsets are
@@ -48,6 +50,18 @@ public final class Tip {
         .filter(it -> it.id() == earlierEpoch)
         .mapToLong(it -> it.last() + it.shift())
         .findAny();
+  }
+
+  /** The known epochs in order, each with the offset before its first record. */
+  public SequencedMap<Long, Long> beginnings() {
+    var all = new LinkedHashMap<Long, Long>();
+    long began = 0;
+    for (Epoch.Ended ended : epoch.earlier()) {
+      all.put(ended.id(), began + ended.shift());
+      began = ended.last();
+    }
+    all.put(epoch(), began());
+    return all;
   }
 
   public long last() {

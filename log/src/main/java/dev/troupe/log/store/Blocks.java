@@ -125,6 +125,42 @@ public final class Blocks {
     }
   }
 
+  /** What to ask for, to learn whether another seat keeps blocks that this one has deleted. */
+  public List<Fetch> deleted(int shard, Bytes name) {
+    LogSlot slot = entries.slot(shard, name);
+    List<Fetch> all = new ArrayList<>();
+    if (slot.entry.head().chain() instanceof Chain chain) {
+      Block newest = chain.newest();
+      if (newest.count() > 0 && !newest.hasRecords()) {
+        all.add(
+            new Fetch(name, chain.epoch(), newest.end(), newest.after(), newest.last(), 1, false));
+      }
+      List<Block> filed = consecutive(slot, slot.floor, Long.MAX_VALUE, 1);
+      Block first = filed.isEmpty() ? newest : filed.getFirst();
+      if (slot.whole > 0 && first.previous() != Block.NOBODY) {
+        long through = Math.min(first.after(), slot.whole);
+        all.add(new Fetch(name, chain.epoch(), first.start(), 0, through, 1, false));
+      }
+    }
+    return all;
+  }
+
+  /** Another seat has a block that was {@link #deleted} here. All from there on is missed again. */
+  public void onKeptElsewhere(int shard, Fetch asked, Block block) {
+    LogSlot slot = entries.slot(shard, asked.name());
+    if (!(slot.entry.head().chain() instanceof Chain chain) || !isOf(slot, asked.epoch())) {
+      return;
+    }
+    if (chain.newest().count() > 0 && chain.newest().end().equals(block.end())) {
+      setNewest(slot, chain, block);
+    } else {
+      slot.floor = Math.min(slot.floor, block.after());
+      slot.whole = Math.min(slot.whole, block.after());
+      slot.onKept(block); // Its run may still be here, with only the floor above it.
+    }
+    entries.write(slot);
+  }
+
   /** Up to this offset it needs none of the blocks that a seat with that chain has. */
   public long wholeThrough(int shard, Bytes name, Chain theirs) {
     LogSlot slot = entries.slot(shard, name);

@@ -12,6 +12,7 @@ public record KeptLimits(long millis, long bytes, long keyMillis) {
   public static final long UNLIMITED = 1L << 56;
 
   public static final KeptLimits ALL = new KeptLimits(UNLIMITED, UNLIMITED);
+  public static final KeptLimits NONE = new KeptLimits(0, 0);
 
   /** For a log whose keys nobody needs. */
   public KeptLimits(long millis, long bytes) {

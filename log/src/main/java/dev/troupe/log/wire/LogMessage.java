@@ -72,8 +72,13 @@ public sealed interface LogMessage {
   /** Whether the sender wants no more records. It holds until the next, or the stream's end. */
   record Space(boolean isFull) implements LogMessage {}
 
-  /** What the sender asks to keep of each kind that it has declared so far. */
-  record Keeps(Map<Bytes, KeptLimits> byPrefix) implements LogMessage {}
+  /**
+   * What the sender asks to keep of each kind that it has declared so far.
+   *
+   * @param ofAbsent what nodes that are away have told it, where that is more
+   */
+  record Keeps(Map<Bytes, KeptLimits> byPrefix, Map<Bytes, KeptLimits> ofAbsent)
+      implements LogMessage {}
 
   /** {@code askedAt} is in milliseconds of the asker's steady clock. */
   record WhatTime(long askedAt) implements LogMessage {}

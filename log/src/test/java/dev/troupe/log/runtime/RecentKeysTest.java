@@ -3,7 +3,6 @@ package dev.troupe.log.runtime;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,16 +19,18 @@ class RecentKeysTest {
   }
 
   @Test
-  @KnownBug("T661")
   void andBehindSeven() {
     assertThat(keysFoundBehind(7)).hasSize(POSTS);
   }
 
   private static List<LogRecord> keysFoundBehind(int steps) {
     var log = new ArrayList<LogRecord>();
+    long stamp = 0;
     for (long post = 1; post <= POSTS; post++) {
       long clockError = 60_000 * Math.min(post / 5, steps);
-      log.add(new LogRecord(post, 1000 * post + clockError, post, Bytes.EMPTY));
+      long steadyMillis = 1000 * (post - 5 * Math.min(post / 5, steps));
+      stamp = Stamps.after(stamp, 1000 * post + clockError, steadyMillis, NEEDED_MILLIS);
+      log.add(new LogRecord(post, stamp, post, Bytes.EMPTY));
     }
     return new RecentKeys(
             (after, through) -> completedFuture(log.subList((int) after, (int) through)),

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.Listed;
@@ -21,6 +20,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log's records under chosen faults. */
 class RecordsStoriesTest extends RecordsStories {
@@ -30,9 +32,9 @@ class RecordsStoriesTest extends RecordsStories {
     start(5);
     HeldLog first = open(cluster.machine(0), ID);
     post(first, 3, 1);
-    for (int commit = 0; commit < 20; commit++) {
+    for (int commit = 0; commit < 15; commit++) {
       simulation.runFor(ofSeconds(5));
-      post(first, 1, commit < 18 ? 1_000 : 10_000);
+      post(first, 1, commit < 13 ? 1_000 : 10_000);
     }
     cluster.machine(0).crash();
     simulation.runFor(ofMinutes(2));
@@ -41,15 +43,37 @@ class RecordsStoriesTest extends RecordsStories {
 
     assertThat(tip.epoch()).isEqualTo(first.tip().epoch());
     assertThat(tip.keySeed()).isEqualTo(first.tip().keySeed());
-    assertThat(read(cluster.machine(2), tip)).isEqualTo(numbers(1, 38_003));
+    assertThat(read(cluster.machine(2), tip)).isEqualTo(numbers(1, 33_003));
     assertThat(cluster.await(kind(cluster.machine(1)).recentKeys(ID, tip, 100_000)))
         .allMatch(it -> it.offset() == START + it.key() && it.payload().length() == 0)
         .map(LogRecord::key)
-        .isEqualTo(numbers(4, 38_003));
+        .isEqualTo(numbers(4, 33_003));
   }
 
+  /** T661. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keysAreFoundBehindAnyNumberOfStepsOfAllClocks(boolean moves) {
+    keysFor = ofSeconds(75);
+    start(3);
+    simulation.runFor(ofSeconds(80));
+    HeldLog log = open(cluster.machine(0), ID);
+    for (int step = 1; step <= 20; step++) {
+      post(log, 1, 1);
+      for (Machine machine : simulation.machines()) {
+        clockErrors.put(machine, ofMinutes(2L * step));
+      }
+      simulation.runFor(ofSeconds(step % 3));
+      log = moves ? open(cluster.machine(step % 3), ID) : log;
+    }
+
+    assertThat(cluster.await(kind(cluster.machine(1)).recentKeys(ID, log.tip(), 100)))
+        .map(LogRecord::key)
+        .isEqualTo(numbers(1, 20));
+  }
+
+  /** T683. */
   @Test
-  @KnownBug("T683")
   void keysBeforeASilenceAreNotReadBack() {
     keysFor = ofSeconds(60);
     start(5);
@@ -138,16 +162,20 @@ class RecordsStoriesTest extends RecordsStories {
     assertThat(read(cluster.machine(2), log.tip())).isEqualTo(numbers(1, 3));
   }
 
-  @Test
-  @KnownBug("S646")
-  void aCopyThatWasDeletedEarlyIsFetchedAgain() {
+  /** S646. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 1", "3, 0", "40, 2"})
+  void aCopyThatWasDeletedEarlyIsFetchedAgain(int before, int after) {
+    recordBytes = 10_000;
     start(3);
     HeldLog log = open(cluster.machine(0), ID);
-    post(log, 3, 1);
+    post(log, before, 1);
     deleteEarlyOn(cluster.machine(2));
+    post(log, after, 1);
+    simulation.runFor(ofSeconds(2));
     simulation.machines().subList(0, 2).forEach(Machine::crash);
 
-    assertThat(read(cluster.machine(2), log.tip())).isEqualTo(numbers(1, 3));
+    assertThat(read(cluster.machine(2), log.tip())).isEqualTo(numbers(1, before + after));
   }
 
   private void deleteEarlyOn(Machine ahead) {

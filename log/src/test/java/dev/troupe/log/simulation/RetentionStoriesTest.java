@@ -5,10 +5,11 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.Tip;
+import dev.troupe.names.simulation.node.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -213,8 +214,8 @@ class RetentionStoriesTest extends RecordsStories {
     assertThat(read(cluster.machine(1), tip)).isEmpty();
   }
 
+  /** S830. */
   @Test
-  @KnownBug("S830")
   void aRaiseThatTheOthersTakeBackHoldsWhileANodeIsAway() {
     keptFor = ofSeconds(100);
     Tip tip = startWithRecords(5, 5);
@@ -228,8 +229,8 @@ class RetentionStoriesTest extends RecordsStories {
     assertThat(read(cluster.machine(1), tip)).isEqualTo(numbers(1, 5));
   }
 
+  /** S830. */
   @Test
-  @KnownBug("S830")
   void theLongerAgeOfANodeThatIsAwayOutlastsItsRemoval() {
     keptFor = ofSeconds(100);
     Tip tip = startWithRecords(5, 5);
@@ -239,7 +240,73 @@ class RetentionStoriesTest extends RecordsStories {
     keptFor = ofSeconds(100);
     restart(1, 2, 3, 4);
     simulation.runFor(ofMinutes(12));
+
     assertThat(read(cluster.machine(1), tip)).isEqualTo(numbers(1, 5));
+  }
+
+  /** S830. */
+  @Test
+  void nodesThatNeverMetTheRemovedOneHeedItsAgeToo() {
+    recordBytes = 10_000;
+    startAndLoseANodeWithALongerAge();
+    simulation.runFor(ofSeconds(30));
+    Machine emptied = seats().getFirst();
+    emptied.crash();
+    emptied.emptyDisk();
+    emptied.start();
+    simulation.runFor(ofMinutes(2));
+
+    assertThat(seats().subList(0, 3)).contains(emptied);
+    assertThat(LogDisk.of(emptied).bytes()).isGreaterThan(50_000);
+  }
+
+  /** S830. */
+  @Test
+  void theAgeOfARemovedNodeEndsOnceAllMembersHaveLoweredTheirs() {
+    Tip tip = startAndLoseANodeWithALongerAge();
+    simulation.runFor(ofMinutes(2));
+    keptFor = ofSeconds(99);
+    restart(1, 2, 3);
+    assertThat(read(cluster.machine(1), tip)).isEqualTo(numbers(1, 5));
+
+    restart(4);
+    assertThat(read(cluster.machine(1), tip)).isEmpty();
+  }
+
+  /** S830. */
+  @Test
+  void theAgeOfANodeThatIsDeclaredDownEnds() {
+    Tip tip = startAndLoseANodeWithALongerAge();
+    cluster.await(
+        cluster.machine(1).node().part(Membership.class).declareDown(cluster.machine(0).name()));
+    simulation.runFor(ofMinutes(2));
+
+    assertThat(read(cluster.machine(1), tip)).isEmpty();
+  }
+
+  /** S830. */
+  @Test
+  void soDoesThatOfADrainedOne() {
+    keptFor = ofSeconds(100);
+    Tip tip = startWithRecords(5, 5);
+    keptFor = ofDays(1);
+    restart(4);
+    cluster.await(cluster.machine(4).node().part(Membership.class).leave());
+    cluster.machine(4).retire();
+    simulation.runFor(ofMinutes(2));
+
+    assertThat(read(cluster.machine(1), tip)).isEmpty();
+  }
+
+  private Tip startAndLoseANodeWithALongerAge() {
+    cluster = new SimulatedCluster(simulation, ofSeconds(20), this::declare);
+    keptFor = ofSeconds(100);
+    Tip tip = startWithRecords(5, 5);
+    keptFor = ofDays(1);
+    restart(0);
+    cluster.machine(0).crash();
+    keptFor = ofSeconds(100);
+    return tip;
   }
 
   /** S644. */
