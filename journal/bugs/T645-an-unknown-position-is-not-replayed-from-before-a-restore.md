@@ -6,8 +6,8 @@
 
 **Cause.** The owner does not know a reader's limit. If that is in an unknown epoch too, the earlier epochs may lie before it, so the owner withholds them from all such readers.
 
-**Fix.** None yet. A fetch would have to say whether its reader has a limit.
+**Fix.** The owner answers a position that it never gave with the oldest message of any epoch. The reader holds that page against its own limit, by the list of epochs from [T767](T767-a-second-restore-sends-a-subscriber-back.md).
 
-**Test.** `RestoredTopicTest#aPositionOfAnUnknownEpochGetsAllThatIsRetained`, marked.
+**Test.** `RestoredTopicTest#aPositionOfAnUnknownEpochGetsAllThatIsRetained` failed before. It has limits in an earlier, the present and an unknown epoch.
 
-**Cost.** None.
+**Cost.** A reader with such a position and a later limit fetches one page in vain.

@@ -1,4 +1,4 @@
-# T767. After a second restore a subscriber with a limit is sent back to it (open)
+# T767. After a second restore a subscriber with a limit is sent back to it
 
 **Found by** a model's test of the fix of T635, on real nodes. The cause is in that fix; `3cbd999b` was not tried.
 
@@ -6,6 +6,8 @@
 
 **Cause.** By reading: `Cursor.leaveEndedEpoch` cannot tell whether an ended epoch is before or after its limit's, and skips to the limit.
 
-**Options.** None was tried. The owner's `Tip` knows the order of the epochs, and could tell the reader.
+**Fix.** A page of an ended epoch lists the log's epochs in order. The reader takes it if its limit's epoch is that one or an earlier one. Otherwise it asks again from its limit, or goes to the present epoch if the limit's is unknown.
 
-**Test.** `RestoredTopicTest#aSubscriberWhoseLimitIsInAnEarlierEpochGetsNothingTwice`.
+**Test.** `RestoredTopicTest#aSubscriberWhoseLimitIsInAnEarlierEpochGetsNothingTwice` failed before.
+
+**Cost.** `Update.Page` has one more component.

@@ -59,6 +59,8 @@ public sealed interface Update<E>
    * @param after the position before the first message
    * @param head the offset of the owner's newest message, or one that no reader reaches if that is
    *     not known, or is in a later epoch
+   * @param epochs empty unless the page's epoch has ended. Then where each known epoch begins, in
+   *     order, the present one last
    * @param messages each is {@link Event.Published} or {@link Unreadable}
    * @param weight about how many bytes it counts for in a mailbox
    */
@@ -68,6 +70,7 @@ public sealed interface Update<E>
       int generation,
       Position after,
       long head,
+      List<Position> epochs,
       List<Update<E>> messages,
       int weight)
       implements Update<E> {}

@@ -69,6 +69,35 @@ public final class OwnedTopic implements Resource, Outlet {
       return tip == null ? after : tip.endOf(epoch).orElse(after);
     }
 
+    /** Where each known epoch begins, the present one last. */
+    List<Position> epochs() {
+      return tip == null
+          ? List.of()
+          : tip.beginnings().entrySet().stream()
+              .map(it -> new Position(it.getKey(), it.getValue()))
+              .toList();
+    }
+
+    /**
+     * The offset after which to read. A position that was never given gets all that is retained.
+     */
+    long resumeAt(Position asked) {
+      if (asked.epoch() == head.epoch() && asked.offset() <= head.offset()) {
+        return Math.max(after, asked.offset());
+      }
+      if (tip != null && tip.endOf(asked.epoch()).isPresent()) {
+        return Math.min(asked.offset(), endOf(asked.epoch()));
+      }
+      return epochs().size() > 1 ? 0 : after;
+    }
+
+    /** A page has messages of one epoch. */
+    TopicLog.Slice firstEpochOf(TopicLog.Slice slice) {
+      long room = endOf(at(slice.after() + 1).epoch()) - slice.after();
+      int count = Math.clamp(room, 0, slice.messages().size());
+      return new TopicLog.Slice(slice.after(), List.copyOf(slice.messages().subList(0, count)));
+    }
+
     /** Keys are counted back from the head, as if no epoch had begun with a leap. */
     Position ofAKey(long offset) {
       return at(tip != null && offset <= after ? tip.earlierBy(after - offset) : offset);
@@ -545,20 +574,20 @@ public final class OwnedTopic implements Resource, Outlet {
     if (durable == null || asked.equals(TopicMessage.Fetch.HEAD_ONLY)) {
       return false;
     }
-    Position head = log.head();
-    boolean isValid = asked.epoch() == head.epoch() && asked.offset() <= head.offset();
     Span span = spanOf(log);
-    long after =
-        durable.held().tip().endOf(asked.epoch()).isPresent()
-            ? Math.min(asked.offset(), span.endOf(asked.epoch()))
-            : Math.max(span.after(), isValid ? asked.offset() : 0);
+    long after = span.resumeAt(asked);
     if (after >= inMemory.after()) {
       return false;
     }
     attachment.isInLine = true;
     int bytes = Math.clamp(attachment.enoughBytes, 1, TopicLog.LARGEST_PAGE);
-    long through = Math.min(inMemory.after(), span.endOf(span.at(after + 1).epoch()));
-    durable.read(after, through, bytes, slice -> lock.run(() -> onRead(attachment, asked, slice)));
+    durable.read(
+        after,
+        inMemory.after(),
+        bytes,
+        slice ->
+            lock.run(
+                () -> onRead(attachment, asked, slice == null ? null : span.firstEpochOf(slice))));
     return true;
   }
 
@@ -593,13 +622,14 @@ public final class OwnedTopic implements Resource, Outlet {
   private void sendPage(Attachment attachment, Lane lane, TopicLog log, TopicLog.Extent extent) {
     Position head = log.head();
     var after = new Position(spanOf(log).at(extent.after() + 1).epoch(), extent.after());
-    long newest =
-        after.epoch() == head.epoch() ? head.offset() : TopicMessage.Page.IN_A_LATER_EPOCH;
+    boolean hasEnded = after.epoch() != head.epoch();
+    long newest = hasEnded ? TopicMessage.Page.IN_A_LATER_EPOCH : head.offset();
+    List<Position> epochs = hasEnded ? spanOf(log).epochs() : List.of();
     TopicLog.Slice slice = attachment.fromDisk != null ? attachment.fromDisk : log.read(extent);
     attachment.fetch = null;
     attachment.fromDisk = null;
     attachment.link.send(
-        lane, new TopicMessage.Page(attachment.number, after, newest, slice.messages()));
+        lane, new TopicMessage.Page(attachment.number, after, newest, epochs, slice.messages()));
   }
 
   private void detachIf(Predicate<Attachment> gone) {

@@ -66,7 +66,7 @@ final class CheckedSubscriber extends RelaySubscriber implements PageWaiter {
 
   @Override
   public void onPage(FetchedPage page, RelayDelivery delivery) {
-    if (hasLeft() || !cursor.onPage(page.asked(), page.after(), page.head())) {
+    if (hasLeft() || !cursor.onPage(page.asked(), page.after(), page.head(), page.epochs())) {
       return;
     }
     tellEvents(delivery);

@@ -20,6 +20,7 @@ final class FetchedPage {
   private final Position asked;
   private final Position after;
   private final long head;
+  private final List<Position> epochs;
   private final List<TopicEntry> entries;
   private final int weight;
 
@@ -30,6 +31,7 @@ final class FetchedPage {
     this.asked = asked;
     after = page.after();
     head = page.head();
+    epochs = page.epochs();
     entries = new ArrayList<>(page.messages().size());
     int bytes = RelayDelivery.NOTICE_BYTES;
     for (Bytes message : page.messages()) {
@@ -46,6 +48,7 @@ final class FetchedPage {
     topic = page.topic;
     owner = page.owner;
     after = page.after;
+    epochs = page.epochs;
     this.asked = asked;
     this.head = head;
     this.entries = entries;
@@ -54,8 +57,7 @@ final class FetchedPage {
 
   /** The same messages for those who asked later, with a head that no reader reaches. */
   FetchedPage forLateReaders(Position theyAsked) {
-    long beyond = head == TopicMessage.Page.IN_A_LATER_EPOCH ? head : Long.MAX_VALUE;
-    return new FetchedPage(this, theyAsked, beyond, entries, weight);
+    return new FetchedPage(this, theyAsked, Long.MAX_VALUE, entries, weight);
   }
 
   /**
@@ -101,6 +103,10 @@ final class FetchedPage {
     return head;
   }
 
+  List<Position> epochs() {
+    return epochs;
+  }
+
   List<TopicEntry> entries() {
     return entries;
   }
@@ -115,6 +121,7 @@ final class FetchedPage {
     for (TopicEntry entry : entries) {
       messages.add(kind.open(topic, entry));
     }
-    return new Update.Page<>(topic, asked, generation, after, head, List.copyOf(messages), weight);
+    return new Update.Page<>(
+        topic, asked, generation, after, head, epochs, List.copyOf(messages), weight);
   }
 }

@@ -68,8 +68,14 @@ public sealed interface TopicMessage {
   /** Asks for {@link Probed} once the readers have had their turns for the frames before it. */
   record Probe(long attachment) implements ToRelay {}
 
-  /** Messages that follow {@code after}, and the offset of the owner's newest. */
-  record Page(long attachment, Position after, long head, List<Bytes> messages) implements ToRelay {
+  /**
+   * Messages that follow {@code after}, and the offset of the owner's newest.
+   *
+   * @param epochs see {@link Update.Page#epochs}
+   */
+  record Page(
+      long attachment, Position after, long head, List<Position> epochs, List<Bytes> messages)
+      implements ToRelay {
     /** The head of a page whose epoch has ended. No reader reaches it. */
     public static final long IN_A_LATER_EPOCH = Long.MAX_VALUE - 1;
   }

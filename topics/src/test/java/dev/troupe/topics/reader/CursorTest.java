@@ -7,6 +7,7 @@ import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update.Succession;
 import dev.troupe.topics.wire.TopicMessage;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -109,7 +110,7 @@ class CursorTest {
     assertThat(cursor.<String>nextEvent()).isNull();
     assertThat(cursor.advanceTo(next)).isFalse();
     assertThat(cursor.beginFetch()).isEqualTo(TopicMessage.Fetch.HEAD_ONLY);
-    cursor.onPage(TopicMessage.Fetch.HEAD_ONLY, new Position(9, 0), 5);
+    cursor.onPage(TopicMessage.Fetch.HEAD_ONLY, new Position(9, 0), 5, List.of());
     cursor.onPageEnd(5);
     assertThat(cursor.<String>nextEvent())
         .isEqualTo(new Event.Live<String>("news", new Position(9, 5)));
@@ -165,7 +166,8 @@ class CursorTest {
     var cursor = new Cursor("news", from);
     cursor.onHead(HEAD, null);
     Position asked = Objects.requireNonNull(cursor.beginFetch());
-    assertThat(cursor.onPage(asked, new Position(7, HEAD.offset() - 1), HEAD.offset())).isTrue();
+    assertThat(cursor.onPage(asked, new Position(7, HEAD.offset() - 1), HEAD.offset(), List.of()))
+        .isTrue();
     return cursor;
   }
 
@@ -174,14 +176,15 @@ class CursorTest {
     var cursor = new Cursor("news", From.after(brought));
     cursor.onHead(feed, null);
     assertThat(cursor.beginFetch()).isEqualTo(brought);
-    assertThat(cursor.onPage(brought, brought, Long.MAX_VALUE)).isTrue();
+    assertThat(cursor.onPage(brought, brought, Long.MAX_VALUE, List.of())).isTrue();
     assertThat(cursor.advanceTo(new Position(7, 2))).isTrue();
     cursor.onPageEnd(Long.MAX_VALUE);
     return cursor;
   }
 
   private static void answerWithTheHead(Cursor cursor, long head) {
-    assertThat(cursor.onPage(TopicMessage.Fetch.HEAD_ONLY, new Position(7, 0), head)).isTrue();
+    assertThat(cursor.onPage(TopicMessage.Fetch.HEAD_ONLY, new Position(7, 0), head, List.of()))
+        .isTrue();
     cursor.onPageEnd(head);
   }
 

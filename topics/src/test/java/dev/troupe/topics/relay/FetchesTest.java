@@ -22,7 +22,7 @@ class FetchesTest {
     fetches.add(at(2), null, true, true);
     fetches.add(at(3), null, true, false);
     List<Bytes> messages = Collections.nCopies(5, Bytes.copyOf(new byte[1]));
-    var page = new TopicMessage.Page(1, at(0), 5, messages);
+    var page = new TopicMessage.Page(1, at(0), 5, List.of(), messages);
 
     var served = fetches.takeServedBy(asked -> new FetchedPage(null, "news", null, asked, page));
 

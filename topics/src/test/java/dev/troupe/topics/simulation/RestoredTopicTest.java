@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.View;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Pid;
 import dev.troupe.topics.Durability;
 import dev.troupe.topics.Event;
@@ -136,18 +135,27 @@ class RestoredTopicTest {
     assertThat(heard(fromA.notBefore(new Position(7, 2)))).isEqualTo("Gap Gap f g Live");
   }
 
+  /** T645. */
   @Test
-  @KnownBug("T645")
   void aPositionOfAnUnknownEpochGetsAllThatIsRetained() {
-    publish("a");
+    Position first = publish("a", "b").getFirst();
     restartAs("second");
-    publish("b");
+    Position second = publish("c", "d").getFirst();
+    var unknown = new Position(7, 2);
+    var beyond = new Position(second.epoch(), second.offset() + 9);
+    var beforeAll = new Position(0, 0);
 
-    assertThat(heard(From.after(new Position(7, 2))).split(" ")).contains("a", "b");
+    for (From forged : List.of(From.after(unknown), From.after(beyond))) {
+      assertThat(heard(forged)).isEqualTo("Gap a b Gap c d Live");
+      assertThat(heard(forged.notBefore(first))).isEqualTo("Gap b Gap c d Live");
+      assertThat(heard(forged.notBefore(second))).isEqualTo("Gap d Live");
+    }
+    assertThat(heard(From.after(unknown).notBefore(unknown))).isEqualTo("Gap c d Live");
+    assertThat(heard(From.after(beforeAll).notBefore(beforeAll))).isEqualTo("a b Gap c d Live");
   }
 
+  /** T767. */
   @Test
-  @KnownBug("T767")
   void aSubscriberWhoseLimitIsInAnEarlierEpochGetsNothingTwice() {
     Position joined = publish("a", "b").getFirst();
     restartAs("second");
