@@ -38,7 +38,8 @@ record Quorum(Agreement base, Set<String> declared, List<Address> seeds, int exp
     if (!keepers.isEmpty()) {
       return Optional.of(
           ("the voters %s, whose disks may have the only copy of what was last acknowledged;"
-                  + " start them, or run 'bin/troupe down %s' if they are gone for good")
+                  + " start them, or run 'bin/troupe down %s' if they are gone for good."
+                  + " A node that runs another release seems gone too, so upgrade it instead")
               .formatted(keepers, String.join(" ", keepers)));
     }
     List<String> doubted = doubtedVoters(present, shown);

@@ -228,6 +228,13 @@ public final class ClusterSurvey {
     if (shortOfSeats > 0) {
       problems.add(shortOfSeats + " shards are still gaining seats, and bear only one failure");
     }
+    if (view.logs().since() > 0
+        && view.logs().needThreeDisks()
+        && view.members().size() <= Group.HOMES) {
+      problems.add(
+          "Only three nodes are left of five or more, and every durable post needs all three. Add a"
+              + " node before you restart one. To stay at three, drain it again");
+    }
     int listed = membership.removed().size();
     if (listed > 0 && listed < Group.HOMES && listed + disksInDoubt().size() >= Group.HOMES) {
       problems.add(
