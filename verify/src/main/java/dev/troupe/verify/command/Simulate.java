@@ -64,9 +64,7 @@ final class Simulate implements Callable<Integer> {
   private int failures = 10;
 
   // This runs the protocols over detours too. It is off because a cut that is routed around tests
-  // them less, and some scenarios demand signals for as long as a link is cut. Use it after a
-  // change
-  // to the streams (journal/sick-machines.md).
+  // them less. Use it after a change to the streams (journal/sick-machines.md).
   @Option(names = "--detours", description = "Let the nodes route around cut links.")
   private boolean detours;
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import picocli.CommandLine;
 
@@ -42,6 +43,15 @@ class SimulateTest {
     int seedsForEachCore = name.equals("durable-topics") ? 1 : 5; // Each of those takes 8 s.
     int seeds = Math.min(SEEDS, seedsForEachCore * Suite.cores());
     Run run = run(new Simulate(), "--scenario " + name + " --seed 1 --seeds " + seeds);
+
+    assertThat(run.status).as(run.output).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"streams, 20", "processes, 20", "node, 4", "topics, 4"})
+  @Cores(Cores.SPARE)
+  void itHoldsWithDetoursToo(String name, int seeds) {
+    Run run = run(new Simulate(), "--scenario " + name + " --detours --seed 1 --seeds " + seeds);
 
     assertThat(run.status).as(run.output).isZero();
   }
