@@ -58,7 +58,7 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | `bin/verify faults` | A bridged cut counts only until the nodes have met | Right, as X3. It counts again whenever no third node can bridge. **Not settled:** it demands no signal when one of several bridges is lost. `DetoursTest` has a lost bridge | |
 | `StallingServers` | Detours are off | `BridgedCutTest` is new, and has the default settings. **Not settled:** the other tests of the gateway still turn detours off | |
 | `Shop` | Detours are off | **Not settled.** One case of `CommandsTest` needs a cut between two that lasts, and the others share its cluster | |
-| The simulator's defaults | No scenario took a detour or rested, and seeds of `node` failed with detours | The checks count a detour as a connection, while a node has one and the faults allow one. That traces the failed seeds: see below. **Not settled:** detours are off for most seeds, and no scenario rests | |
+| The simulator's defaults | No scenario took a detour or rested, and seeds of `node` failed with detours | The checks count a detour as a connection, while a node has one and the faults allow one. That traces the failed seeds: see below. `SimulateTest#itHoldsWithDetoursToo` runs four scenarios so. **Not settled:** detours are off for most seeds, and no scenario rests | |
 | The audit: order | Demanded only within a connection | Right. A post that outlives its connection is in no order with the next one's (L16). Holes and repeats are still judged across connections | |
 | The audit: a late signal | It is not also a loss | Right. The run fails for that very signal. `LateSignalVerdictsTest` | |
 | The audit: `TIMEOUT` | It is no late signal of a death | Right. The owner is in reach. It still needs a fault or an overload to explain it, and still fails if it comes 5 s after a missed post | |
@@ -79,7 +79,7 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | `ChallengeTest` | A first change waits for a pong | Right, as X23 | |
 | `DoorTest` | It asks fifty times as often | Right. It had demanded L211: refusing a trickle that causes no queue. The fault and the limits are the same | |
 | `DeferredTasksTest` | Overdue recovery may take every idle worker | Right. It takes only a worker that would sleep, and live tasks must still get their share | |
-| `bin/plant` | One bug was no longer caught, and three were missed on real nodes | `log-smaller-group-counted` is caught since `logs` voids nothing. For the three, see below. **Not settled:** it has not run as a whole | |
+| `bin/plant` | One bug was no longer caught, and three were missed on real nodes | Each of the four also names a quick test, which catches it. **Not settled:** the simulator still misses `log-smaller-group-counted`, so `bin/plant` fails. The three were not run again on real nodes | |
 
 ## The runs
 
@@ -90,3 +90,9 @@ All had two cores.
 | `node` with `--detours`, 40 seeds from 431000, at `3cbd999b` | 431011, 431015 and 431026 failed, each with a monitor that did not fire in a cut. An earlier commit had failed four |
 | Those three, with only the check changed to know detours | All passed. So each monitor's target was in reach by a detour |
 | `AliasesTest` | N930 shows: 170 of 200 came back |
+| With `--detours`: 20 seeds each of `streams` and `processes`, and 4 each of `node` and `topics` | All passed, twice. `slow-to-notice` is still caught at the first seed |
+| `BridgedCutTest`, six times, four of them beside other work | All passed |
+| The new plants: `rights-end-unheard`, two of `codec-*` and two of `keys-*` | Each was caught by its test, which passed without it |
+| `unbounded-mailbox`, `losses-count-in-full`, `answers-before-catching-up` and `log-smaller-group-counted` | The same |
+| `log-smaller-group-counted` in the simulator, at `9ef7ab0e` | **Missed** in its 1,000 seeds |
+| `durable-delivered-early` and `durable-keys-forgotten`, made again | Caught at seed 1, which passes without them |
