@@ -52,6 +52,8 @@ public final class Chat {
           UserMessage.class,
           FromUser.class,
           Notice.Answer.class,
+          Disconnections.WhoIsSilent.class,
+          Disconnections.Silent.class,
           Leases.MESSAGES);
 
   /** The most characters, as code points, in the name of a user or a room. */

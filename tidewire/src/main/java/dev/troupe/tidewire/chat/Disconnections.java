@@ -6,13 +6,16 @@ import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -20,8 +23,8 @@ import java.util.function.Consumer;
  * it lacks sessions that are new or beyond a cut. Thread-safe.
  */
 final class Disconnections {
-  private static final Factory<String, Boolean> CLOSER =
-      new Factory<>("chat/disconnect", String.class, Boolean.class);
+  private static final Factory<String, WhoIsSilent> CLOSER =
+      new Factory<>("chat/disconnect", String.class, WhoIsSilent.class);
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   /**
@@ -29,17 +32,34 @@ final class Disconnections {
    */
   private static final long TO_EMPTY = Session.LONGEST_INTERRUPTION.plusSeconds(10).toNanos();
 
-  /** It does its work as it starts, so a start that has succeeded is the answer. */
-  private record Closer(String user, List<Consumer<String>> listeners)
-      implements Behavior<Boolean> {
-    @Override
-    public void onStart(Context<Boolean> self) {
-      listeners.forEach(listener -> listener.accept(user));
-      self.pid().send(true);
+  /** What a node that has closed the connections is asked. */
+  record WhoIsSilent(Pid<Silent> reply) {}
+
+  /** The nodes that may still have clients, though they have fallen silent. */
+  record Silent(List<String> nodes) {}
+
+  /** It does its work as it starts. */
+  private final class Closer implements Behavior<WhoIsSilent> {
+    private final String user;
+
+    Closer(String user) {
+      this.user = user;
     }
 
     @Override
-    public void onMessage(Context<Boolean> self, Boolean end) {
+    public void onStart(Context<WhoIsSilent> self) {
+      listeners.forEach(listener -> listener.accept(user));
+      self.idleTimeout(PATIENCE);
+    }
+
+    @Override
+    public void onMessage(Context<WhoIsSilent> self, WhoIsSilent question) {
+      question.reply().send(new Silent(silentNodes()));
+      self.stop();
+    }
+
+    @Override
+    public void onIdle(Context<WhoIsSilent> self) {
       self.stop();
     }
   }
@@ -54,7 +74,7 @@ final class Disconnections {
   }
 
   void serve() {
-    node.cluster().define(CLOSER, user -> new Closer(user, listeners));
+    node.cluster().define(CLOSER, Closer::new);
     Behavior<NodeEvent> watcher =
         (_, event) -> {
           forgetTheEmpty();
@@ -80,23 +100,43 @@ final class Disconnections {
     listeners.add(listener);
   }
 
-  /** Completes with the names of the nodes that have not confirmed it. */
+  private List<String> silentNodes() {
+    forgetTheEmpty();
+    return silentSince.keySet().stream().map(NodeId::name).toList();
+  }
+
+  /**
+   * Completes with the names of the nodes that have not confirmed it. Of one that was removed
+   * before this node started, only the others know.
+   */
   CompletableFuture<List<String>> disconnect(String user) {
-    var silent = new ConcurrentSkipListSet<>(List.of(node.id().name()));
-    node.cluster().view().ifPresent(view -> silent.addAll(view.members().keySet()));
+    var members = new HashSet<>(List.of(node.id().name()));
+    node.cluster().view().ifPresent(view -> members.addAll(view.members().keySet()));
+    var silent = new ConcurrentSkipListSet<>(members);
     return CompletableFuture.allOf(
-            List.copyOf(silent).stream()
+            members.stream()
                 .map(
                     name ->
-                        node.cluster()
-                            .launch(name, CLOSER, user, PATIENCE)
-                            .thenRun(() -> silent.remove(name)))
+                        closeOn(name, user)
+                            .thenAccept(
+                                others -> {
+                                  others.nodes().stream()
+                                      .filter(it -> !members.contains(it))
+                                      .forEach(silent::add);
+                                  silent.remove(name);
+                                }))
                 .toArray(CompletableFuture<?>[]::new))
         .handle(
             (_, _) -> {
-              forgetTheEmpty();
-              silentSince.keySet().forEach(other -> silent.add(other.name()));
+              silent.addAll(silentNodes());
               return List.copyOf(silent);
             });
+  }
+
+  private CompletableFuture<Silent> closeOn(String name, String user) {
+    return node.cluster()
+        .launch(name, CLOSER, user, PATIENCE)
+        .thenCompose(closer -> closer.ask(WhoIsSilent::new, PATIENCE))
+        .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
   }
 }

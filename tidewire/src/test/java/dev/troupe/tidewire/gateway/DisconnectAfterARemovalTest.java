@@ -4,7 +4,6 @@ import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.tidewire.chat.Hooks;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,9 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
  * W695. With a short {@code repair-after-s}, a node that is cut off is removed with its clients.
  */
 class DisconnectAfterARemovalTest {
-  /** It passes on a machine so slow that the removal and the restart outlast Eve's 30 s. */
   @Test
-  @KnownBug(value = "W695", race = true)
   void aNodeThatHasStartedSinceConfirmsNoDisconnectWhileTheyAreThere(@TempDir Path folder)
       throws IOException {
     try (var servers = new StallingServers(folder, 5, Hooks.none(), Duration.ofSeconds(10))) {
