@@ -6,8 +6,8 @@
 
 **Cause.** `Omitted` waited for all three homes, and forgot a room that was joined again.
 
-**Fix.** A stored span that reaches to the client's position shows the leave as well. A room that is joined again gets its remainder first.
+**Fix.** A stored span that reaches to the client's position shows the leave as well. So do the other homes, once fewer than three nodes have been away for 5 s, since every write is on three disks. A room that is joined again gets its remainder first.
 
-**Test.** `NotesTest`, and `LeftWithoutAHomeTest`, which also shows what is open.
+**Test.** `NotesTest` and `LeftWithoutAHomeTest`.
 
-**Cost.** One more read while a home is away. A client that had read beyond the span's end, or whose span is gone, still waits for all homes.
+**Cost.** One more read while a home is away. A client that had read beyond the span's end, or whose span is gone, waits some seconds more, and gets a lost gap that may stand for no post.

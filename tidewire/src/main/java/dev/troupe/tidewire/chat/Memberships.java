@@ -54,7 +54,7 @@ final class Memberships {
   private static final Duration WHILE_IN_DOUBT = Duration.ofMillis(100);
 
   /** In this time a cut is noticed, and replicas agree after a heal. */
-  private static final long OUTLASTS_A_CUT = Duration.ofSeconds(5).toNanos();
+  static final long OUTLASTS_A_CUT = Duration.ofSeconds(5).toNanos();
 
   /** What the user does for its memberships. */
   interface Listener {

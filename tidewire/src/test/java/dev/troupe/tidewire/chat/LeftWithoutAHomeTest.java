@@ -3,7 +3,6 @@ package dev.troupe.tidewire.chat;
 import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.Agreed;
@@ -11,14 +10,12 @@ import dev.troupe.state.SharedMap;
 import dev.troupe.state.State;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** W697. Ada has left a room while her phone was away, and it returns while a home is down. */
 class LeftWithoutAHomeTest {
   private static final String ROOM = "attic";
-  private static final Duration SEVERAL_CHECKS = Duration.ofSeconds(3);
 
   private volatile boolean allHomesAnswer = true;
   private final Node node =
@@ -54,30 +51,28 @@ class LeftWithoutAHomeTest {
 
   @Test
   void itIsToldIfTheSpanReachesToItsPosition() {
-    returnAndAwaitLeft(PATIENCE);
+    returnAndAwaitLeft();
   }
 
   @Test
-  @KnownBug(value = "W697", failsWith = ConditionTimeoutException.class)
   void andIfTheSpanIsGone() {
     var spans = node.state().set("left/ada", PastMemberships.Span.class);
     spans.read().join().forEach(span -> spans.remove(span).join());
 
-    returnAndAwaitLeft(SEVERAL_CHECKS);
+    returnAndAwaitLeft();
   }
 
   /** As if it had got a post that was made after the leave had read the room's head. */
   @Test
-  @KnownBug(value = "W697", failsWith = ConditionTimeoutException.class)
   void andIfItHasReadBeyondTheSpan() {
     phone.positions.put(ROOM, ((Notice.Accepted) host.say(ROOM, "meanwhile")).position());
 
-    returnAndAwaitLeft(SEVERAL_CHECKS);
+    returnAndAwaitLeft();
   }
 
-  private void returnAndAwaitLeft(Duration atMost) {
+  private void returnAndAwaitLeft() {
     phone.signIn(chat);
-    await("left").atMost(atMost).until(() -> phone.notices.contains(new Notice.Left(ROOM)));
+    await("left").atMost(PATIENCE).until(() -> phone.notices.contains(new Notice.Left(ROOM)));
   }
 
   private Node withAHomeThatMayBeDown() {
