@@ -1,5 +1,7 @@
 package dev.troupe.process.schedule;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +27,11 @@ final class InjectionQueue {
 
   private final AtomicBoolean sorting = new AtomicBoolean();
 
+  /** They go before all others. */
+  private final Queue<Task> begun = new ConcurrentLinkedQueue<>();
+
   boolean isEmpty() {
-    return newest.get() == null && sorted.size() == 0;
+    return newest.get() == null && sorted.size() == 0 && begun.isEmpty();
   }
 
   /** How many wait, at least. */
@@ -41,14 +46,23 @@ final class InjectionQueue {
     } while (!newest.compareAndSet(entry.next, entry));
   }
 
+  /** For the rest of a task that has had its wait. */
+  void addFirst(Task rest) {
+    begun.add(rest);
+  }
+
   /** Moves the oldest few to {@code queue}, and says whether there were any. */
   boolean moveTo(RunQueue queue, int most) {
+    if (begun.poll() instanceof Task rest) {
+      queue.add(rest);
+      return true;
+    }
     return queue.takeFrom(sorted, most) || !sort(queue) || queue.takeFrom(sorted, most);
   }
 
   /** Takes the oldest. It may move tasks to {@code queue} instead. */
   @Nullable Task poll(RunQueue queue) {
-    Task oldest = sorted.poll();
+    Task oldest = begun.poll() instanceof Task rest ? rest : sorted.poll();
     return oldest == null && sort(queue) ? sorted.poll() : oldest;
   }
 

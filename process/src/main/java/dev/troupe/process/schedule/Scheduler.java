@@ -177,6 +177,16 @@ public final class Scheduler implements TaskScheduler {
 
   void submitFromOutside(Task task) {
     arrivals.add(task);
+    onArrival();
+  }
+
+  /** At the back of the queue, a task of many parts could wait all of it out for each part. */
+  void resume(Task rest) {
+    arrivals.addFirst(rest);
+    onArrival();
+  }
+
+  private void onArrival() {
     if (awake.get() == 0) {
       wakeOne();
     } else if (!deferred.isEmpty()) {

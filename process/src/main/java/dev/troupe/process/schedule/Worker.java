@@ -173,7 +173,7 @@ public final class Worker extends TaskThread {
   /** From any thread. Lets other workers have what this one has set aside. */
   void queueWhatIsAside() {
     if (takeWhatIsAside() instanceof Task rest) {
-      scheduler.submitFromOutside(rest);
+      scheduler.resume(rest);
     }
   }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -57,6 +58,28 @@ class SlowTasksTest {
                 return quickInARow.incrementAndGet() == 3;
               });
     }
+  }
+
+  /** R850. A single try proves nothing, since a worker that loses its core is detached early. */
+  @Test
+  void theRestOfATaskWhosePartIsSlowGoesBeforeLaterArrivals() {
+    try (var scheduler = new Scheduler("test", 1)) {
+      await()
+          .atMost(Duration.ofSeconds(20))
+          .until(() -> IntStream.range(0, 3).allMatch(_ -> goesFirst(scheduler)));
+    }
+  }
+
+  private static boolean goesFirst(Scheduler scheduler) {
+    var isRestFirst = new CompletableFuture<Boolean>();
+    scheduler.submit(
+        worker -> {
+          scheduler.submitFromOutside(_ -> isRestFirst.complete(false));
+          if (worker.switchTo(_ -> {}, _ -> isRestFirst.complete(true))) {
+            worker.detach();
+          }
+        });
+    return isRestFirst.join();
   }
 
   private static boolean isSlowAfterQueueing(Scheduler scheduler, GatedLock lock, boolean wasSlow)
