@@ -20,7 +20,8 @@ public interface Reader<E> {
   void add(String topic, From from);
 
   /**
-   * Forgets a topic. Its updates are ignored from now on.
+   * Forgets a topic. Its updates are ignored from now on. If it was live and behind, the process
+   * still gets the {@link Update.Delayed} that would have suspended it.
    *
    * @return the position that it had reached, if it had any
    */

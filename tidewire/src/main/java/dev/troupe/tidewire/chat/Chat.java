@@ -336,6 +336,10 @@ public final class Chat {
     return state().map(ROOMS_OF + user, String.class, Joins.KIND);
   }
 
+  boolean isOverloaded() {
+    return admission.isShedding();
+  }
+
   Attendance attendance() {
     return attendance;
   }

@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Context;
+import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.PastMemberships.Span;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
@@ -39,6 +40,7 @@ final class Following {
   private @Nullable Omitted omitted;
   private @Nullable UnseenMemberships unseen;
   private @Nullable Remainders remainders;
+  private @Nullable LateRooms late;
 
   /** The forwarder's last list. */
   private @Nullable Map<String, Position> listed;
@@ -82,8 +84,23 @@ final class Following {
     follow(joinedAt, known, false);
   }
 
-  /** The post may be from after the membership's end. If it is not, it is fetched again. */
-  void withhold(Event.Published<Post> post) {
+  /** Null until the reader has had to give up a live room. */
+  @Nullable LateRooms lateRooms() {
+    return late;
+  }
+
+  /**
+   * The post may be from after the membership's end. If it is not, it is fetched again.
+   *
+   * @param mayBeOld whether it may have been held up for seconds, so that no time is left to wait
+   */
+  void withhold(Event.Published<Post> post, boolean mayBeOld) throws Exception {
+    if (reader.isLive(post.topic())) {
+      late().add(post.topic());
+    }
+    if (mayBeOld) {
+      late().suspend(post.topic(), Reason.TIMEOUT);
+    }
     var _ = reader.remove(post.topic());
     if (!remainders().hasDoubts()) {
       session.tellForwarder(new KnownRooms.Distrusted());
@@ -149,6 +166,7 @@ final class Following {
             session.unlisten(room);
           }
           if (!hasRemainder(room)) {
+            late().forget(room);
             client.onNotice(new Notice.Left(room));
           }
         });
@@ -179,9 +197,11 @@ final class Following {
             Position reached = reader.reached(room).orElse(doubted);
             boolean isOwed = reached != null && (join == null || isBefore(reached, join));
             remainders().onEnded(room, from, isOwed ? reached : null, ended, join != null);
-            boolean seemsLive = doubted != null || reader.isLive(room);
-            if (seemsLive || !chat.pastMemberships().areKept()) {
-              remainders().hurry(room, seemsLive);
+            if (reader.isLive(room)) {
+              late().add(room);
+            }
+            if (doubted != null || reader.isLive(room) || !chat.pastMemberships().areKept()) {
+              remainders().hurry(room);
             }
           }
         });
@@ -243,13 +263,14 @@ final class Following {
     }
     if (omitted != null && omitted.take(room)) {
       onLeftWhileAway(room);
-      remainders().hurry(room, false);
+      remainders().hurry(room);
     }
     return hasRemainder(room);
   }
 
   private void tellLeft(String room, Position reached) throws Exception {
     left.note(room, reached);
+    late().forget(room);
     session.unlisten(room);
     client.onNotice(new Notice.Left(room));
   }
@@ -259,9 +280,16 @@ final class Following {
         || (unseen != null && unseen.withholds(room));
   }
 
+  private LateRooms late() {
+    if (late == null) {
+      late = new LateRooms(self, client);
+    }
+    return late;
+  }
+
   private Remainders remainders() {
     if (remainders == null) {
-      remainders = new Remainders(self, chat, client);
+      remainders = new Remainders(self, chat, client, late());
     }
     return remainders;
   }

@@ -8,14 +8,17 @@ import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.ForwarderMessage.Open;
 import dev.troupe.tidewire.chat.FromUser.Forwarded;
 import dev.troupe.tidewire.chat.PastMemberships.Span;
+import dev.troupe.topics.Event;
 import dev.troupe.topics.Feeds;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Has a feed of each of a user's rooms, and passes their updates to that user's sessions on this
@@ -32,6 +35,9 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
   /** A client that connects again at once finds the feeds in place. */
   private static final Duration LINGER = Duration.ofSeconds(2);
 
+  /** No session is sent a list with it. */
+  private static final Position NO_LIMIT = new Position(0, 0);
+
   private final Chat chat;
   private final String user;
   private final Feeds<Post, ForwarderMessage> feeds;
@@ -42,6 +48,9 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
   private int opened;
 
   private boolean isInterrupted;
+
+  /** Those that read rooms from its predecessor, and wait for their first list. */
+  private List<Pid<SessionMessage>> orphans = List.of();
 
   Forwarder(Chat chat, String user) {
     this.chat = chat;
@@ -62,10 +71,16 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
         if (!isInterrupted) {
           sessions.sendAll(self, update);
         }
+        if (update.update() instanceof Event.Suspended) {
+          orphans.forEach(session -> session.send(update));
+        }
       }
       case Open open -> {
         opened++;
         self.monitor(open.session());
+        if (!open.reading().isEmpty()) {
+          adopt(self, open);
+        }
         rooms.check(open.since(), open.reading(), () -> admit(self, open.session()));
       }
       case ForwarderMessage.Confirm change -> rooms.askUser(() -> sessions.answer(self, change));
@@ -85,6 +100,7 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
   @Override
   public void onDown(Context<ForwarderMessage> self, Down down) {
     sessions.remove(down.pid());
+    forgetOrphan(down.pid());
     lendSessions();
     if (--opened == 0) {
       self.sendAfter(LINGER, new ForwarderMessage.Retire());
@@ -124,7 +140,25 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
     }
   }
 
+  /** A check may need the very node whose loss the session must hear of, so that comes first. */
+  private void adopt(Context<ForwarderMessage> self, Open open) {
+    orphans = Stream.concat(orphans.stream(), Stream.of(open.session())).toList();
+    feeds.repeatHeads();
+    if (!rooms.wereEverKnown()) {
+      var read = new HashMap<>(feeds.limits());
+      open.reading().forEach(room -> read.put(room, NO_LIMIT));
+      feeds.follow(self.pid(), read);
+    }
+  }
+
+  private void forgetOrphan(Pid<?> session) {
+    if (orphans.contains(session)) {
+      orphans = List.copyOf(orphans.stream().filter(it -> !it.equals(session)).toList());
+    }
+  }
+
   private void admit(Context<ForwarderMessage> self, Pid<SessionMessage> session) {
+    forgetOrphan(session);
     if (self.processes().isAlive(session)) { // Otherwise its monitor may have fired already.
       sessions.add(session);
       sessions.send(self, session, new FromUser.Rooms(feeds.limits()));

@@ -40,6 +40,9 @@ final class Forwarders {
   private final Map<String, Run> byUser = new ConcurrentHashMap<>();
   private volatile Reach reach = Reach.ALL;
 
+  /** A bit for each of the watcher's last eight looks, which is set if that was late. */
+  private volatile byte lateLooks;
+
   Forwarders(Node node, Chat chat, RestartLimit limit) {
     this.node = node;
     this.chat = chat;
@@ -90,6 +93,11 @@ final class Forwarders {
     return reach;
   }
 
+  /** Whether this node's timers keep ringing late. One pause does not count. */
+  boolean areTimersLate() {
+    return Integer.bitCount(Byte.toUnsignedInt(lateLooks)) > 1;
+  }
+
   private Run running(String user, @Nullable Run last) {
     if (last == null) {
       return spawn(user, List.of(), new HeardEnds(node.nanoTime()));
@@ -121,6 +129,8 @@ final class Forwarders {
   private final class Watcher implements Behavior<Optional<NodeEvent>> {
     private Set<String> lastNodes = Set.of();
     private long lastView;
+    private long lookedAt = node.nanoTime();
+    private int late;
 
     @Override
     public void onStart(Context<Optional<NodeEvent>> self) {
@@ -130,6 +140,9 @@ final class Forwarders {
 
     @Override
     public void onMessage(Context<Optional<NodeEvent>> self, Optional<NodeEvent> event) {
+      if (event.isEmpty()) {
+        noteLateness();
+      }
       var nodes = new HashSet<>(Set.of(node.id().name()));
       node.cluster().reachable().forEach(member -> nodes.add(member.name()));
       if (node.cluster().view().orElse(null) instanceof View view
@@ -143,6 +156,13 @@ final class Forwarders {
           byUser.forEach((user, run) -> tell(user, run.pid(), before, after));
         }
       }
+    }
+
+    private void noteLateness() {
+      long now = node.nanoTime();
+      late = (late << 1) | (now - lookedAt > 2 * BETWEEN_LOOKS.toNanos() ? 1 : 0);
+      lookedAt = now;
+      lateLooks = (byte) late;
     }
 
     private void tell(String user, Pid<ForwarderMessage> pid, Reach before, Reach after) {

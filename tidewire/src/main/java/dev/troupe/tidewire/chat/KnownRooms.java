@@ -5,6 +5,7 @@ import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Timer;
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.state.Subscription;
 import dev.troupe.tidewire.chat.PastMemberships.Span;
@@ -114,6 +115,9 @@ final class KnownRooms {
   private int retries;
   private boolean isDistrusted;
 
+  /** Since the last check that has succeeded. */
+  private boolean hasAwaitedItsLease;
+
   KnownRooms(Context<ForwarderMessage> self, Chat chat, String user, Listener listener) {
     this.self = self;
     this.chat = chat;
@@ -145,6 +149,10 @@ final class KnownRooms {
     doubt(PATIENCE);
   }
 
+  boolean wereEverKnown() {
+    return believed != null;
+  }
+
   long checkedAt() {
     return checkedAt;
   }
@@ -159,7 +167,7 @@ final class KnownRooms {
       }
       case Read read -> onRead(read);
       case Announced _ -> doubt(PATIENCE);
-      case Distrusted _ -> restoreTrust();
+      case Distrusted _ -> urgency().run(this::restoreTrust);
       case CutOff _ -> {
         abandonOpen();
         next();
@@ -169,13 +177,23 @@ final class KnownRooms {
       case ReachChanged _ -> resume();
       case Retry _ -> {
         retry = null;
-        resume();
+        urgency().run(this::resume);
       }
       case Overdue _ -> {
         deadline = null;
         listener.onUnknown(self, Reason.TIMEOUT);
       }
     }
+  }
+
+  /**
+   * A lease runs out for a crowd at once. Their checks, and the replays that follow, would fill the
+   * live queue, where the timers of all signals wait.
+   */
+  private WorkClass urgency() {
+    return hasAwaitedItsLease || (believed != null && !chat.leases().of(user).covers(checkedAt))
+        ? WorkClass.RECOVERY
+        : WorkClass.current();
   }
 
   private void resume() {
@@ -199,7 +217,7 @@ final class KnownRooms {
     isDistrusted = !lease.isHeldAt(chat.nanoTime());
     setDeadline(PATIENCE);
     if (isDistrusted) {
-      retryLater();
+      awaitLease();
     } else if (!isAtRest()) {
       beginNext();
     } else if (lease.covers(checkedAt)
@@ -234,7 +252,7 @@ final class KnownRooms {
       return;
     }
     if (!chat.leases().of(user).isHeldAt(chat.nanoTime())) {
-      retryLater(); // The next lease might not cover it.
+      awaitLease(); // The next lease might not cover it.
       return;
     }
     Check check = next;
@@ -301,6 +319,7 @@ final class KnownRooms {
 
   private void believe(Check check, Map<String, Position> rooms, List<Span> ended) {
     isDistrusted = false;
+    hasAwaitedItsLease = false;
     open = null;
     checkedAt = check.began;
     if (believed == null && heard == null) { // It may have met the set of EarlyMemberships.
@@ -345,6 +364,11 @@ final class KnownRooms {
       next().add(check.reading);
       next().asksUser |= check.asksUser;
     }
+  }
+
+  private void awaitLease() {
+    hasAwaitedItsLease = true;
+    retryLater();
   }
 
   private void retryLater() {

@@ -30,9 +30,6 @@ final class Remainder {
   /** Whether the session has had a list without it, so that a later join is a matter apart. */
   boolean wasUnlisted;
 
-  /** Whether the client believes that it has every post. */
-  boolean seemsLive;
-
   /** Nothing is kept between {@link #reached} and this offset. */
   long emptyThrough;
 

@@ -1,7 +1,6 @@
 package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Context;
-import dev.troupe.process.Reason;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.tidewire.chat.PastMemberships.Span;
@@ -28,9 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Remainders {
   static final int POSTS_A_PAGE = 128;
 
-  /**
-   * A client that waits is then told that the room is late, or of a gap if it may be out of reach.
-   */
+  /** A client that waits is then told of a gap, if the room may be out of reach. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private static final Backoff RETRIES =
@@ -42,6 +39,7 @@ final class Remainders {
   private final Context<SessionMessage> self;
   private final Chat chat;
   private final Client client;
+  private final LateRooms late;
   private final SequencedMap<String, Remainder> open = new LinkedHashMap<>();
 
   /** Rooms that the user may have left, each with the client's position; see {@link Trust}. */
@@ -52,10 +50,11 @@ final class Remainders {
   private boolean isAlarmSet;
   private int failures;
 
-  Remainders(Context<SessionMessage> self, Chat chat, Client client) {
+  Remainders(Context<SessionMessage> self, Chat chat, Client client, LateRooms late) {
     this.self = self;
     this.chat = chat;
     this.client = client;
+    this.late = late;
   }
 
   boolean has(String room) {
@@ -116,9 +115,8 @@ final class Remainders {
   }
 
   /** The client waits for this room; see {@link #PATIENCE}. */
-  void hurry(String room, boolean seemsLive) {
+  void hurry(String room) {
     if (open.get(room) instanceof Remainder rest && rest.dueAt == null) {
-      rest.seemsLive = seemsLive;
       rest.dueAt = chat.nanoTime() + PATIENCE.toNanos();
       setAlarm();
     }
@@ -136,9 +134,6 @@ final class Remainders {
       if (rest.isRead() || (rest.isLateAt(now) && failures > 0 && !chat.reachesAllNodes())) {
         finish(rest, joinedAt.get(rest.room));
         finished.put(rest.room, rest.reached);
-      } else if (rest.isLateAt(now) && rest.seemsLive) {
-        rest.seemsLive = false;
-        client.onEvent(new Event.Suspended<>(rest.room, Reason.TIMEOUT));
       }
     }
     open.keySet().removeAll(finished.keySet());
@@ -270,6 +265,7 @@ final class Remainders {
       tellGap(rest, rest.end(), Event.Cause.EVICTED);
     }
     if (join != null) {
+      late.forget(rest.room);
       client.onNotice(new Notice.Left(rest.room));
       rest.reached = join.offset() > rest.reached.offset() ? join : rest.reached;
     }

@@ -37,7 +37,7 @@ final class Session extends Trust
         Following.Listener {
   /**
    * The client hears nothing of a crash of its forwarder that is over in this time, since nothing
-   * is lost. With the 3 s that it takes to notice a room's loss, it stays within P2's 5 s.
+   * is lost. A room that is suspended meanwhile does not wait for it.
    */
   private static final Duration GRACE = Duration.ofMillis(1500);
 
@@ -114,6 +114,7 @@ final class Session extends Trust
   @Override
   public void onMessage(Context<SessionMessage> self, SessionMessage message) throws Exception {
     switch (message) {
+      case Forwarded(Update.Delayed<Post> delayed) when isSignedIn() -> onUpdate(delayed);
       // The user may have left that room meanwhile. Only a feed's news is told again afterwards.
       case Forwarded(Update.Page<Post> _), Forwarded(Update.Delayed<Post> _)
           when stage != Stage.SIGNED_IN ->
@@ -164,6 +165,7 @@ final class Session extends Trust
           signIn.look(self, look);
         }
       }
+      case LateRooms.Due due -> Objects.requireNonNull(following.lateRooms()).onDue(due);
       case Omitted.Check _ -> following.checkOmitted();
       case UnseenMemberships.Due due -> following.onDue(due);
       case Remainders.Next _ when stage != Stage.SIGNED_IN -> self.postpone();
@@ -180,6 +182,9 @@ final class Session extends Trust
 
   private void onUpdate(Update<Post> update) throws Exception {
     if (isSignedIn()) { // No room may turn live before that.
+      if (following.lateRooms() instanceof LateRooms late) {
+        late.onUpdate(update);
+      }
       reader.onUpdate(update, update instanceof Update.Page ? this::replay : this);
     }
     if (!changes.isEmpty() && changes.get(update.topic()) instanceof Change change) {
@@ -211,7 +216,12 @@ final class Session extends Trust
   @Override
   public void accept(Event<Post> event) throws Exception {
     if (event instanceof Event.Published<Post> post && !trusts(post.topic(), post)) {
-      following.withhold(post);
+      following.withhold(post, hasLapsedLately() || chat.isOverloaded());
+      return;
+    }
+    if (!(event instanceof Event.Published)
+        && following.lateRooms() instanceof LateRooms late
+        && !late.onEvent(event)) {
       return;
     }
     client.onEvent(event);
@@ -232,7 +242,9 @@ final class Session extends Trust
   @Override
   public void onDown(Context<SessionMessage> self, Down down) throws Exception {
     setForwarder(null);
-    if (isSignedIn()) {
+    if (chat.isOverloaded() || chat.forwarders().areTimersLate()) {
+      interruptForNow(self, down.reason()); // The queues take the time that a grace would need.
+    } else if (isSignedIn()) {
       beginGrace(self, down.reason());
     }
     findForwarderAgain(self);
@@ -262,6 +274,9 @@ final class Session extends Trust
       interruptForNow(self, reason);
     } else {
       reader.suspendBehind(reason, this);
+      if (following.lateRooms() instanceof LateRooms late) {
+        late.suspendAll(reason);
+      }
     }
   }
 
@@ -277,6 +292,9 @@ final class Session extends Trust
     if (isSignedIn()) {
       stage = Stage.INTERRUPTED;
       reader.suspendAll(reason, _ -> {});
+      if (following.lateRooms() instanceof LateRooms late) {
+        late.forgetAll();
+      }
       client.onNotice(new Notice.Interrupted(reason));
     }
   }

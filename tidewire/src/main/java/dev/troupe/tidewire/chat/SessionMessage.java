@@ -8,6 +8,7 @@ public sealed interface SessionMessage
         Watches.Changed,
         Change.Expired,
         Change.Retry,
+        LateRooms.Due,
         Omitted.Check,
         Remainders.Next,
         SignIn.Look,

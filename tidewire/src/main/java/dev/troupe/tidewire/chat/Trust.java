@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.chat;
 
 import dev.troupe.tidewire.lease.Lease;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * trusted for that room.</b> See {@link dev.troupe.tidewire.lease}.
  */
 abstract class Trust {
+  /** So long do the queues take to drain that a cut has filled. */
+  private static final long LATELY = Duration.ofSeconds(5).toNanos();
+
   final Chat chat;
 
   /** When the check began that the list is from. */
@@ -46,6 +50,16 @@ abstract class Trust {
             && chat.leases().wasHeldWith(last, post)
             && last.version() == version)
         || examine(room);
+  }
+
+  /**
+   * Whether the list is in doubt because the lease has just run out. Whatever held up its renewals
+   * for seconds may have held up posts too.
+   */
+  final boolean hasLapsedLately() {
+    Lease present = chat.leases().of(user());
+    long now = chat.nanoTime();
+    return !present.isHeldAt(now) || !(present.covers(checkedAt) || present.covers(now - LATELY));
   }
 
   private boolean examine(String room) {

@@ -1,0 +1,181 @@
+package dev.troupe.tidewire.chat;
+
+import static dev.troupe.tidewire.chat.Person.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.node.Node;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.WorkClass;
+import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.topics.AdmissionControl;
+import dev.troupe.topics.Event;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** W708. The waits that a live client is not told of do not add up. */
+class LateRoomsTest {
+  private static final String ROOM = "hall";
+  private static final Event<Post> LATE = new Event.Suspended<>(ROOM, Reason.TIMEOUT);
+
+  private volatile boolean isOverloaded;
+  private volatile boolean leasesRunOut;
+  private volatile CompletableFuture<Boolean> checksEnd = CompletableFuture.completedFuture(true);
+
+  private final Node node =
+      Node.builder()
+          .unsafeSingleCopy()
+          .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
+          .start()
+          .awaitReady(PATIENCE);
+  private final Chat chat = new Chat(withFaults(), new RestartLimit(1, Duration.ofSeconds(9)));
+
+  LateRoomsTest() {
+    chat.whenMembersAreListed().join();
+    chat.preload("ada", ROOM).join();
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void aWithheldPostIsSignalledBeforeTheForwarderGivesUpAndComesLater() {
+    Person ada = signIn();
+    distrustUntilTheNextCheck();
+
+    post("withheld");
+
+    await().atMost(PATIENCE).until(() -> !ada.events.isEmpty() || !ada.notices.isEmpty());
+    assertThat(ada.events).containsExactly(LATE);
+  }
+
+  @Test
+  void aPostIsSignalledAtOnceIfTheLeaseHasRunOut() {
+    Person ada = signIn();
+    leasesRunOut = true;
+
+    assertThatAPostIsSignalledAtOnce(ada);
+    leasesRunOut = false;
+    assertThat(ada.hearUpTo("withheld")).containsExactly("Suspended", "withheld");
+    await().atMost(PATIENCE).until(() -> ada.events.peek() instanceof Event.Live);
+  }
+
+  @Test
+  void aPostThatIsWithheldForAMomentIsNotSignalled() {
+    Person ada = signIn();
+    ada.reading = new CompletableFuture<>();
+    post("first");
+    post("withheld");
+
+    chat.leases().revoke("ada", ROOM).join();
+    ada.reading.complete(null);
+
+    assertThat(ada.hearUpTo("withheld")).containsExactly("first", "withheld");
+  }
+
+  @Test
+  void unlessTheNodeIsOverloaded() {
+    Person ada = signIn();
+    isOverloaded = true;
+    distrustUntilTheNextCheck();
+
+    assertThatAPostIsSignalledAtOnce(ada);
+  }
+
+  @Test
+  void anOverloadedNodeGivesAForwarderNoGrace() {
+    Person ada = signIn();
+    isOverloaded = true;
+
+    node.kill(chat.forwarder("ada").orElseThrow());
+
+    assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Interrupted(Reason.KILLED));
+    assertThat(ada.next(Notice.class)).isInstanceOf(Notice.SignedIn.class);
+  }
+
+  @Test
+  void aNewForwarderPassesASuspensionOnBeforeItHasAList() {
+    checksEnd = new CompletableFuture<>();
+    var first = new CompletableFuture<SessionMessage>();
+    Pid<SessionMessage> session = node.spawn((_, message) -> first.complete(message));
+    Pid<ForwarderMessage> forwarder = chat.forwarders().start("ada");
+
+    forwarder.send(new ForwarderMessage.Open(session, Set.of(ROOM), node.nanoTime()));
+
+    await().atMost(PATIENCE).until(() -> chat.rooms().get(ROOM).subscribers(1).join().total() > 0);
+    forwarder.send(new FromUser.Forwarded(new Event.Suspended<>(ROOM, Reason.NO_CONNECTION)));
+    assertThat(first).succeedsWithin(PATIENCE).isInstanceOf(FromUser.Forwarded.class);
+  }
+
+  /** W851. */
+  @Test
+  void aCheckThatHasWaitedForItsLeaseGivesWayToLiveWork() {
+    var listCameAs = new CompletableFuture<WorkClass>();
+    Pid<SessionMessage> session = node.spawn((_, _) -> listCameAs.complete(WorkClass.current()));
+    Pid<ForwarderMessage> forwarder = chat.forwarders().start("ada");
+    leasesRunOut = true;
+
+    forwarder.send(new ForwarderMessage.Open(session, Set.of(ROOM), node.nanoTime()));
+    await().atMost(PATIENCE).until(() -> chat.rooms().get(ROOM).subscribers(1).join().total() > 0);
+    leasesRunOut = false;
+
+    assertThat(listCameAs).succeedsWithin(PATIENCE).isEqualTo(WorkClass.RECOVERY);
+  }
+
+  private Person signIn() {
+    var ada = new Person(chat, "ada");
+    await().atMost(PATIENCE).until(() -> ada.events.poll() instanceof Event.Live);
+    post("hello");
+    ada.hearUpTo("hello");
+    chat.user("ada").reach().join();
+    return ada;
+  }
+
+  /** Her user crashes too often, and rests while the forwarder needs it. */
+  private void distrustUntilTheNextCheck() {
+    for (int crash = 0; crash < 2; crash++) {
+      Pid<?> user =
+          await().atMost(PATIENCE).until(() -> chat.user("ada").reach().join(), node::isAlive);
+      node.kill(user);
+      node.whenDown(user).join();
+    }
+    chat.leases().revoke("ada", ROOM).join();
+  }
+
+  private void post(String text) {
+    chat.backend().publish(ROOM, new Post("host", text, 0), null).join();
+  }
+
+  private void assertThatAPostIsSignalledAtOnce(Person ada) {
+    long began = System.nanoTime();
+    post("withheld");
+    await().atMost(PATIENCE).until(() -> !ada.events.isEmpty() || !ada.notices.isEmpty());
+    assertThat(ada.events).containsExactly(LATE);
+    assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(LateRooms.PATIENCE);
+  }
+
+  private Node withFaults() {
+    var skipped = new AtomicLong();
+    long term = Duration.ofSeconds(4).toNanos();
+    var door = Detour.of(AdmissionControl.class, node.admission(), "isShedding", _ -> isOverloaded);
+    Node faulty = Detour.of(Node.class, node, "admission", _ -> door);
+    faulty =
+        Detour.of(
+            Node.class,
+            faulty,
+            "nanoTime",
+            real -> (long) real.call() + skipped.addAndGet(leasesRunOut ? term : 0));
+    return Detour.of(
+        Node.class,
+        faulty,
+        "hasNoNotes",
+        real -> ((CompletableFuture<?>) real.call()).thenCombine(checksEnd, (none, _) -> none));
+  }
+}
