@@ -1,5 +1,6 @@
 package dev.troupe.kotlin.generated
 
+import com.google.protobuf.Message
 import dev.troupe.cluster.codec.Codec
 import dev.troupe.log.Saved
 import dev.troupe.names.KeepAliveOptions
@@ -12,6 +13,7 @@ import java.time.Duration
 import java.util.Optional
 import java.util.TreeSet
 import java.util.concurrent.CompletableFuture
+import java.util.concurrent.ConcurrentHashMap
 import java.util.concurrent.LinkedBlockingQueue
 
 /** One version of the generated classes, on a node of its own. One thread uses it. */
@@ -22,10 +24,10 @@ class Application(private val version: Version, private val loader: ClassLoader,
   private val types = roots.map { classOf(it.name) }.toTypedArray()
   private val node = Node.builder().dataFolder(folder).unsafeSingleCopy().messages(*types).start().awaitReady(Duration.ofMinutes(1))
   private val tasks = LinkedBlockingQueue<(Context<Any>, Saved<Any>) -> Unit>()
-  private val reminded = LinkedBlockingQueue<Any>()
+  private val reminded = ConcurrentHashMap<Any?, CompletableFuture<Any>>()
   private val topics = node.durableTopics("topic", Any::class.java, Durability.DEFAULT)
   private val entities = node.keepSaved("entity", Any::class.java, "") { saved ->
-    Behavior<Any> { self, message -> if (message == "run") tasks.remove()(self, saved) else reminded.add(message) }
+    Behavior<Any> { self, message -> if (message == "run") tasks.remove()(self, saved) else reminder((message as List<*>)[0]).complete(message[1]) }
   }
 
   val codec: Codec = Codec().register(*types)
@@ -38,12 +40,13 @@ class Application(private val version: Version, private val loader: ClassLoader,
     ),
     "topic" to Store({ key, value -> topics.get(key).publish(value).join() }, { topics.get(it).history(null, 1, null).join().messages().single().message() }),
     "set" to Store({ key, value -> set(key).add(value).join() }, { set(it).read().join().single() }),
+    "reminder" to Store(
+      { key, value -> inEntity(key) { self, saved -> saved.remindEvery(self, "again", Duration.ofSeconds(2), java.util.List.of(key, value)) } },
+      { reminder(it).join() },
+    ),
   )
 
-  fun throughReminder(value: Any): Any {
-    inEntity("alarm") { self, saved -> saved.remind(self, "now", Duration.ZERO, value) }
-    return reminded.take()
-  }
+  fun contains(key: String, element: Any): Boolean = set(key).contains(element).join()
 
   /** A [sample] in this version's classes. */
   fun make(type: Type, value: Any?): Any =
@@ -51,6 +54,7 @@ class Application(private val version: Version, private val loader: ClassLoader,
       is Whole -> if (type.isWidened && version == Version.NEW) value!! else Math.toIntExact(value as Long)
       Wrapped, Text, Document -> value!!
       Letter -> classOf("Letter").enumConstants.single { "$it" == value }
+      is Proto -> classOf("Proto$" + type.name).getMethod("parseFrom", ByteArray::class.java).invoke(null, (value as Message).toByteArray())
       SortedWords -> TreeSet(value as Set<*>)
       is BoxOf -> construct("Box", listOf(make(type.item, value)))
       is OptionalOf -> (value as Optional<*>).map { make(type.item, it) }
@@ -61,6 +65,8 @@ class Application(private val version: Version, private val loader: ClassLoader,
     }
 
   override fun close() = node.close()
+
+  private fun reminder(key: Any?) = reminded.computeIfAbsent(key) { CompletableFuture() }
 
   private fun register(key: String) = node.state().register(key, Any::class.java)
 

@@ -31,14 +31,14 @@ class GeneratedTypesTest {
   @ParameterizedTest
   @ValueSource(booleans = [false, true])
   fun eachValueIsReadRightlyOrRefused(inKotlin: Boolean, @TempDir folder: Path) {
-    val types = Types(random, inKotlin)
+    val protos = Protos(random, folder)
+    val types = Types(random, inKotlin, protos)
     val roots = List(50) { types.root() }
-    val loader = compile(types.records, inKotlin, folder)
+    val loader = compile(types.records, protos, inKotlin, folder)
     fun <T> on(version: Version, work: Application.() -> T) = Application(version, loader, roots, folder.resolve("data")).use(work)
 
     val messages = on(NEW) {
-      repeat(2) { roots.forEach { store(it, NEW) } }
-      roots.forEach { remind(it) }
+      store(roots + roots, NEW)
       roots.filter { it.isAllowed() }.flatMap { type ->
         List(20) { type.sample(NEW, random) }.map { Triple(type, it, codec.encode(make(type, it))) }
       }
@@ -46,28 +46,27 @@ class GeneratedTypesTest {
     on(OLD) {
       for ((type, value, bytes) in messages) expect("message", type, type.readBy(OLD, value)) { codec.decode(bytes, Any::class.java) }
       stored.forEach { readAndEdit(it) }
-      roots.forEach { store(it, OLD) }
+      store(roots, OLD)
     }
     on(NEW) { stored.forEach { read(it, it.value) } }
 
     assertThat(edits).isGreaterThan(50)
   }
 
-  private fun Application.store(type: Record, version: Version) {
-    for ((name, store) in stores) {
-      val value = type.sample(version, random)
-      val entry = Stored(name, "k${keys++}", type, if (version == NEW) value else type.readBy(NEW, value))
-      unlessRefused(type) {
-        store.write(entry.key, make(type, value))
-        stored += entry
-        read(entry, value)
+  private fun Application.store(types: List<Record>, version: Version) {
+    val written = mutableMapOf<Stored, Any>()
+    for (type in types) {
+      for ((name, store) in stores) {
+        val value = type.sample(version, random)
+        val entry = Stored(name, "k${keys++}", type, if (version == NEW) value else type.readBy(NEW, value))
+        unlessRefused(type) {
+          store.write(entry.key, make(type, value))
+          written[entry] = value
+        }
       }
     }
-  }
-
-  private fun Application.remind(type: Record) {
-    val value = type.sample(NEW, random)
-    unlessRefused(type) { throughReminder(make(type, value)).let { expect("reminder", type, value) { it } } }
+    written.forEach { (entry, value) -> read(entry, value) }
+    stored += written.keys
   }
 
   private fun unlessRefused(type: Record, write: () -> Unit) {
@@ -105,10 +104,14 @@ class GeneratedTypesTest {
   }
 
   private fun Application.read(entry: Stored, right: Any?) {
-    // An entity and a history have their own ways to say that they cannot read.
+    val read = { stores.getValue(entry.store).read(entry.key) }
+    // An unreadable state stops its entity, and an unreadable reminder waits, so neither has a caller to tell.
     if (right != null || entry.store in listOf("register", "set")) {
-      expect(entry.store, entry.type, right) { stores.getValue(entry.store).read(entry.key) }
+      expect(entry.store, entry.type, right, read)
+    } else if (entry.store == "topic") {
+      runCatching(read).onSuccess { fault("topic: read $it in place of an error, of ${entry.type}") }
     }
+    if (right != null && entry.store == "set" && !contains(entry.key, make(entry.type, right))) fault("set: lacks $right, of ${entry.type}")
   }
 
   private fun Application.expect(where: String, type: Record, right: Any?, read: () -> Any) {

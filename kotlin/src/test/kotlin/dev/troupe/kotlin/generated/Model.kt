@@ -19,6 +19,9 @@ data object Letter : Type
 
 data object Document : Type
 
+/** A generated protobuf message. Either version keeps all of the other's. */
+data class Proto(val name: String, val file: Protos) : Type
+
 data object SortedWords : Type
 
 /** A `Long` that becomes a value class. */
@@ -44,11 +47,20 @@ data class Record(val name: String, val fields: List<Field>, val style: Style = 
 }
 
 /** Makes types from a seed. */
-class Types(private val random: Random, private val inKotlin: Boolean) {
+class Types(private val random: Random, private val inKotlin: Boolean, private val protos: Protos) {
   val records = mutableListOf<Record>()
 
   /** One with the fields `title` and `body`. */
-  fun root() = declare(listOf(Field("title", Text), Field("body", if (random.nextInt(3) == 0) items() else any(3))))
+  fun root() = declare(listOf(Field("title", Text), Field("body", body())))
+
+  private fun body() =
+    when (random.nextInt(6)) {
+      0, 1 -> items()
+      2 -> proto()
+      else -> any(3)
+    }
+
+  private fun proto() = Proto(protos.names.random(random), protos)
 
   private fun items() = if (random.nextBoolean()) ListOf(record(0)) else SetOf(record(0))
 
@@ -60,7 +72,7 @@ class Types(private val random: Random, private val inKotlin: Boolean) {
       3 -> ListOf(any(depth - 1))
       4 -> SetOf(any(depth - 1))
       5 -> MapOf(any(depth - 1), any(depth - 1))
-      6 -> listOf(Document, ListOf(SortedWords)).random(random)
+      6 -> listOf(Document, proto(), ListOf(SortedWords)).random(random)
       else -> record(depth - 1)
     }
 
@@ -89,6 +101,7 @@ fun Type.sample(version: Version, random: Random): Any {
     Document -> (1..random.nextInt(50)).fold(Struct.getDefaultInstance()) { inner, _ ->
       Struct.newBuilder().putFields("in", Value.newBuilder().setStructValue(inner).build()).build()
     }
+    is Proto -> file.sample(name, version, random)
     SortedWords -> some(Text).toSet()
     is BoxOf -> item.sample(version, random)
     is OptionalOf -> Optional.ofNullable(some(item).firstOrNull())
@@ -105,7 +118,7 @@ fun Type.readBy(reader: Version, value: Any?): Any? {
     is Whole -> value.takeIf { it as Long <= Int.MAX_VALUE }
     Letter -> value.takeIf { it != "C" }
     Wrapped -> null
-    Text, Document, SortedWords -> value
+    Text, Document, is Proto, SortedWords -> value
     is BoxOf -> item.readBy(reader, value)
     is OptionalOf -> if ((value as Optional<*>).isEmpty) value else Optional.of(item.readBy(reader, value.get()) ?: return null)
     is ListOf -> (value as List<*>).map { item.readBy(reader, it) ?: return null }
@@ -126,7 +139,7 @@ fun Type.isAllowed() = SortedWords !in parts()
 
 private fun Type.parts(): List<Type> =
   listOf(this) + when (this) {
-    is Whole, Wrapped, Text, Letter, Document, SortedWords -> emptyList()
+    is Whole, Wrapped, Text, Letter, Document, is Proto, SortedWords -> emptyList()
     is BoxOf -> item.parts()
     is OptionalOf -> item.parts()
     is ListOf -> item.parts()

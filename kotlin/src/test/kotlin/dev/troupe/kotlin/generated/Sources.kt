@@ -10,17 +10,16 @@ import kotlin.io.path.writeText
 import org.jetbrains.kotlin.cli.jvm.K2JVMCompiler
 
 /** Compiles both versions of some records, each into the package of its name. */
-fun compile(records: List<Record>, inKotlin: Boolean, folder: Path): ClassLoader {
+fun compile(records: List<Record>, protos: Protos, inKotlin: Boolean, folder: Path): ClassLoader {
   val files = Version.entries.map { version ->
     folder.resolve("$version." + if (inKotlin) "kt" else "java").apply { writeText(Source(version, inKotlin).of(records)) }.toString()
   }
   val libraries = listOf(TypeName::class, Struct::class, Unit::class)
     .joinToString(File.pathSeparator) { Path.of(it.java.protectionDomain.codeSource.location.toURI()).toString() }
-  val arguments = (listOf("-cp", libraries, "-d", "$folder") + files).toTypedArray()
-  val status =
-    if (inKotlin) K2JVMCompiler().exec(System.err, "-no-stdlib", "-no-reflect", "-jvm-target", "21", *arguments).code
-    else ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", *arguments)
-  check(status == 0) { "The generated sources do not compile" }
+  val options = arrayOf("-cp", libraries + File.pathSeparator + folder, "-d", "$folder")
+  fun javac(files: List<String>) = ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", *options, *files.toTypedArray())
+  fun kotlinc() = K2JVMCompiler().exec(System.err, "-no-stdlib", "-no-reflect", "-jvm-target", "25", *options, *files.toTypedArray()).code
+  check(javac(protos.sources) == 0 && (if (inKotlin) kotlinc() else javac(files)) == 0) { "The generated sources do not compile" }
   return URLClassLoader(arrayOf(folder.toUri().toURL()), TypeName::class.java.classLoader)
 }
 
@@ -60,6 +59,7 @@ private class Source(val version: Version, val inKotlin: Boolean) {
       Text -> "String"
       Letter -> "Letter"
       Document -> Struct::class.java.name
+      is Proto -> "Proto.${type.name}"
       SortedWords -> "java.util.SortedSet<String>"
       is BoxOf -> "Box<${name(type.item)}>"
       is OptionalOf -> "java.util.Optional<${name(type.item)}>"
