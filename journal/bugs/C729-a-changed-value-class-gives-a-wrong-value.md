@@ -8,8 +8,12 @@
 
 **Fix.** A Kotlin class writes a mark for each property, which names its value class or says that it has none (`ValueClassMarks`). A reader whose property differs refuses the value. Marks have the form of fields at their default, so `3cbd999b` skips them, and no key changes its bytes.
 
-**What is open.** A value without marks is not checked: one that `3cbd999b` stored, or that a Java record wrote before it became a Kotlin class. Its bytes are those that `3cbd999b` wrote for a true `Duration`, which must stay readable. Marks in every Java record would close the second case, for five bytes a field in every message. That was not built.
+A Java record has no value class, and says so by ending in another byte (`END_OF_JAVA`). A mark of five bytes in each record was tried first. It worked too, but would have pushed large stored values over their limits.
 
-**Test.** `ChangedClassesTest.aChangeOfValueClassIsUnreadable` and `soIsItInAnElement` fail at `3cbd999b`. `aChangeOfValueClassIsUnreadableInAValueWithoutMarks` shows what is open.
+**What is open, and why no fix is possible.** A value that `3cbd999b` or an earlier build stored is not checked.
+For `Job(it: Long = 5000)` and for `Job(it: Duration = 2.5 µs)` those builds wrote the same bytes, and nothing else in the folder describes the class.
+A reader with the `Duration` must accept the second, since stored data opens whole, and so it accepts the first. The next write of the value marks it.
 
-**Cost.** Five bytes for each property of a Kotlin class, or twenty with a value class. In the row of an element or key it is eight or 32. A value class that moves needs its `@TypeName`, like any other type.
+**Test.** `ChangedClassesTest.aChangeOfValueClassIsUnreadable` and `soIsItInAnElement` fail at `3cbd999b`, and `aJavaRecordsFieldIsUnreadableAsAValueClass` fails without the last byte. `aChangeOfValueClassIsUnreadableInAValueWithoutMarks` shows what is open.
+
+**Cost.** Five bytes for each property of a Kotlin class, or twenty with a value class. In the row of an element or key it is eight or 32, and eight for each type of Java record. A value class that moves needs its `@TypeName`, like any other type.

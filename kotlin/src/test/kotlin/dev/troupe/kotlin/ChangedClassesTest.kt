@@ -5,6 +5,7 @@ import dev.troupe.knownbugs.KnownBug
 import dev.troupe.node.Node
 import dev.troupe.process.Bytes
 import dev.troupe.process.TypeName
+import dev.troupe.state.Agreed
 import dev.troupe.state.SharedSet
 import java.nio.file.Path
 import java.util.UUID
@@ -37,6 +38,10 @@ class ChangedClassesTest {
   @TypeName("test.Job") data class OfNarrowPair(val it: Pair<String, Int>)
   @TypeName("test.Job") data class OfWidePair(val it: Pair<String, Long>)
 
+  // This module has no Java sources, so these are versions of one of the library's records.
+  @TypeName("dev.troupe.state.Agreed") data class AgreedLong(val value: Long)
+  @TypeName("dev.troupe.state.Agreed") data class AgreedDuration(val value: Duration)
+
   @TempDir lateinit var folder: Path
 
   /** C728. */
@@ -68,7 +73,17 @@ class ChangedClassesTest {
     assertThat(read<OfPrivateId>(OfId(Id("a")))).isEqualTo(OfPrivateId(Id("a")))
   }
 
-  /** The brief form has no marks, like a value of format 7 or of a Java record. */
+  @Test
+  fun aJavaRecordsFieldIsUnreadableAsAValueClass() {
+    assertThat(read<AgreedLong>(Agreed(5000L, true))).isEqualTo(AgreedLong(5000))
+    assertThatThrownBy { read<AgreedDuration>(Agreed(5000L, true)) }.hasMessageContaining("AgreedDuration.value")
+
+    withSet<Agreed<*>> { it.add(Agreed(5000L, true)).join() }
+
+    assertThatThrownBy { withSet<AgreedDuration> { it.read().join() } }.hasMessageContaining("AgreedDuration.value")
+  }
+
+  /** The brief form has no marks, like a value of format 7. */
   @Test
   @KnownBug("C729")
   fun aChangeOfValueClassIsUnreadableInAValueWithoutMarks() {

@@ -35,7 +35,7 @@ final class FieldReaders {
      * {@link #ABSENT} if it is to have its default.
      */
     int seek(Input in, int depth) {
-      while (in.peekByte() != ValueKind.END) {
+      while (!ValueKind.isEnd(in.peekByte())) {
         int header = in.peekInt();
         int found = header >>> Byte.SIZE;
         if (found > tag) {
@@ -112,7 +112,7 @@ final class FieldReaders {
   private static int unwritten(int[] tags, Input in, Codec codec, int depth) {
     int mask = -1;
     Input ahead = new Input().wrap(in.array(), in.advance(0), in.remaining());
-    while (ahead.peekByte() != ValueKind.END) {
+    while (!ValueKind.isEnd(ahead.peekByte())) {
       int header = ahead.readInt();
       Skipper.skip(header & 0xFF, ahead, depth);
       for (int bit = 0; bit < tags.length; bit++) {

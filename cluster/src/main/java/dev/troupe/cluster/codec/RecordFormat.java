@@ -71,10 +71,11 @@ final class RecordFormat extends NamedFormat {
     } catch (Throwable impossible) {
       throw new AssertionError(impossible);
     }
-    if (marks.encoded.length() > 0 && !out.isBrief) {
-      out.write(marks.encoded);
+    if (out.isBrief) {
+      out.writeByte(ValueKind.END);
+    } else {
+      marks.writeRest(out);
     }
-    out.writeByte(ValueKind.END);
   }
 
   @Override

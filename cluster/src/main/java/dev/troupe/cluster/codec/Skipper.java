@@ -40,7 +40,7 @@ final class Skipper {
 
   /** Passes over the rest of a record. */
   static void skipFields(Input in, int depth) {
-    while (in.peekByte() != ValueKind.END) {
+    while (!ValueKind.isEnd(in.peekByte())) {
       skip(in.readInt() & 0xFF, in, ValueReaders.deeper(depth));
     }
     in.readByte();

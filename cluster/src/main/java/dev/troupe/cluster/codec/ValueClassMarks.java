@@ -14,17 +14,21 @@ import java.util.TreeMap;
  * <p>A mark has the form of a field at its {@linkplain ValueKind#DEFAULT default}, with a tag above
  * those of all true fields, and a byte of the class's id in place of the kind. So it is skipped
  * where its property is, needs no place in another version's write, and is among the {@link
- * OmittedFields} of a key. A value without marks is not checked.
+ * OmittedFields} of a key. A Java record has no value class, and says so by its last byte. A value
+ * with neither, as those of format 7 and before, is not checked.
  */
 final class ValueClassMarks {
   private static final int FIRST_TAG = 0x80_0000;
+
+  /** The mark that stands for {@link ValueKind#END_OF_JAVA} in a {@link ValueTree}. */
+  static final int OF_JAVA = ValueKind.END_OF_JAVA << 2 * Byte.SIZE;
 
   private record Mark(int content, String property) {}
 
   private final SortedMap<Integer, Mark> byTag = new TreeMap<>();
 
-  /** What follows the fields of each value. Java's records read marks, but write none. */
-  final Bytes encoded;
+  private final boolean isKotlins;
+  private final Bytes encoded;
 
   ValueClassMarks(Shape.Composite shape) {
     Map<Integer, Class<?>> classes =
@@ -46,12 +50,21 @@ final class ValueClassMarks {
     var out = new Output();
     byTag.forEach(
         (tag, mark) -> out.writeInt(tag << Byte.SIZE | ValueKind.DEFAULT).writeByte(mark.content));
-    encoded = shape.isKotlins() ? Bytes.copyOf(out.toArray()) : Bytes.EMPTY;
+    encoded = Bytes.copyOf(out.toArray());
+    isKotlins = shape.isKotlins();
+  }
+
+  /** Writes what follows the fields of a value. */
+  void writeRest(Output out) {
+    if (isKotlins) {
+      out.write(encoded);
+    }
+    out.writeByte(isKotlins ? ValueKind.END : ValueKind.END_OF_JAVA);
   }
 
   /** Passes over the rest of a record, and checks the marks there. */
   void readRest(Input in, int depth) {
-    while (in.peekByte() != ValueKind.END) {
+    while (!ValueKind.isEnd(in.peekByte())) {
       int header = in.readInt();
       if ((header & 0xFF) == ValueKind.DEFAULT) {
         check(header >>> Byte.SIZE, in.readByte());
@@ -59,19 +72,25 @@ final class ValueClassMarks {
         Skipper.skip(header & 0xFF, in, ValueReaders.deeper(depth));
       }
     }
-    in.readByte();
+    if (in.readByte() == ValueKind.END_OF_JAVA && isKotlins) {
+      check(OF_JAVA, 0);
+    }
   }
 
   void check(int tag, int content) {
-    if (byTag.get(tag) instanceof Mark own && own.content != content) {
+    if (tag == OF_JAVA) {
+      byTag.keySet().forEach(each -> check(each, 0));
+    } else if (byTag.get(tag) instanceof Mark own && own.content != content) {
       throw new DecodeException(
           own.property + " has changed its type to, from or between value classes");
     }
   }
 
   void addTo(Map<Integer, ValueTree> fields) {
-    if (encoded.length() > 0) {
+    if (isKotlins) {
       byTag.forEach((tag, mark) -> fields.put(tag, new ValueTree.Default(mark.content)));
+    } else {
+      fields.put(OF_JAVA, new ValueTree.Default(0));
     }
   }
 }

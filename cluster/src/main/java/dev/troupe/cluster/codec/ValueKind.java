@@ -87,7 +87,17 @@ final class ValueKind {
   /** Closes a record. No tag begins with this byte. */
   static final int END = 0xFF;
 
+  /**
+   * Closes a Java record, except in the brief form, and so says that it has no {@linkplain
+   * ValueClassMarks value class}. No tag begins with this byte either.
+   */
+  static final int END_OF_JAVA = 0xFE;
+
   private ValueKind() {}
+
+  static boolean isEnd(int next) {
+    return next >= END_OF_JAVA;
+  }
 
   /** Whether this is the kind of a whole number of one width. */
   static boolean hasWidth(int kind) {

@@ -56,12 +56,14 @@ sealed interface ValueTree {
       }
       case ValueKind.RECORD -> {
         var record = new Fields(in.readInt(), new TreeMap<>());
-        while (in.peekByte() != ValueKind.END) {
+        while (!ValueKind.isEnd(in.peekByte())) {
           int tag = in.peekInt() >>> Byte.SIZE;
           in.advance(ValueKind.TAG_BYTES);
           record.fields.put(tag, parse(in, ValueReaders.deeper(depth)));
         }
-        in.readByte();
+        if (in.readByte() == ValueKind.END_OF_JAVA) {
+          record.fields.put(ValueClassMarks.OF_JAVA, new Default(0));
+        }
         return record;
       }
       case ValueKind.OPTIONAL, ValueKind.LIST, ValueKind.SET, ValueKind.MAP -> {
@@ -104,12 +106,15 @@ sealed interface ValueTree {
           out.writeByte(ValueKind.ENUM).writeInt(type).writeInt(name);
       case Fields(int type, var fields) -> {
         out.writeByte(ValueKind.RECORD).writeInt(type);
-        fields.forEach(
-            (tag, value) -> {
-              out.writeInt(tag << Byte.SIZE).resize(out.size() - 1);
-              value.writeTo(out);
-            });
-        out.writeByte(ValueKind.END);
+        fields
+            .headMap(ValueClassMarks.OF_JAVA)
+            .forEach(
+                (tag, value) -> {
+                  out.writeInt(tag << Byte.SIZE).resize(out.size() - 1);
+                  value.writeTo(out);
+                });
+        out.writeByte(
+            fields.containsKey(ValueClassMarks.OF_JAVA) ? ValueKind.END_OF_JAVA : ValueKind.END);
       }
       case Items(int kind, var items) -> {
         out.writeByte(kind).writeVarint(items.size());

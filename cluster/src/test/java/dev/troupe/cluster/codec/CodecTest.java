@@ -57,7 +57,10 @@ class CodecTest {
             "0bc0669d002f75330e020b1b4f0f43170d6612d8045319e120026869ff0a5e0dd259311dbab1ff");
     assertThat(HexFormat.of().formatHex(codec.encode(value)))
         .isEqualTo(
-            "0bc0669d002f75330e020b1b4f0f43170d6612d80446b6d913005319e1200268697b226c130eff0a5e0dd259311dbab1ff");
+            "0bc0669d002f75330e020b1b4f0f43170d6612d80446b6d913005319e1200268697b226c130efe0a5e0dd259311dbab1fe");
+    String ofFormat7 =
+        "0bc0669d002f75330e020b1b4f0f43170d6612d80446b6d913005319e1200268697b226c130eff0a5e0dd259311dbab1ff";
+    assertThat(codec.decode(HexFormat.of().parseHex(ofFormat7), Object.class)).isEqualTo(value);
     // A field once had the kind of its own width.
     String earlier =
         "0bc0669d002f75330e020b1b4f0f43170d6607d8045319e120026869ff0a5e0dd259311dbab1ff";

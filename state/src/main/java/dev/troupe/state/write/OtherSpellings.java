@@ -92,8 +92,8 @@ record OtherSpellings(
   }
 
   private static boolean omitsMore(Bytes stored, Bytes own) {
-    OmittedFields omitted = Omissions.at(stored);
-    return omitted.and(Omissions.at(own)).equals(omitted);
+    OmittedFields omitted = Omissions.at(own);
+    return !omitted.and(Omissions.at(stored)).equals(omitted);
   }
 
   /** Whether a row has the same bytes as the write's element or key, but is of another type. */
