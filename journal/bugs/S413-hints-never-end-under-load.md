@@ -16,4 +16,10 @@ At 40 ms a sync that is about eight shards a second, so the next stall came firs
 On 8 cores, starved for 93% of the time, seed 51206 was then whole after 36, 62 and 3 s. It failed further on, by [S431](S431-a-slow-disk-keeps-a-node-from-becoming-ready.md).
 
 **What is left.** While some node stalls every second or two, as cold JVMs on starved cores do, some node has hints.
-Seed 63104 with five nodes on four cores, starved for 92% of the time, was not whole within 120 s: the node that it named had 90 shards to hand over, and none short of copies. No answer was wrong, but no post came for 15 s, which was not traced. `StallingHomesTest#thereIsAMomentWithoutHintsAlthoughOneNodeAfterAnotherStalls` is marked. No fix has been tried.
+Seed 63104 with five nodes on four cores, starved for 92% of the time, was not whole within 120 s: the node that it named had 90 shards to hand over, and none short of copies. No answer was wrong, but no post came for 15 s, which was not traced. `StallingHomesTest#thereIsAMomentWithoutHintsAlthoughOneNodeAfterAnotherStalls` is marked.
+
+**Tried: fewer hints.** For 3 s after a stall that passed by itself, a write waited a second for a silent home in place of 150 ms. The marked test then passed, but only because it has nothing but adds and short stalls.
+With stalls of 1.2 s at least 446 shards always had hints. With one `set` among seven adds 125 had, since a late answer to its observation marks the home as late too. It would also slow writes beside a sick disk, so it was not kept.
+
+**What would do.** While homes stall, hints are what keeps writes within their deadline. A backup needs no moment without any, only that those from before its start are home.
+`status` could tell the age of the oldest hint. That changes what the fault runs call whole, and was not built.
