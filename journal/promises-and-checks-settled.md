@@ -36,11 +36,11 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | X18 | Strangers, floods and garbage harm nobody | Said again: `HandshakeFloodTest`, `FuzzTest`, `LimitsTest`. W781, W782 and D783 had broken it, and are mended | |
 | X19 | Private files, and the demo's guard against other sites | Said again: `PrivacyTest`, `InitTest#everyKeyAndTokenIsItsOwnersAlone`, `DemoTest#otherSitesCanNeitherKillNodesNorGetTokens` | |
 | X20 | Eight short promises were unsaid | Said again. A signal before any later message: `RemoteSignalsTest`, `UnfoundHolderTest`. Signals need no room: `BackPressureTest`. Linked before it runs: `RemoteStartTest`. No name lost without a fault, and idle holders: `bin/verify faults`. A mended disk: `RealStateTest`. Overload: `OverloadTest`, `BusyNodeTest`; open are N37 and O4. Status 70 without memory was mended as D780 | |
-| X21 | A key lasts a minute, and not as long as its message | T210 and T660 to T664 mended what broke the minute; open are T661 and W663. The rest is right: messages were retained for a minute then, so no retry has less time than it had. Keys for a year of posts would need an index on disk. The promises and `openapi.yaml` give the time | |
+| X21 | A key lasts a minute, and not as long as its message | T210 and T660 to T664 mended what broke the minute; open is W663. The rest is right: messages were retained for a minute then, so no retry has less time than it had. Keys for a year of posts would need an index on disk. The promises and `openapi.yaml` give the time | |
 | X22 | A send by a registered name fails at once if its replicas are out of reach | Right, and in the manual. Its holder may be any process, so all later sends of that sender must wait behind it to keep their order. It comes back, and fires the monitors. `UnfoundHolderTest`, `OutboxStoriesTest#namesThatAreOutOfReachHoldNoRouterBack` | |
 | X23 | A first change waits for a pong. Only members may list a room | Right. The pong shows that a change is no leftover of an abandoned connection, which could undo a later one (`ChallengeTest`), and WebSocket clients must send it anyway. The second is the safe default, and `mayList` opens it | |
 | X24 | A store from before the horizon is set aside | Right. The horizon rises only when the homes have all that was acknowledged, so only unconfirmed writes go, which may take effect never. A merge could bring removed data back. Scenario `horizon` | |
-| X25 | Among three or four nodes, a durable post needs two disks | D601 mended the fall to two disks without an operator, and D491 the missing third copy; open is D615. The rest is right. P4 is about shared state, which takes three disks at every size. Needing all three would stop every room at each restart, and two lost disks of three or four are beyond the assumption on voters | |
+| X25 | Among three or four nodes, a durable post needs two disks | D601 and D615 mended the fall to two disks without an operator, and D491 the missing third copy. The rest is right. P4 is about shared state, which takes three disks at every size. Needing all three would stop every room at each restart, and two lost disks of three or four are beyond the assumption on voters | |
 
 ## Checks
 
@@ -48,7 +48,8 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | --- | --- | --- | --- |
 | Deadlines at full size | The suite allows ten times each | Right for the suite, whose classes share a machine. `bin/verify deadlines` has the old limits. **Not settled:** nothing makes it run before a merge | |
 | Scenario `logs`: voided seeds | No checks once two disks were lost in a small group | Put back with D600 and D601, the two losses that it had hidden. No seed is voided | |
-| Scenario `logs`: false losses | Excused if a sound folder was judged old | Open: D610, D616. **Not settled:** the scenario counts and excuses them until those are mended | |
+| Scenario `logs`: false losses | Excused if a sound folder was judged old | Open: D610. **Not settled:** the scenario counts and excuses them until that is mended | |
+| Scenario `logs`: how many disks may go | It took the product's own word | Put back with D615: `ScalingJudge` decides it | |
 | Scenario `membership` | Its history began anew after some restarts | Put back with D600. A restart waits for every voter | |
 | Three homes in a group of three | Demanded only after one more post | Put back with D491 | |
 | Scenario `reminders` | Those set after the seats were empty are exempt from one check | Right. That check infers from empty seats that a later ring was forgotten, which is false for one that was set afterwards. They must still come once, and not early | |
@@ -66,8 +67,8 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | The audit: a killed node | Repeats in its last moment, and clients that it had not saved, are not judged | Open: W812. The record died with the node, and `BenchTest` demands that no delivery is `unaudited`. **Not settled** until clients record outside the nodes | |
 | `workloads/small/sick-machine.json` | A quarter of the load, after two failed audits | Open: [L931](bugs/L931-sign-ins-are-slow-after-lost-packets.md). **Not settled:** the first load was not run again | |
 | The library's outside judge | Excuses a killed sender's burst, and a bridged cut after 6.5 s | The first hid N750, which is mended: `UnfoundHolderTest#aKillDoesNotDropTheLastWords`. The second is right, as X3. That judge is not in this repository | |
-| The chat's outside judge | Excuses a resting node's closes, and the `left` of an old leave | Right. A close with 1001 loses nothing. A `left` with `rejoined` is the only signal of the hole between two stays. Stays that are never told are open: W705, W765, W769 | |
-| `Talker` | It repeats an unconfirmed first join | **Not settled.** The slow first join is not traced | |
+| The chat's outside judge | Excuses a resting node's closes, and the `left` of an old leave | Right. A close with 1001 loses nothing. A `left` with `rejoined` is the only signal of the hole between two stays. Stays that were never told are mended: W705, W765, W769 | |
+| `Talker` | It repeats an unconfirmed first join | **Not settled.** The slow first join is not traced. `Person.insist` has since given the chat's tests a like retry (W870, W871) | |
 | `SlowCrowdTest` | Four cores for two, and it waits out `unavailable` | The wait is right: a host that lacks posts must be told, and the limit is the same. The cores are **not settled**. `AudienceTest` pins W280 without a clock | |
 | `RollingRestartTest` | Eight cores for four | **Not settled.** Its failure on four shared cores may be O4, and is not traced | |
 | `WritesTest` | A remove beside a dead home has 3 s more | Right, as X12. Only removes before the stream's end get that time, and adds keep their limit | |
