@@ -2,13 +2,18 @@ package dev.troupe.names.directory;
 
 import dev.troupe.names.rpc.JobBacklog;
 import dev.troupe.names.rpc.NamesTiming;
+import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.NamesQuestion.Parting;
 import dev.troupe.process.WorkClass;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tries of one resident to win its name. Rivals often split a group between them, so a loser
  * gives back what it got, looks for a winner, and tries again after a random pause.
+ *
+ * <p>A registered name is looked up before it is claimed. Its holder may lack a seat that has just
+ * come back, and a rival that took this and was then cut off could cost the holder its majority.
  *
  * <p>Each try waits for its turn in a {@link JobBacklog}. The claim of a kept process never times
  * out there, nor while replicas are working on it: it is given up only when a try has failed, and
@@ -57,6 +62,26 @@ final class Candidacy implements JobBacklog.Job {
     if (deadline == NOT_BEGUN) {
       deadline = directory.rpc.now() + NamesTiming.CLAIM.toNanos();
     }
+    if (Keys.isKept(resident.name()) || !directory.rpc.hasView()) {
+      claim();
+    } else {
+      lookUp(this::claimUnlessTaken);
+    }
+  }
+
+  private void claimUnlessTaken(LookupResult found) {
+    if (isOver()) {
+      return;
+    }
+    if (found instanceof LookupResult.Found || found instanceof LookupResult.Busy) {
+      endTry();
+      onLookupResult(found);
+    } else {
+      claim();
+    }
+  }
+
+  private void claim() {
     resident.hold = directory.holder.claim(resident);
     if (resident.hold == null) {
       endTry();
@@ -96,11 +121,12 @@ final class Candidacy implements JobBacklog.Job {
   }
 
   private void lookForWinner() {
+    lookUp(this::onLookupResult);
+  }
+
+  private void lookUp(Consumer<LookupResult> then) {
     directory.askReplicas(
-        resident.name(),
-        HolderLookup.Proof.CONFIRMED,
-        backlog.workClass() == WorkClass.LIVE,
-        this::onLookupResult);
+        resident.name(), HolderLookup.Proof.CONFIRMED, backlog.workClass() == WorkClass.LIVE, then);
   }
 
   private void onLookupResult(LookupResult lookupResult) {

@@ -93,9 +93,10 @@ final class ClaimVotes {
   }
 
   /** Call this while the claim has a majority. */
-  boolean hasWaitedEnough(boolean lacksWitnesses, long now) {
+  boolean hasWaitedEnough(boolean isKept, boolean lacksWitnesses, long now) {
     majoritySince = Math.min(majoritySince, now);
-    long forTheRest = refusals.isEmpty() ? FOR_THE_SILENT : FOR_A_RIVAL;
+    // Nothing starts a registered process again, so a slow seat is taken for a rival's.
+    long forTheRest = isKept && refusals.isEmpty() ? FOR_THE_SILENT : FOR_A_RIVAL;
     return now - majoritySince >= (lacksWitnesses ? FOR_WITNESSES : forTheRest);
   }
 

@@ -1,6 +1,7 @@
 package dev.troupe.names.lock;
 
 import dev.troupe.names.rpc.NamesRpc;
+import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.NamesMessage;
 import dev.troupe.names.wire.NamesQuestion.Parting;
 import dev.troupe.names.wire.Signature;
@@ -249,7 +250,8 @@ public final class LockHolder {
         lacksWitnesses
             ? isGrantedByAllInReach(hold)
             : hold.shard.isGrantedByAllThatAnswer(hold, now);
-    return complete || claimVotes.hasWaitedEnough(lacksWitnesses, now);
+    return complete
+        || claimVotes.hasWaitedEnough(Keys.isKept(hold.owner.name()), lacksWitnesses, now);
   }
 
   private void boundValidityBy(Hold hold) {
