@@ -6,10 +6,8 @@
 
 **Cause.** Only the node's own request to stop counted as a displacement.
 
-**Fix.** On a closing node every end does, unless the entity chose it at a message or a timer, with no call failing of a shutdown in that handler. A first fix went by the reason alone, and a second attempt to break it found a plain `stop()` in `onExit`, and a stop after a failed call.
+**Fix.** On a closing node every end does, unless the entity chose it at a message or a timer, in a handler that cannot have heard of another's end: no call failed in it, it received no signal, and it made no future of a call or an end. A first fix went by the reason alone, and a second attempt to break it found a plain `stop()` in `onExit`, and a stop after a failed call. A review found `receiveSignal`, futures and `NO_PROCESS`.
 
-**Cost.** An entity that ends in a callback while its node closes without a drain runs once more, as at `3cbd999b`.
+**Cost.** An entity that ends in a callback, or in such a handler, while its node closes without a drain runs once more, as at `3cbd999b`.
 
 **Test.** `StoppingBesideOthersTest#anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain`.
-
-**Still open.** A review by reading found more ways: a message's handler that stops after `receiveSignal`, a joined future, or `NO_PROCESS` from a neighbour. `soDoesOneThatWaitsForTheSignalInAHandler` is marked.

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -32,7 +31,10 @@ class StoppingBesideOthersTest {
     WITH_THE_EXITS_REASON,
     NORMALLY_AT_AN_EXIT,
     AT_A_FAILED_CALL,
-    AT_A_RECEIVED_SIGNAL
+    AT_A_RECEIVED_SIGNAL,
+    AT_A_FAILED_FUTURE,
+    AT_A_JOINED_END,
+    AT_A_CALL_TO_THE_DEAD
   }
 
   private Way way = Way.WITH_THE_EXITS_REASON;
@@ -67,7 +69,7 @@ class StoppingBesideOthersTest {
 
   /** N762. */
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "AT_A_RECEIVED_SIGNAL")
+  @EnumSource
   void anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain(Way chosen) {
     way = chosen;
     Pid<?> first = cluster.await(room("first").start(Placement.on("n0")));
@@ -81,12 +83,6 @@ class StoppingBesideOthersTest {
     assertThat(cluster.await(cluster.node(1).kept("room", "second").whereIs())).isPresent();
   }
 
-  @Test
-  @KnownBug("N762")
-  void soDoesOneThatWaitsForTheSignalInAHandler() {
-    anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain(Way.AT_A_RECEIVED_SIGNAL);
-  }
-
   private Kept<Pid<?>> room(String id) {
     return cluster.node(0).kept("room", id);
   }
@@ -98,12 +94,22 @@ class StoppingBesideOthersTest {
       if (other.equals(self.pid())) {
         return;
       }
-      if (way == Way.AT_A_FAILED_CALL) {
-        try {
-          room("first").call(_ -> other, ofSeconds(10));
-        } catch (CallFailedException failure) {
-          self.stop(failure.reason());
+      try {
+        switch (way) {
+          case AT_A_FAILED_CALL -> room("first").call(_ -> other, ofSeconds(10));
+          case AT_A_FAILED_FUTURE ->
+              stopAfter(self, room("first").ask(_ -> other, ofSeconds(10)));
+          case AT_A_JOINED_END -> stopAfter(self, self.processes().whenDown(other));
+          case AT_A_CALL_TO_THE_DEAD -> {
+            self.processes().sleep(ofSeconds(1));
+            @SuppressWarnings("unchecked") // It is a room too.
+ var dead = (Pid<Pid<?>>) other;
+ dead.call(_ -> other, ofSeconds(10));
+          }
+          default -> {}
         }
+      } catch (CallFailedException failure) {
+        self.stop(way == Way.AT_A_FAILED_CALL ? failure.reason() : Reason.NORMAL);
       }
       self.trapExits(true);
       self.link(other);
@@ -111,6 +117,13 @@ class StoppingBesideOthersTest {
         self.receiveSignal(_ -> true, ofSeconds(10)).ifPresent(_ -> self.stop());
       }
       self.onComplete(new CompletableFuture<String>(), _ -> {});
+    }
+
+    private static void stopAfter(Context<?> self, CompletableFuture<?> future) {
+      while (!future.isDone()) {
+        self.processes().sleep(ofMillis(10));
+      }
+      self.stop();
     }
 
     @Override

@@ -123,6 +123,7 @@ final class Call<R> extends PseudoPid<R> {
 
   static <M, R> CompletableFuture<R> withFuture(
       Destination<M> target, Function<Pid<R>, ? extends M> request, Duration timeout) {
+    Turn.ofCaller().mayHearOfAnEnd();
     var future = new CompletableFuture<R>();
     // The stages of the future are application code, which must not run inside the replier's send.
     Consumer<Outcome<R>> complete =
@@ -304,10 +305,7 @@ final class Call<R> extends PseudoPid<R> {
   }
 
   private static CallFailedException failure(Destination<?> target, Reason reason) {
-    Turn turn = Turn.ofCaller();
-    if (reason == Reason.SHUTDOWN && turn.process != null) {
-      turn.callShutDownIn = turn.handling;
-    }
+    Turn.ofCaller().mayHearOfAnEnd();
     return new CallFailedException("The call to " + target, reason);
   }
 }

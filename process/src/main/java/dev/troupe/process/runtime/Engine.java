@@ -191,6 +191,7 @@ public final class Engine extends EngineCore
 
   @Override
   public CompletableFuture<Reason> whenDown(Recipient<?> target) {
+    Turn.ofCaller().mayHearOfAnEnd();
     return new FutureWatch(this, Destination.of(target).bind()).start();
   }
 

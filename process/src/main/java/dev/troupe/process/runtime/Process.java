@@ -111,7 +111,7 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
     endTurn();
     mine.process = null;
     mine.handling = null;
-    mine.callShutDownIn = null;
+    mine.heardOfAnEndIn = null;
     mine.discardStaged();
     if (end != null) {
       finish(end);
@@ -218,7 +218,7 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
 
   /** The running handler or hook wants the process to stop. */
   void stopItself(Reason reason, Turn mine, @Nullable Runnable farewell) {
-    if (mine.handling instanceof MailboxEntry entry && entry != mine.callShutDownIn) {
+    if (mine.handling instanceof MailboxEntry entry && entry != mine.heardOfAnEndIn) {
       stoppedUnprompted |=
           entry.isMessage()
               ? !(entry.content instanceof CountedNotice)

@@ -228,7 +228,11 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
         select(
             candidate -> candidate.signal() instanceof Signal signal && matches.test(signal),
             timeout);
-    return Optional.ofNullable(entry == null ? null : entry.signal());
+    if (entry == null) {
+      return Optional.empty();
+    }
+    turn().mayHearOfAnEnd();
+    return Optional.ofNullable(entry.signal());
   }
 
   @Override

@@ -49,8 +49,8 @@ final class Turn extends Caller {
   /** The mailbox entry whose handler is running. */
   @Nullable MailboxEntry handling;
 
-  /** The latest entry in whose handler a blocking call has failed with {@code SHUTDOWN}. */
-  @Nullable MailboxEntry callShutDownIn;
+  /** The latest entry whose handler {@linkplain #mayHearOfAnEnd may have heard of an end}. */
+  @Nullable MailboxEntry heardOfAnEndIn;
 
   /** Whether the process is in a receive, and so waits for mail as an idle one does. */
   boolean receiving;
@@ -81,6 +81,13 @@ final class Turn extends Caller {
   static Turn ofCaller() {
     TaskThread worker = TaskThread.current();
     return worker == null ? OUTSIDE : of(worker);
+  }
+
+  /** The running handler has, or can wait for, a failed call or a signal. */
+  void mayHearOfAnEnd() {
+    if (process != null) {
+      heardOfAnEndIn = handling;
+    }
   }
 
   static Turn of(TaskThread worker) {
