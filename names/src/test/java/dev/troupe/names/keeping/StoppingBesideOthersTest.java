@@ -97,14 +97,13 @@ class StoppingBesideOthersTest {
       try {
         switch (way) {
           case AT_A_FAILED_CALL -> room("first").call(_ -> other, ofSeconds(10));
-          case AT_A_FAILED_FUTURE ->
-              stopAfter(self, room("first").ask(_ -> other, ofSeconds(10)));
+          case AT_A_FAILED_FUTURE -> stopAfter(self, room("first").ask(_ -> other, ofSeconds(10)));
           case AT_A_JOINED_END -> stopAfter(self, self.processes().whenDown(other));
           case AT_A_CALL_TO_THE_DEAD -> {
             self.processes().sleep(ofSeconds(1));
             @SuppressWarnings("unchecked") // It is a room too.
- var dead = (Pid<Pid<?>>) other;
- dead.call(_ -> other, ofSeconds(10));
+            var dead = (Pid<Pid<?>>) other;
+            dead.call(_ -> other, ofSeconds(10));
           }
           default -> {}
         }

@@ -76,8 +76,8 @@ final class Broadcast<M> extends OutboxEntry {
       fail(unfit);
       return;
     }
-    remote.removeIf(receiver -> outbox().takesFromFanOut(receiver, message, bytes));
-    local.removeIf(receiver -> outbox().takesFromFanOut(receiver, message, bytes));
+    remote.removeIf(receiver -> outbox().takesFromFanOut(this, receiver, message, bytes));
+    local.removeIf(receiver -> outbox().takesFromFanOut(this, receiver, message, bytes));
     if (!remote.isEmpty()) {
       remote.getFirst().deliverAll(outbox().sender(), remote, message, bytes);
     }

@@ -31,6 +31,6 @@ record EngineTask(Runnable body, Priority priority, int rank) implements Task {
   @Override
   public void run(TaskThread worker) {
     worker.setRank(rank);
-    body.run();
+    worker.runCallback(body);
   }
 }

@@ -18,6 +18,10 @@ public abstract class TaskThread {
 
   private volatile @Nullable Task aside;
   private @Nullable Object local;
+
+  /** Null unless it is running a callback. */
+  private @Nullable Object callbacksNote;
+
   private int rank;
 
   /** For a {@link TaskScheduler}. */
@@ -41,6 +45,28 @@ public abstract class TaskThread {
   /** Keeps a value with this thread. */
   public final void setLocal(Object value) {
     local = value;
+  }
+
+  /** Runs a task that belongs to no process. For the thread itself. */
+  public final void runCallback(Runnable callback) {
+    callbacksNote = callback;
+    try {
+      callback.run();
+    } finally {
+      callbacksNote = null;
+    }
+  }
+
+  /** Keeps a value until the running callback ends. Outside a callback it does nothing. */
+  public final void noteForCallback(Object note) {
+    if (callbacksNote != null) {
+      callbacksNote = note;
+    }
+  }
+
+  /** The last such value, or else the running callback, if any. */
+  public final @Nullable Object noteOfCallback() {
+    return callbacksNote;
   }
 
   /** The {@link Rank} of what it is doing. Each task begins as live. */

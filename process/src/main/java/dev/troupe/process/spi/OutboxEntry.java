@@ -43,6 +43,9 @@ public abstract class OutboxEntry {
   /** Whether it joins the line only once it is resolved. */
   boolean isAside;
 
+  /** Null unless its outbox is shared. */
+  @Nullable CallbackOrder order;
+
   /** Whether its message has been weighed with an earlier entry, as in a fan-out. */
   boolean isRepeat;
 
@@ -133,6 +136,10 @@ public abstract class OutboxEntry {
             outbox.remove(this);
           }
         });
+  }
+
+  final CallbackOrder order() {
+    return Objects.requireNonNull(order);
   }
 
   final long weight() {

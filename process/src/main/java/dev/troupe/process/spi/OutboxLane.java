@@ -1,6 +1,8 @@
 package dev.troupe.process.spi;
 
 import java.util.ArrayDeque;
+import java.util.SequencedCollection;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of a {@link SenderOutbox} that may be for one process, oldest first. */
@@ -9,7 +11,7 @@ final class OutboxLane {
   private static final int ENTRIES_PER_OVERDRAFT = 64;
 
   final Object key;
-  final ArrayDeque<OutboxEntry> entries = new ArrayDeque<>(1);
+  final SequencedCollection<OutboxEntry> entries;
 
   /** Whether its first entry has asked a congested stream for a turn. */
   boolean awaitsTurn;
@@ -20,8 +22,9 @@ final class OutboxLane {
   /** How many of the next entries an overdraft has been asked for. */
   int overdrawn;
 
-  OutboxLane(Object key) {
+  OutboxLane(Object key, boolean isShared) {
     this.key = key;
+    entries = isShared ? new TreeSet<>(CallbackOrder.OLDEST_FIRST) : new ArrayDeque<>(1);
   }
 
   /** A label and all processes that were born with it share a lane, as do a call and its caller. */
@@ -33,10 +36,10 @@ final class OutboxLane {
 
   /** The oldest entry that is still waiting. */
   @Nullable OutboxEntry first() {
-    while (entries.peek() instanceof OutboxEntry first && !first.isWaiting()) {
-      entries.remove();
+    while (!entries.isEmpty() && !entries.getFirst().isWaiting()) {
+      entries.removeFirst();
     }
-    return entries.peek();
+    return entries.isEmpty() ? null : entries.getFirst();
   }
 
   /**

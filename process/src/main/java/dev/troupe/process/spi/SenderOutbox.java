@@ -56,6 +56,7 @@ public final class SenderOutbox implements Attachment {
   private @Nullable Object lastChecked;
 
   private @Nullable AnyPid<?> lastReceiver;
+  private long serial;
   private int size;
   private int unresolved;
 
@@ -88,7 +89,9 @@ public final class SenderOutbox implements Attachment {
 
   /** Whether a message to this process would have to wait here. */
   public synchronized boolean holds(AnyPid<?> receiver) {
-    return !line.isEmpty() || (!lanes.isEmpty() && lanes.containsKey(OutboxLane.keyOf(receiver)));
+    return !line.isEmpty()
+        || (!lanes.isEmpty() && lanes.containsKey(OutboxLane.keyOf(receiver)))
+        || (owner.isShared() && CallbackOrder.asideOfCaller(this) != null);
   }
 
   /** Whether the sender is finishing its work so as to stop. This takes no lock. */
@@ -222,7 +225,10 @@ public final class SenderOutbox implements Attachment {
         () -> {
           isOverfull = entry.isMessage() && isFull();
           count(entry);
-          entry.isAside = entry.lane == null && owner.isShared();
+          if (owner.isShared()) {
+            entry.isAside = entry.lane == null;
+            entry.order = CallbackOrder.of(entry, ++serial);
+          }
           if (!entry.isAside) {
             line.add(entry);
           }
@@ -240,9 +246,16 @@ public final class SenderOutbox implements Attachment {
     entry.state = State.RESOLVED;
     unresolved--;
     if (entry.isAside) {
-      line.add(entry);
+      stepIn(entry);
     }
     markDue(entry);
+  }
+
+  /** A fan-out that had to wait in the line would hold up all others. */
+  private void stepIn(OutboxEntry aside) {
+    if (aside.lane != null || !CallbackOrder.holdsBack(aside)) {
+      line.add(aside);
+    }
   }
 
   void excuse(OutboxEntry entry) {
@@ -260,14 +273,24 @@ public final class SenderOutbox implements Attachment {
     entry.state = State.GONE;
     nodesBytes.addAndGet(-entry.weight());
     markDue(entry);
+    if (entry.isAside) {
+      for (OutboxEntry follower : entry.order().takeFollowers()) {
+        if (follower.lane == null) {
+          stepIn(follower);
+        }
+        markDue(follower);
+      }
+    }
   }
 
   /** For a fan-out that is leaving: queues its message behind an older one, if there is any. */
-  public <M> boolean takesFromFanOut(AnyPid<M> receiver, M message, int weight) {
+  public <M> boolean takesFromFanOut(
+      OutboxEntry fanOut, AnyPid<M> receiver, M message, int weight) {
     OutboxLane lane = lanes.isEmpty() ? null : lanes.get(OutboxLane.keyOf(receiver));
     if (lane != null) {
       OutboxEntry part = messageTo(receiver, message, weight);
       count(part);
+      part.order = fanOut.order == null ? null : fanOut.order.part(++serial);
       lane.entries.add(part);
     }
     return lane != null;
@@ -373,7 +396,8 @@ public final class SenderOutbox implements Attachment {
     while (line.peek() instanceof OutboxEntry next && (next.lane != null || !next.isWaiting())) {
       line.remove();
       if (next.lane != null && next.isWaiting()) {
-        OutboxLane lane = lanes.computeIfAbsent(next.lane, OutboxLane::new);
+        OutboxLane lane =
+            lanes.computeIfAbsent(next.lane, key -> new OutboxLane(key, owner.isShared()));
         lane.entries.add(next);
         due.add(lane);
       }
@@ -382,14 +406,17 @@ public final class SenderOutbox implements Attachment {
 
   private void advance(OutboxLane lane) {
     while (lane.first() instanceof OutboxEntry first) {
-      if (first.state != State.RESOLVED || !fitsStream(lane, first.receiver) || !maySend()) {
+      if (first.state != State.RESOLVED
+          || CallbackOrder.holdsBack(first)
+          || !fitsStream(lane, first.receiver)
+          || !maySend()) {
         lane.overdrawn = 0;
         return;
       }
       if (first.receiver instanceof AnyPid<?> receiver) {
         lane.overdrawFor(first, receiver, engine.nanoTime());
       }
-      remove(lane.entries.remove());
+      remove(lane.entries.removeFirst());
       first.leave();
     }
     lanes.remove(lane.key, lane);

@@ -3,7 +3,6 @@ package dev.troupe.process.runtime;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Context;
@@ -21,6 +20,7 @@ import dev.troupe.process.testing.Testbed;
 import dev.troupe.process.time.ProcessTiming;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -256,7 +256,6 @@ class SenderOutboxTest {
   }
 
   @Test
-  @KnownBug("N134")
   void aCallbacksSendByPidStaysBehindItsSendByARegisteredName() {
     engine.execute(
         () -> {
@@ -269,6 +268,67 @@ class SenderOutboxTest {
     testbed.settle();
 
     assertThat(first.heard).containsExactly(1, 2);
+  }
+
+  @Test
+  void soDoesALaterCallbacksToTheSameReceiver() {
+    var other = receivers.getLast();
+    engine.execute(
+        () -> {
+          new ByName(first, false, 1).send();
+          first.pid.send(2);
+        });
+    testbed.settle();
+    engine.execute(
+        () -> {
+          first.pid.send(3);
+          other.pid.send("aside");
+        });
+    testbed.settle();
+    assertThat(other.heard).containsExactly("aside");
+    waiting.forEach(ByName::find);
+    testbed.settle();
+
+    assertThat(first.heard).containsExactly(1, 2, 3);
+    assertThat(engine.outboxBytes()).isZero();
+  }
+
+  @Test
+  void aCallbacksSendsKeepTheirOrderHoweverTheirNamesAreFoundOrDropped() {
+    var random = new Random(134);
+    for (int round = 0; round < 200; round++) {
+      var sent = new ArrayList<Object>();
+      var byName = new LinkedHashMap<ByName, Integer>();
+      engine.execute(
+          () -> {
+            for (int number = 0; number < 8; number++) {
+              sent.add(number);
+              if (random.nextBoolean()) {
+                var entry = new ByName(first, false, number);
+                byName.put(entry, number);
+                entry.send();
+              } else {
+                first.pid.send(number);
+              }
+            }
+          });
+      testbed.settle();
+      var open = new ArrayList<>(byName.keySet());
+      Collections.shuffle(open, random);
+      for (ByName entry : open) {
+        if (random.nextInt(4) == 0) {
+          sent.remove(byName.get(entry));
+          entry.drop(Reason.NO_PROCESS);
+        } else {
+          entry.find();
+        }
+        testbed.settle();
+      }
+
+      assertThat(first.heard).containsExactlyElementsOf(sent);
+      assertThat(engine.outboxBytes()).isZero();
+      first.heard.clear();
+    }
   }
 
   private Pid<Object> watchedSenderWithAWaitingMessage() {
