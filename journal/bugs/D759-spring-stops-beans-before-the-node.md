@@ -6,6 +6,6 @@
 
 **Cause.** The node closed in the very last phase, after every other `Lifecycle` bean.
 
-**Fix.** It closes just after the web server. Beans that depend on the node still stop before it, whatever their phase.
+**Fix.** It closes [just before](D951-spring-closes-the-node-under-running-jobs.md) the ordinary phase. Beans that depend on the node still stop before it, whatever their phase.
 
 **Test.** `StarterTest#aBeanThatProcessesMayUseStopsAfterTheNode`. On real nodes it is the case `clients/spring-on-stop-cannot-use-beans`.

@@ -106,10 +106,10 @@ final class NodeLifecycle
     return !node.whenStopped().isDone();
   }
 
-  /** Just after Boot's web server, and so before executors and pools of connections. */
+  /** After Boot's web server and the executors' jobs, and just before pools of connections. */
   @Override
   public int getPhase() {
-    return DEFAULT_PHASE - 2049;
+    return 1;
   }
 
   /** The code of a status of Boot's. Like {@code /ready}, it does not depend on other nodes. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,7 @@ import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.support.GenericApplicationContext;
+import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
 
 @Timeout(180)
 class StarterTest {
@@ -156,6 +158,43 @@ class StarterTest {
     assertThat(hadNodeStopped).isCompletedWithValue(true);
   }
 
+  /** D951. */
+  @Test
+  void aJobThatIsRunningKeepsTheNode() {
+    CompletableFuture<Boolean> hadNodeStopped;
+    try (var context = run()) {
+      Node node = context.getBean(Node.class);
+      var executor = context.getBean(ThreadPoolTaskExecutor.class);
+      var begun = new CompletableFuture<Boolean>();
+      var drained = new CompletableFuture<Boolean>();
+      node.onDrain(() -> CompletableFuture.completedFuture(drained.complete(true)));
+      hadNodeStopped =
+          executor.submitCompletable(
+              () -> {
+                begun.complete(true);
+                drained.join();
+                return node.whenStopped()
+                    .thenApply(_ -> true)
+                    .completeOnTimeout(false, 5, TimeUnit.SECONDS)
+                    .join();
+              });
+      begun.join();
+    }
+
+    assertThat(hadNodeStopped.join()).isFalse();
+  }
+
+  /** D952. */
+  @Test
+  void anApplicationThatDoesNotAwaitItsNodeIsNotReadyBeforeIt(@TempDir Path folder) {
+    var cluster = new InJvmCluster().init(folder, 3);
+    String settings = "--troupe.config=" + cluster.settingsOf(cluster.names().getFirst());
+    try (var context = run(settings, "--troupe.await-ready=false")) {
+      assertThat(context.getBean(ApplicationAvailability.class).getReadinessState())
+          .isEqualTo(ReadinessState.REFUSING_TRAFFIC);
+    }
+  }
+
   @Test
   void theNodeDrainsFirstAndClosesBetweenTheServersStopAndTheBeansEnd() {
     Witness witness;
@@ -179,6 +218,8 @@ class StarterTest {
     try (var context = run()) {
       var registry = context.getBean(MeterRegistry.class);
       assertThat(registry.get("troupe.ready").gauge().value()).isEqualTo(1);
+      assertThat(context.getBean(ApplicationAvailability.class).getReadinessState())
+          .isEqualTo(ReadinessState.ACCEPTING_TRAFFIC);
 
       context.getBean(Node.class).drain().join();
       assertThat(healthOf(context)).isEqualTo("OUT_OF_SERVICE");
