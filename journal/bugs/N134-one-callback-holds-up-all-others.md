@@ -6,10 +6,8 @@
 
 **Cause.** Troupe's threads share one outbox, and an entry that may be for anybody stops its line.
 
-**Fix.** In that outbox, such an entry joins the line only when its receivers are known.
+**Fix.** In that outbox, such an entry stands aside until its receivers are known. At first a later send by pid could then overtake it. So the later entries of the same callback wait for it in their lanes, and it takes its place there by its age. An outbox for each callback would lose the order of a chain of callbacks.
 
-**Test.** `SenderOutboxTest#aCallbackThatSendsByARegisteredNameHoldsUpNoOther`.
+**Test.** `SenderOutboxTest#aCallbackThatSendsByARegisteredNameHoldsUpNoOther`, `aCallbacksSendByPidStaysBehindItsSendByARegisteredName` and the two after it.
 
-**Cost.** In a callback, a send by pid can still overtake a send by a registered name that is not cached, a monitor of one, or a first publish. An outbox for each callback would keep that order, but lose the order of a chain of callbacks.
-
-**Still open.** `SenderOutboxTest#aCallbacksSendByPidStaysBehindItsSendByARegisteredName` is marked: the receiver gets the second message first. The monitor and the first publish have no test.
+**Cost.** Other callbacks wait for the look-up too, but only with messages to a process for which that callback has one waiting.

@@ -280,7 +280,8 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   private @Nullable MailboxEntry select(Predicate<MailboxEntry> matches, Duration timeout) {
     Turn turn = turn();
     StackHeadroom.require();
-    if (Script.class.isAssignableFrom(process.kind())) {
+    if (Script.class.isAssignableFrom(process.kind())
+        || (turn.hasUnwritten() && RunningScripts.includeCaller())) {
       turn.flush(); // It has no handlers whose ends would do that.
     }
     process.reorder();

@@ -228,6 +228,11 @@ final class Turn extends Caller {
     staging = effects;
   }
 
+  /** Whether {@link #flush} has anything to do. */
+  boolean hasUnwritten() {
+    return staging != null || (process != null && process.pause() != null);
+  }
+
   @Override
   protected void flush() {
     while (process instanceof Process<?> self && self.pause() instanceof Pause pause) {

@@ -2,6 +2,7 @@ package dev.troupe.topics.simulation;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.troupe.log.Saved;
 import dev.troupe.log.simulation.LogDisk;
@@ -9,6 +10,7 @@ import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
 import dev.troupe.process.Context;
 import dev.troupe.process.InvalidMessageException;
+import dev.troupe.process.Script;
 import dev.troupe.process.spi.StagedEffects;
 import dev.troupe.state.disk.MemoryStorage.Condition;
 import dev.troupe.topics.Durability;
@@ -113,6 +115,31 @@ class HandlerWritesTest {
 
     assertThat(balances).containsExactly(0L);
     assertThat(history("ada")).isEmpty();
+  }
+
+  /** S953. */
+  @Test
+  void butItDoesInAScriptThatAHandlerRuns() {
+    run(
+        "ada",
+        (context, saved, topic) ->
+            runAsScript(
+                context,
+                () -> {
+                  var _ = saved.save(70L);
+                  topic.publish("booked");
+                }));
+
+    assertThat(history("ada")).containsExactly("booked");
+  }
+
+  private static <M> void runAsScript(Context<M> context, Runnable step) {
+    Script<M> script =
+        self -> {
+          step.run();
+          var _ = self.receive(Duration.ofDays(1));
+        };
+    assertThatCode(() -> script.run(context)).doesNotThrowAnyException();
   }
 
   /** S671. */
