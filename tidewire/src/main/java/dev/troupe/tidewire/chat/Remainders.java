@@ -202,8 +202,8 @@ final class Remainders {
         chat.history(rest.room, new Position(after.epoch(), through + 1), POSTS_A_PAGE, after),
         page -> {
           isReadingAPage = false;
-          if (open.get(rest.room) != rest) {
-            goOn(); // It has been given up.
+          if (open.get(rest.room) != rest || rest.spans == null) {
+            goOn(); // It has been given up, or its spans are being read again.
             return;
           }
           if (page.more()) {

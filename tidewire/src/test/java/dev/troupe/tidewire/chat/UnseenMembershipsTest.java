@@ -2,12 +2,15 @@ package dev.troupe.tidewire.chat;
 
 import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.tidewire.chat.PastMemberships.Span;
+import dev.troupe.topics.EntityTopic;
+import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.time.Duration;
@@ -25,6 +28,8 @@ class UnseenMembershipsTest {
 
   private final CompletableFuture<Boolean> spansAreRead = new CompletableFuture<>();
   private final AtomicInteger slowSearches = new AtomicInteger(Integer.MAX_VALUE);
+  private final CompletableFuture<Boolean> aPageIsRead = new CompletableFuture<>();
+  private volatile CompletableFuture<Boolean> pagesArrive = CompletableFuture.completedFuture(true);
   private final Node node =
       Node.builder()
           .unsafeSingleCopy()
@@ -33,7 +38,7 @@ class UnseenMembershipsTest {
           .awaitReady(PATIENCE);
   private final Chat chat =
       new Chat(
-          withSlowSpans(),
+          withSlowPages(withSlowSpans()),
           new RestartLimit(3, Duration.ofSeconds(1)),
           Chat.KEEP_POSTS,
           Hooks.none());
@@ -152,6 +157,53 @@ class UnseenMembershipsTest {
     spansAreRead.complete(true);
 
     assertThat(laptop.next(Notice.class)).isEqualTo(new Notice.Left(ROOM));
+  }
+
+  /**
+   * W875. The leave's span is stored when the client returns, and its list follows during a page.
+   */
+  @Test
+  void aLeaveThatRacesTheReturnCausesNoGap() {
+    join();
+    postAndLeave();
+    Position from = ((Notice.Accepted) host.say(ROOM, "secret")).position();
+    laptop.positions.put(ROOM, new Position(from.epoch(), from.offset() - 1));
+    join();
+    Position until = ((Notice.Accepted) host.say(ROOM, "second")).position();
+    chat.pastMemberships().add("ada", Span.endingNow(ROOM, from, until, false)).join();
+    phone.send(new Request.Close());
+    node.whenDown(phone.session()).join();
+    slowSearches.set(0);
+    pagesArrive = new CompletableFuture<>();
+    laptop.left = null;
+
+    laptop.signIn(chat);
+    assertThat(aPageIsRead).succeedsWithin(PATIENCE);
+    slowSearches.set(1);
+    chat.storedRoomsOf("ada").remove(ROOM).join();
+    await().atMost(PATIENCE).until(() -> slowSearches.get() <= 0);
+    pagesArrive.complete(true);
+    spansAreRead.complete(true);
+
+    assertThat(laptop.hearUpTo("second")).containsExactly("second");
+  }
+
+  private Node withSlowPages(Node real) {
+    Detour.Change late =
+        read ->
+            ((CompletableFuture<?>) read.call())
+                .thenCompose(
+                    page -> {
+                      var held = pagesArrive.thenApply(_ -> page);
+                      aPageIsRead.complete(true);
+                      return held;
+                    });
+    Detour.Change room = get -> Detour.of(EntityTopic.class, get.call(), "history", late);
+    return Detour.of(
+        Node.class,
+        real,
+        "durableTopics",
+        rooms -> Detour.of(EntityTopics.class, rooms.call(), "get", room));
   }
 
   private Node withSlowSpans() {
