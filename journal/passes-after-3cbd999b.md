@@ -21,7 +21,6 @@ No pass ran these fixes, though some were read: R753, C757, R758, D755, D759, D7
 
 - Four entities that stopped themselves as a cut or pause began ran again (N751).
 - A restart of all nodes with 1.2 GB of saved state stalled once in two runs, and a drain took seven minutes on saturated cores. Both were before S810.
-- A resume that races a leave can get a needless gap, and a room in `signed_in` sometimes gets no `left`.
 - With three nodes left of five, `status` allows a restart, which then stops all posts. A new node's log advises `down` for running nodes of the old version.
 - By reading, over 55 large handlers that call each other can still time out (T680).
 - `remindEvery` may fire twice after a backward step of the clock and a move.
