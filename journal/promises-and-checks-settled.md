@@ -22,8 +22,8 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | X4 | Waiting beside 1,000 spinning handlers was a limit | Open: R11. The manual calls it a bug, and promises isolation. `BusyHandlersTest` has the part that holds | |
 | X5 | A move assumed that the work shrinks | Open: N94, N97. The assumption is gone | |
 | X6 | An ended process's sends by name are dropped after 3.5 s | Open: N831. N750 mended the drop at a kill | |
-| X7 | The order between name and pid, and between an entity's runs | Said again: `OrderStoriesTest`, `RestartBehindLastSendsTest#aMovedSuccessorDoesNotOvertakeTheGoodbye`. Open for callbacks: N134 | |
-| X8 | No fate within 15 s. A send by name waits for no room, and can be lost between two runs | The 15 s are said again: `DeliveryCheck`. The rest is right, since it is what a send by pid does. Mail that outwaits its sender keeps the sender's `Down` from coming within 5 s ([addressing](addressing.md#what-is-impossible)). The loss fires a monitor, and `offer` waits for room: `OutboxStoriesTest` | |
+| X7 | The order between name and pid, and between an entity's runs | Said again: `OrderStoriesTest`, `RestartBehindLastSendsTest#aMovedSuccessorDoesNotOvertakeTheGoodbye`. N134 had broken it in callbacks, and is mended | |
+| X8 | No fate within 15 s. A send by name waits for no room, and can be lost between two runs | The 15 s are said again: `DeliveryCheck`. The rest is right, since it is what a send by pid does. Mail that outwaits its sender keeps the sender's `Down` from coming within 5 s ([addressing](addressing.md#what-is-impossible)). The loss fires a monitor, and `offer` waits for room: `OutboxStoriesTest`. **Not settled:** a model's test on real nodes lost such mail when the heir paused for only 1.3 s, which is a bug | |
 | X9 | In a slow move a monitor watches the next run, and registered names have no holder | The first is right: that run gets the watcher's messages, so only its end can lose them. The second is open: [N930](bugs/N930-a-long-move-shuts-registered-names.md), with the old assertion as its marked test | |
 | X10 | No times for a recovery | Said again. `bin/verify faults` demands the 10 s and the 120 s. Open: O4, S413, L3 | |
 | X11 | An entity's writes of records and enums need a quorum of its group | Right. An entity needs such a quorum for its lease too, and the note is what mends S22 and S25. The price is time: after a restart beside two dead nodes, the seats in reach cannot prove that they have every note | |
@@ -97,3 +97,4 @@ All had two cores.
 | `unbounded-mailbox`, `losses-count-in-full`, `answers-before-catching-up` and `log-smaller-group-counted` | The same |
 | `log-smaller-group-counted` in the simulator, at `9ef7ab0e` | **Missed** in its 1,000 seeds |
 | `durable-delivered-early` and `durable-keys-forgotten`, made again | Caught at seed 1, which passes without them |
+| `overtaken-name`, made again | Caught at seed 1 |
