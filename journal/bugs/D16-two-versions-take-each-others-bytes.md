@@ -12,6 +12,8 @@
 
 **What failed on the way.** Nothing.
 
-**What is left.** Nothing makes whoever changes an encoding raise these numbers.
+**The guard.** Three later builds shared wire version 7 and could not all talk. `EncodingsTest` therefore compares the build with `verify/encodings.txt`, which has both numbers, the fields of each record that the codec may meet, and a hash of each class that lays out bytes itself.
+It finds those in the class files, so no list can miss a new protocol. `bin/record-encodings` refuses to record a change under the same numbers, unless it is told `--same-versions`.
+Sample bytes for each encoder would raise fewer false alarms, but cover only what someone has thought of. The guard does not see a change in a reader alone, or in what the same bytes mean.
 
 **Cost.** No rolling upgrade from those builds, and no way back on the same folders.
