@@ -55,11 +55,19 @@ final class AgreedRead<V> {
 
   /** {@code entities} wrote some of its rows, and is cut off just beyond the most. */
   private record Reading<V>(
-      V value, PlaceCount count, boolean lacksRows, Dots dots, List<Long> entities) {
-    /** Equal values from different writes can merge into a third, as two sums do. */
+      V value,
+      List<Bytes> contents,
+      PlaceCount count,
+      boolean lacksRows,
+      Dots dots,
+      List<Long> entities) {
+    /**
+     * Equal values from different writes can merge into a third, as two sums do. And two readings
+     * of the same bytes need not be equal.
+     */
     boolean agreesWith(Reading<V> other) {
       return count.equals(other.count)
-          && value.equals(other.value)
+          && (contents.equals(other.contents) || value.equals(other.value))
           && dots.size() == other.dots.size()
           && dots.containsAll(other.dots);
     }
@@ -181,7 +189,12 @@ final class AgreedRead<V> {
     boolean lacksRows =
         scan.countsAfter() > 0 && !slice.count().equals(PlaceCount.of(slice.rows(), scan.scope()));
     return new Reading<>(
-        toValue.apply(slice), slice.count(), lacksRows, Dots.of(slice.rows()), entities);
+        toValue.apply(slice),
+        slice.rows().stream().map(Row::value).sorted().toList(),
+        slice.count(),
+        lacksRows,
+        Dots.of(slice.rows()),
+        entities);
   }
 
   private void onAnswer(

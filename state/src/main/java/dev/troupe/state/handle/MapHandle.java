@@ -91,6 +91,11 @@ final class MapHandle<K, H, V> extends SharedHandle<Map<K, V>, SharedMap.Change<
   }
 
   @Override
+  Set<?> contents(List<Row> rows) {
+    return SharedHandle.of(values, location).contents(rows);
+  }
+
+  @Override
   boolean mayRespellChildren() {
     return Spellings.mayDiffer(keyType);
   }
@@ -113,7 +118,9 @@ final class MapHandle<K, H, V> extends SharedHandle<Map<K, V>, SharedMap.Change<
         continue;
       }
       V value = valueAt(child, after);
-      if (before.isEmpty() || !value.equals(valueAt(child, before))) {
+      if (before.isEmpty()
+          || !value.equals(valueAt(child, before))
+          || !hasSameContents(difference)) {
         updated.add(Map.entry(location.segment(child, keyType), value));
       }
     }

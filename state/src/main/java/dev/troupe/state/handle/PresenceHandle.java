@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Each process has one ephemeral row, which holds its metadata. */
 final class PresenceHandle<T> extends SharedHandle<Map<Pid<?>, T>, Presence.Change<T>>
@@ -49,6 +51,13 @@ final class PresenceHandle<T> extends SharedHandle<Map<Pid<?>, T>, Presence.Chan
     return Map.copyOf(entries);
   }
 
+  @Override
+  Set<?> contents(List<Row> rows) {
+    return Row.latest(rows).stream()
+        .map(row -> Bytes.copyOf(PresenceOwner.metadata(row)))
+        .collect(Collectors.toSet());
+  }
+
   /** A fault changes the presence of all of a node's processes at once. */
   @Override
   WorkClass classOfChanges() {
@@ -67,7 +76,7 @@ final class PresenceHandle<T> extends SharedHandle<Map<Pid<?>, T>, Presence.Chan
     for (Difference difference : differences) {
       Map<Pid<?>, T> before = value(difference.before());
       Map<Pid<?>, T> after = value(difference.after());
-      if (!before.equals(after)) {
+      if (!before.equals(after) || !hasSameContents(difference)) {
         left.putAll(before);
         joined.putAll(after);
       }

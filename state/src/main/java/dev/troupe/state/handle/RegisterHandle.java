@@ -7,6 +7,7 @@ import dev.troupe.process.message.Shape;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.state.Write;
 import dev.troupe.state.crdt.Lineage;
+import dev.troupe.state.crdt.Omissions;
 import dev.troupe.state.crdt.Row;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +44,13 @@ final class RegisterHandle<T> extends WholeHandle<Set<T>> implements SharedRegis
   @Override
   public Write clear() {
     return location.remove(true);
+  }
+
+  @Override
+  Set<?> contents(List<Row> rows) {
+    return Row.latest(rows).stream()
+        .map(row -> List.of(Omissions.leafOf(row.place()), row.value()))
+        .collect(Collectors.toSet());
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.troupe.state.read.Transition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,6 +39,15 @@ abstract class SharedHandle<V, C> implements Shared<V, C> {
 
   /** The value that the rows within this handle's place stand for. */
   abstract V value(List<Row> rows);
+
+  /** The application's values in some rows, as bytes. Their own equals may overlook a change. */
+  Set<?> contents(List<Row> rows) {
+    return Set.of();
+  }
+
+  final boolean hasSameContents(Difference difference) {
+    return contents(difference.before()).equals(contents(difference.after()));
+  }
 
   /** What a subscriber is told first. */
   abstract C snapshot(List<Row> rows);

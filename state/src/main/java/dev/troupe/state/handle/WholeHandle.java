@@ -24,6 +24,9 @@ abstract class WholeHandle<V> extends SharedHandle<V, V> {
   @Override
   final Optional<V> change(List<Difference> differences) {
     V now = value(differences.getFirst().after());
-    return now.equals(value(differences.getFirst().before())) ? Optional.empty() : Optional.of(now);
+    return now.equals(value(differences.getFirst().before()))
+            && hasSameContents(differences.getFirst())
+        ? Optional.empty()
+        : Optional.of(now);
   }
 }

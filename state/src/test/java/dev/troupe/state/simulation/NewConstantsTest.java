@@ -67,6 +67,22 @@ class NewConstantsTest {
   }
 
   @Test
+  void soDoesOneToPresence() {
+    Object host = grant(NEW, "ada", "HOST");
+    var process = simulation.machine(0).node().part(StandIns.class).spawn(_ -> {});
+    var online = state(NEW).presence("online", NEW.type("Grant"));
+    var old = state(OLD).presence("online", OLD.type("Grant"));
+    var subscription = old.subscribe(_ -> {});
+    await(online.track(process, host));
+    assertThat(await(old.readAgreed()).value().values()).containsOnly(grant(OLD, "ada", "HOST"));
+
+    await(online.track(process, grant(NEW, "ada", "ADMIN")));
+
+    assertUnreadable(old.readAgreed());
+    assertUnreadable(subscription.ended());
+  }
+
+  @Test
   void onlyTheEntriesThatHoldNoneAreRead() {
     var roles = state(NEW).map("roles", String.class, Kind.set(NEW.type("Role")));
     await(roles.at("ada").add(NEW.role("ADMIN")));
