@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterAll;
@@ -35,6 +36,12 @@ class StoredValuesTest {
   record Price(long cents) {
     Price {
       cents *= 100;
+    }
+  }
+
+  record Login(String secret) {
+    Login {
+      secret = UUID.randomUUID() + secret;
     }
   }
 
@@ -88,6 +95,13 @@ class StoredValuesTest {
   @Test
   void whatWouldBeReadAsAnotherValueIsRefused() {
     assertRefused(new Offer(new Price(5)), "Offer.price.cents would be read as another value");
+  }
+
+  /** C910. */
+  @Test
+  void soIsWhatWouldBeReadAsAnotherValueEachTime() {
+    assertThatThrownBy(() -> new Codec().register(Login.class).encodeStored(new Login("a")))
+        .hasMessageContaining("Login.secret would be read as another value");
   }
 
   private static void assertRefused(Object value, String words) {

@@ -102,7 +102,8 @@ public final class Codec {
     out.mayReadOtherwise = false;
     encode(value, out);
     if (out.mayReadOtherwise) {
-      ReadBack.check(value, () -> decode(out.array(), start, out.size() - start, Object.class));
+      ReadBack.check(
+          this, value, () -> decode(out.array(), start, out.size() - start, Object.class));
     }
   }
 
@@ -156,7 +157,7 @@ public final class Codec {
   public byte[] encodeStoredKey(Object value) {
     byte[] bytes = encodeKey(value);
     if (!(Shape.of(value.getClass()) instanceof Scalar)) {
-      ReadBack.check(value, () -> decodeKey(bytes, Object.class));
+      ReadBack.check(this, value, () -> decodeKey(bytes, Object.class));
     }
     return bytes;
   }

@@ -1,6 +1,7 @@
 package dev.troupe.cluster.codec;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.process.Pid;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +119,17 @@ record Expected(Class<?> type, List<Expected> arguments, String field, int varia
 
   boolean isWhole() {
     return type == Long.class || type == Integer.class || type == Short.class || type == Byte.class;
+  }
+
+  /** The boxes of whole numbers within the type arguments of the pids in this type, in order. */
+  Stream<Class<?>> wholesSentToPids() {
+    return Pid.class.isAssignableFrom(type)
+        ? wholes()
+        : arguments.stream().flatMap(Expected::wholesSentToPids);
+  }
+
+  private Stream<Class<?>> wholes() {
+    return isWhole() ? Stream.of(type) : arguments.stream().flatMap(Expected::wholes);
   }
 
   boolean hasVariable() {

@@ -4,6 +4,7 @@ import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.message.Component;
 import dev.troupe.process.message.Flaw;
 import dev.troupe.process.message.Shape;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -20,16 +21,22 @@ final class ReadBack {
    * @param read decodes the value's bytes
    * @throws InvalidMessageException if that fails, or gives another value
    */
-  static void check(Object value, Supplier<Object> read) {
+  static void check(Codec codec, Object value, Supplier<Object> read) {
     try {
       Object copy = read.get();
-      // A class with a codec may lack an equals. Then no two copies are equal either.
-      if (!copy.equals(value) && copy.equals(read.get())) {
+      // A class with a codec may lack an equals. Then no two copies are equal, and only bytes tell.
+      if (!copy.equals(value) && (copy.equals(read.get()) || hasOtherBytes(codec, value, copy))) {
         throw difference(value, copy).in(value);
       }
     } catch (DecodeException unreadable) {
       throw new Flaw("could never be read again: " + unreadable.getMessage()).in(value);
     }
+  }
+
+  /** The bytes of a codec that varies them, as by encrypting, tell nothing. */
+  private static boolean hasOtherBytes(Codec codec, Object value, Object copy) {
+    byte[] bytes = codec.encode(value);
+    return !Arrays.equals(bytes, codec.encode(copy)) && Arrays.equals(bytes, codec.encode(value));
   }
 
   private static Flaw difference(@Nullable Object value, @Nullable Object copy) {

@@ -3,6 +3,7 @@ package dev.troupe.cluster.codec;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.message.KotlinValueClasses;
 import dev.troupe.process.message.Shape;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,6 +17,9 @@ import java.util.TreeMap;
  * where its property is, needs no place in another version's write, and is among the {@link
  * OmittedFields} of a key. A Java record has no value class, and says so by its last byte. A value
  * with neither, as those of format 7 and before, is not checked.
+ *
+ * <p>A pid's bytes do not show its type either, and a message to it is read with no type in mind.
+ * So a field with a pid that takes whole numbers has a mark of their widths, in either language.
  */
 final class ValueClassMarks {
   private static final int FIRST_TAG = 0x80_0000;
@@ -23,11 +27,15 @@ final class ValueClassMarks {
   /** The mark that stands for {@link ValueKind#END_OF_JAVA} in a {@link ValueTree}. */
   static final int OF_JAVA = ValueKind.END_OF_JAVA << 2 * Byte.SIZE;
 
-  private record Mark(int content, String property) {}
+  private static final List<Class<?>> WIDTHS =
+      List.of(Byte.class, Short.class, Integer.class, Long.class);
+
+  private record Mark(int content, String property, boolean isOfPid) {}
 
   private final SortedMap<Integer, Mark> byTag = new TreeMap<>();
 
   private final boolean isKotlins;
+  private final SortedMap<Integer, Mark> written;
   private final Bytes encoded;
 
   ValueClassMarks(Shape.Composite shape) {
@@ -43,20 +51,34 @@ final class ValueClassMarks {
       for (int part = 0; part < (id == 0 ? 1 : Integer.BYTES); part++) {
         byTag.merge(
             FIRST_TAG | ValueKind.tag(name + " " + part) >> 1,
-            new Mark(id >>> part * Byte.SIZE & 0xFF, shape.type().getSimpleName() + "." + name),
+            new Mark(
+                id >>> part * Byte.SIZE & 0xFF, shape.type().getSimpleName() + "." + name, false),
+            (_, _) -> null);
+      }
+      int widths =
+          Expected.of(shape.components().get(index).genericType(), name)
+              .wholesSentToPids()
+              .mapToInt(box -> WIDTHS.indexOf(box) + 1)
+              .reduce(0, (all, width) -> all * (WIDTHS.size() + 1) + width);
+      if (widths != 0) {
+        byTag.merge(
+            FIRST_TAG | ValueKind.tag(name + " takes") >> 1,
+            new Mark(widths & 0xFF, shape.type().getSimpleName() + "." + name, true),
             (_, _) -> null);
       }
     }
+    isKotlins = shape.isKotlins();
+    written = new TreeMap<>(byTag);
+    written.values().removeIf(mark -> !isKotlins && !mark.isOfPid);
     var out = new Output();
-    byTag.forEach(
+    written.forEach(
         (tag, mark) -> out.writeInt(tag << Byte.SIZE | ValueKind.DEFAULT).writeByte(mark.content));
     encoded = Bytes.copyOf(out.toArray());
-    isKotlins = shape.isKotlins();
   }
 
   /** Writes what follows the fields of a value. */
   void writeRest(Output out) {
-    if (isKotlins) {
+    if (encoded.length() > 0) {
       out.write(encoded);
     }
     out.writeByte(isKotlins ? ValueKind.END : ValueKind.END_OF_JAVA);
@@ -79,17 +101,19 @@ final class ValueClassMarks {
 
   void check(int tag, int content) {
     if (tag == OF_JAVA) {
-      byTag.keySet().forEach(each -> check(each, 0));
+      byTag.forEach((each, own) -> check(each, own.isOfPid ? own.content : 0));
     } else if (byTag.get(tag) instanceof Mark own && own.content != content) {
       throw new DecodeException(
-          own.property + " has changed its type to, from or between value classes");
+          own.property
+              + (own.isOfPid
+                  ? " is a pid that takes numbers of another width"
+                  : " has changed its type to, from or between value classes"));
     }
   }
 
   void addTo(Map<Integer, ValueTree> fields) {
-    if (isKotlins) {
-      byTag.forEach((tag, mark) -> fields.put(tag, new ValueTree.Default(mark.content)));
-    } else {
+    written.forEach((tag, mark) -> fields.put(tag, new ValueTree.Default(mark.content)));
+    if (!isKotlins) {
       fields.put(OF_JAVA, new ValueTree.Default(0));
     }
   }

@@ -3,10 +3,12 @@ package dev.troupe.cluster.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troupe.process.Pid;
 import dev.troupe.process.TypeName;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +29,22 @@ class TypeArgumentsTest {
 
   @TypeName("test.Stock")
   record Tagged(@Nullable Collection<String> tags) {}
+
+  @TypeName("test.Ask")
+  record AskNarrow(@Nullable Pid<Set<Integer>> reply) {}
+
+  @TypeName("test.Ask")
+  record AskWide(@Nullable Pid<Set<Long>> reply) {}
+
+  /** C913. */
+  @Test
+  void aRequestForAReplyOfAnotherWidthIsUnreadable() {
+    assertThat(read(new AskWide(null), AskWide.class)).isEqualTo(new AskWide(null));
+    assertThatThrownBy(() -> read(new AskWide(null), AskNarrow.class))
+        .hasMessageContaining("AskNarrow.reply");
+    assertThatThrownBy(() -> read(new AskNarrow(null), AskWide.class))
+        .hasMessageContaining("AskWide.reply");
+  }
 
   /** C733. */
   @Test
