@@ -96,7 +96,8 @@ final class Successions {
     }
     var activation = new Activation(entityHost, kind, name);
     Runnable claim = entityHost.directory.admitLater(activation);
-    makeSuccessor(activation);
+    Successor successor = makeSuccessor(activation);
+    successor.isOffered = false;
     entityHost.rpc.ask(
         origin.node(),
         new NamesQuestion.AwaitName(name),
@@ -109,6 +110,12 @@ final class Successions {
           } else {
             activation.leave(Parting.WITHDRAW, Plain.UNSURE);
           }
+        });
+    // The hand-over may have been called off already. Its refusal then comes before this answer.
+    origin.isStillWaiting(
+        _ -> {
+          successor.isOffered = true;
+          activation.serve();
         });
   }
 
@@ -189,9 +196,11 @@ final class Successions {
     }
   }
 
-  private void makeSuccessor(Activation activation) {
-    activation.succession = new Successor(activation);
+  private Successor makeSuccessor(Activation activation) {
+    var successor = new Successor(activation);
+    activation.succession = successor;
     open++;
+    return successor;
   }
 
   /** One that has crashed or stopped itself has had no deadline so far. A departure has its own. */

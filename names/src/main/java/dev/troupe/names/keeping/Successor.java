@@ -21,6 +21,9 @@ final class Successor implements Succession {
   private final Set<NodeId> senders = new LinkedHashSet<>(0);
   private EntityProcess.Unstarted next;
 
+  /** False while it is not sure to be wanted, so that senders keep their mail. */
+  boolean isOffered = true;
+
   Successor(Activation activation) {
     this.activation = activation;
     next = activation.kind.factory.prepare(activation.name());
@@ -51,8 +54,8 @@ final class Successor implements Succession {
   }
 
   @Override
-  public NamesAnswer forSenders() {
-    return new NamesAnswer.Here(worker().number());
+  public @Nullable NamesAnswer forSenders() {
+    return isOffered ? new NamesAnswer.Here(worker().number()) : null;
   }
 
   @Override
