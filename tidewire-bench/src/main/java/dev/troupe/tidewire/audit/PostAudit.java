@@ -46,10 +46,15 @@ record PostAudit(
     if (post.answer() == Answer.NOT_IN_ROOM) {
       return members.mayBeAStrangers(post);
     }
+    Membership poster = members.membership(post.user());
+    if (post.answer() == Answer.NONE && post.setback().first() == Answer.NONE) {
+      // A client that changes nodes takes its open posts along, but not the refusals they have had.
+      return poster.isSurelyOutside(post.due(), post.answered());
+    }
     // A user's other clients hear of a join a moment after the one that asked for it.
     long until = post.answer() == Answer.ACCEPTED ? post.answered() : post.due();
     return post.setback().first() == Answer.UNAVAILABLE
-        && !members.membership(post.user()).isSurelyInside(post.due() - A_MOMENT, until);
+        && !poster.isSurelyInside(post.due() - A_MOMENT, until);
   }
 
   private void count(Post post) {

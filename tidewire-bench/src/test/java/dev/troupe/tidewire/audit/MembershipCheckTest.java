@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry.Answer;
 import dev.troupe.tidewire.ledger.Entry.Listing;
+import dev.troupe.tidewire.ledger.Entry.Setback;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -102,6 +103,18 @@ class MembershipCheckTest {
     story.client.left(0);
 
     assertThat(complaints()).singleElement().asString().contains("told not_in_room");
+  }
+
+  /** W852. Its client had changed nodes when it gave up. */
+  @ParameterizedTest
+  @CsvSource({"ACCEPTED, 0", "UNCONFIRMED, 1", "UNAVAILABLE, 1"})
+  void aPostWithoutAnAnswerHasFailedUnlessItsAuthorHadSurelyLeft(Answer toLeave, int failed)
+      throws IOException {
+    story.change(LEAVE, toLeave);
+    story.at(12);
+    story.post(Answer.NONE, new Setback(true, true, Answer.NONE, Cause.NONE));
+
+    assertThat(story.verdict(folder).findings().count(Findings.Count.FAILED)).isEqualTo(failed);
   }
 
   @Test
