@@ -30,9 +30,16 @@ final class Watchdog {
   /** A worker that gets through more is not worth asking the kernel about. A task is two steps. */
   private static final int STEPS_OF_A_SLOW_TICK = 20;
 
+  /**
+   * A busy worker then mostly waits for the core, and so seems stuck. More looks would only take
+   * more of that core from it.
+   */
+  private static final boolean HAS_ONE_CORE = Runtime.getRuntime().availableProcessors() == 1;
+
   private final Scheduler scheduler;
   private final Thread thread;
   private volatile boolean resting;
+  private boolean hasFoundOneBlocked;
 
   Watchdog(Scheduler scheduler, String name) {
     this.scheduler = scheduler;
@@ -115,8 +122,9 @@ final class Watchdog {
       int seated = scheduler.awake() + scheduler.loops.keptCarriers();
       boolean starved = carriers.adjust(scheduler.progress(), scheduler.unaccounted(), seated);
       quietTicks = worked || starved ? 0 : quietTicks + ticks;
-      looksUntilCalm =
-          amiss || starved || hasUnusualWork() ? LOOKS_UNTIL_CALM : Math.max(0, looksUntilCalm - 1);
+      boolean hurries = HAS_ONE_CORE ? hasFoundOneBlocked : amiss || starved || hasUnusualWork();
+      hasFoundOneBlocked = false;
+      looksUntilCalm = hurries ? LOOKS_UNTIL_CALM : Math.max(0, looksUntilCalm - 1);
       if (quietTicks >= QUIET_TICKS_BEFORE_REST) {
         quietTicks = rest() ? 0 : QUIET_TICKS_BEFORE_REST;
       }
@@ -161,6 +169,7 @@ final class Watchdog {
       Worker worker, long step, int stuckTicks, boolean crawls, Carriers carriers) {
     boolean blocked =
         step % 2 == 1 && (worker.isParked() || (crawls && worker.waitsInNativeCode()));
+    hasFoundOneBlocked |= blocked;
     if (blocked || stuckTicks >= TICKS_TO_CALL_IT_SPINNING) {
       if (worker.taskAt(step) instanceof Task slow) {
         // First, since the successor is about to take the next of that kind.

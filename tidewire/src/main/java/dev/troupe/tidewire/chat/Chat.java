@@ -340,6 +340,11 @@ public final class Chat {
     return admission.isShedding();
   }
 
+  /** Whether work queues for long on this node, although it may not yet refuse any. */
+  boolean isBehind() {
+    return isOverloaded() || forwarders.areTimersLate();
+  }
+
   Attendance attendance() {
     return attendance;
   }

@@ -50,6 +50,10 @@ final class Memberships {
 
   private static final Backoff REVIEWS =
       Backoff.between(Duration.ofMillis(100), Duration.ofSeconds(30));
+
+  /** A node that is behind puts off tidying for about 20 s. */
+  private static final int REVIEWS_THAT_GIVE_WAY = 8;
+
   private static final Duration FOR_THE_FIRST_WORD = Duration.ofSeconds(1);
   private static final Duration WHILE_IN_DOUBT = Duration.ofMillis(100);
 
@@ -383,7 +387,8 @@ final class Memberships {
       listener.follow(self);
       return;
     }
-    if (awaitsOnlyAllHomes(name) && !chat.mayAllHomesAgreeOn(notes.user())) {
+    boolean givesWay = room.reviews < REVIEWS_THAT_GIVE_WAY && chat.isBehind();
+    if (awaitsOnlyAllHomes(name) && (givesWay || !chat.mayAllHomesAgreeOn(notes.user()))) {
       reviewIn(self, name, REVIEWS.delay(++room.reviews, ThreadLocalRandom.current()));
       return;
     }

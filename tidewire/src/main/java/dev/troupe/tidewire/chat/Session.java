@@ -242,7 +242,7 @@ final class Session extends Trust
   @Override
   public void onDown(Context<SessionMessage> self, Down down) throws Exception {
     setForwarder(null);
-    if (chat.isOverloaded() || chat.forwarders().areTimersLate()) {
+    if (chat.isBehind()) {
       interruptForNow(self, down.reason()); // The queues take the time that a grace would need.
     } else if (isSignedIn()) {
       beginGrace(self, down.reason());

@@ -30,8 +30,19 @@ final class UnseenMemberships {
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(500), Duration.ofSeconds(10));
 
+  /**
+   * A search reads three homes, and a crowd's would slow the recovery in which it signs in. So
+   * while the node is behind, one for which no room waits is put off.
+   */
+  private static final Backoff PUT_OFF =
+      Backoff.between(Duration.ofSeconds(3), Duration.ofSeconds(6));
+
+  private static final int MOST_TIMES_PUT_OFF = 4;
+
   /** The session's timers. */
   enum Due implements SessionMessage {
+    /** The first search, unless it has begun or can wait. */
+    BEGIN,
     SEARCH,
     LOOK
   }
@@ -65,6 +76,8 @@ final class UnseenMemberships {
   private final Map<String, Waiting> waiting = new HashMap<>();
   private int looks;
   private int failures;
+  private int timesPutOff;
+  private boolean hasBegun;
   private boolean isHurrying;
   private boolean isOver;
 
@@ -82,7 +95,7 @@ final class UnseenMemberships {
     this.left = left;
     this.listener = listener;
     seen = new HashSet<>(brought);
-    self.pid().send(Due.SEARCH);
+    self.pid().send(Due.BEGIN);
     onListed(listed);
   }
 
@@ -98,6 +111,7 @@ final class UnseenMemberships {
         });
     if (!isLookDue && !waiting.isEmpty()) {
       looks = 0;
+      self.pid().send(Due.BEGIN);
       self.sendAfter(BETWEEN_LOOKS, Due.LOOK);
     }
   }
@@ -121,7 +135,9 @@ final class UnseenMemberships {
   }
 
   void onDue(Due due) throws Exception {
-    if (due == Due.SEARCH) {
+    if (due == Due.BEGIN) {
+      beginUnlessPutOff();
+    } else if (due == Due.SEARCH) {
       search(
           WorkClass.RECOVERY,
           _ -> self.sendAfter(RETRIES.delay(++failures, ThreadLocalRandom.current()), Due.SEARCH));
@@ -134,6 +150,18 @@ final class UnseenMemberships {
         isHurrying = true;
         search(WorkClass.LIVE, _ -> isHurrying = false);
       }
+    }
+  }
+
+  private void beginUnlessPutOff() throws Exception {
+    if (hasBegun) {
+      return;
+    }
+    if (waiting.isEmpty() && timesPutOff++ < MOST_TIMES_PUT_OFF && chat.isBehind()) {
+      self.sendAfter(PUT_OFF.delay(timesPutOff, ThreadLocalRandom.current()), Due.BEGIN);
+    } else {
+      hasBegun = true;
+      onDue(Due.SEARCH);
     }
   }
 

@@ -9,11 +9,15 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
 import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.Event;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +27,7 @@ class LateRoomsTest {
   private static final String ROOM = "hall";
   private static final Event<Post> LATE = new Event.Suspended<>(ROOM, Reason.TIMEOUT);
 
+  private final AtomicInteger agreedReads = new AtomicInteger();
   private volatile boolean isOverloaded;
   private volatile boolean leasesRunOut;
   private volatile CompletableFuture<Boolean> checksEnd = CompletableFuture.completedFuture(true);
@@ -129,6 +134,26 @@ class LateRoomsTest {
     assertThat(listCameAs).succeedsWithin(PATIENCE).isEqualTo(WorkClass.RECOVERY);
   }
 
+  /** W853. */
+  @Test
+  void anOverloadedNodeSearchesForUnseenMembershipsOnlyOnceARoomWaits() {
+    Person ada = signIn();
+    ada.send(new Request.Close());
+    node.whenDown(ada.session()).join();
+    ada.left = Map.of();
+    isOverloaded = true;
+    int before = agreedReads.get();
+
+    ada.signIn(chat);
+    await().atMost(PATIENCE).until(() -> ada.events.poll() instanceof Event.Live);
+    ada.say(ROOM, "back");
+
+    assertThat(agreedReads).hasValue(before);
+    ada.send(new Request.Join(1, "attic"));
+    ada.next(Notice.Done.class);
+    assertThat(agreedReads).hasValueGreaterThan(before);
+  }
+
   private Person signIn() {
     var ada = new Person(chat, "ada");
     await().atMost(PATIENCE).until(() -> ada.events.poll() instanceof Event.Live);
@@ -166,6 +191,14 @@ class LateRoomsTest {
     long term = Duration.ofSeconds(4).toNanos();
     var door = Detour.of(AdmissionControl.class, node.admission(), "isShedding", _ -> isOverloaded);
     Node faulty = Detour.of(Node.class, node, "admission", _ -> door);
+    Detour.Change count =
+        real -> {
+          agreedReads.incrementAndGet();
+          return real.call();
+        };
+    Detour.Change set = real -> Detour.of(SharedSet.class, real.call(), "readAgreed", count);
+    State state = Detour.of(State.class, node.state(), "set", set);
+    faulty = Detour.of(Node.class, faulty, "state", _ -> state);
     faulty =
         Detour.of(
             Node.class,
