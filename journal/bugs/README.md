@@ -502,7 +502,13 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W703](W703-an-imported-stay-is-not-told.md). A returning client is not told of an imported stay
 - [W704](W704-a-join-hides-an-earlier-stay.md). A join hides an earlier stay from a returning client
 - [W705](W705-a-slow-search-hides-an-earlier-stay.md). A slow search hides an earlier stay from a returning client (*open*)
-- [W708](W708-a-signal-comes-after-more-than-five-seconds.md). A signal comes after more than five seconds (*open*)
+- [W708](W708-a-signal-comes-after-more-than-five-seconds.md). A signal comes after more than five seconds
+- [R850](R850-the-rest-of-a-pass-queues-again.md). On a busy node, a fan-out waits out the queue again and again
+- [W851](W851-a-recovery-runs-as-live-work.md). After a pause or a cut, a node's whole recovery runs as live work
+- [W852](W852-a-strangers-post-counts-as-failed.md). The audit counts a stranger's post as failed when its client moves
+- [W853](W853-a-node-that-is-behind-does-work-that-can-wait.md). A node that is behind does work that can wait
+- [T854](T854-a-join-waits-behind-a-crowds-pages.md). A join waits behind a crowd's pages
+- [W855](W855-saturated-cores-leave-little-margin.md). Saturated cores leave the deadlines little margin (*open*)
 - [C720](C720-a-kotlin-class-is-read-with-the-wrong-constructor.md). A Kotlin class is read with the wrong constructor
 - [C721](C721-a-deep-protobuf-value-can-never-be-read.md). A deep protobuf value is acknowledged, and can never be read
 - [C722](C722-a-value-is-stored-that-cannot-be-read-back.md). A value is stored that cannot be read back

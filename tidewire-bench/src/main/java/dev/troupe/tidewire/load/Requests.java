@@ -130,6 +130,9 @@ final class Requests {
         member, List.of(tag), (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
     var answered = asked.answer().whenComplete((_, _) -> forget(member, tag));
     asked.link().send(request.apply(tag));
+    if (!asked.link().isOpen()) { // The news of its end may have come before this request.
+      end(tag, Optional.empty());
+    }
     return answered;
   }
 

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>If all took turns, each would get so small a share that on a busy topic none would catch up.
  * So one fetch in three is for the newest position, which is soonest done, and one for the oldest,
  * which collects the other readers on its way. The third is for whoever has waited longest, since
- * slow readers at both ends would otherwise take every turn.
+ * slow readers at both ends would otherwise take every turn. A request for the head has a deadline,
+ * so it waits for one page at most.
  *
  * <p>A page goes to those for whom its fetch left. What it says about the epoch and the head may be
  * older than what a later reader has heard from its feed. So a later reader gets it only if it
@@ -70,6 +71,8 @@ final class Fetches {
 
   private @Nullable Group open;
   private long opened;
+  private long turns;
+  private boolean wasLastForHead;
 
   /** If {@code needsNews}, the waiter is served only by a fetch that leaves from now on. */
   void add(Position after, PageWaiter waiter, boolean isUrgent, boolean needsNews) {
@@ -90,15 +93,21 @@ final class Fetches {
     if (open != null || waiting.isEmpty()) {
       return null;
     }
-    Group next =
-        switch ((int) (opened++ % 3)) {
-          case 0 -> waiting.firstEntry().getValue();
-          case 1 -> waiting.lastEntry().getValue();
-          default -> byArrival.getFirst();
-        };
+    Group forHead = waiting.get(TopicMessage.Fetch.HEAD_ONLY);
+    Group next = forHead != null && !wasLastForHead ? forHead : nextInTurn();
+    wasLastForHead = next == forHead;
+    opened++;
     remove(next);
     open = next;
     return next;
+  }
+
+  private Group nextInTurn() {
+    return switch ((int) (turns++ % 3)) {
+      case 0 -> waiting.firstEntry().getValue();
+      case 1 -> waiting.lastEntry().getValue();
+      default -> byArrival.getFirst();
+    };
   }
 
   /** The open fetch has been lost with its attachment. */

@@ -29,6 +29,23 @@ class FetchesTest {
     assertThat(served).extracting(it -> it.group().after).containsExactly(at(0), at(1), at(3));
   }
 
+  /** T854. */
+  @Test
+  void aRequestForTheHeadWaitsForOnePageAtMostAndPagesStillGetTheirTurns() {
+    for (int offset = 0; offset < 6; offset++) {
+      fetches.add(at(offset), null, true, false);
+    }
+    var order = new StringBuilder();
+    var page = new TopicMessage.Page(1, at(0), 9, List.of(), List.of());
+    for (int turn = 0; turn < 12; turn++) {
+      fetches.add(TopicMessage.Fetch.HEAD_ONLY, null, true, true);
+      order.append(fetches.openNext().after.equals(TopicMessage.Fetch.HEAD_ONLY) ? 'h' : 'p');
+      fetches.takeServedBy(asked -> new FetchedPage(null, "news", null, asked, page));
+    }
+
+    assertThat(order).startsWith("hp").doesNotContain("pp", "hhh");
+  }
+
   private static Position at(long offset) {
     return new Position(7, offset);
   }

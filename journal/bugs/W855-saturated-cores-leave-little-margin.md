@@ -1,0 +1,13 @@
+# W855. Saturated cores leave the deadlines little margin
+
+**Open.** It is a case of O4.
+
+**Found by** the trace of [W708](W708-a-signal-comes-after-more-than-five-seconds.md).
+
+**How it shows.** `BenchTest#everyKindOfEventMayOverlap` has ten cores and, with the one that joins, six nodes. So each node gets one core, and saturates it. Its slowest signal usually comes 3.6 to 4.8 s after the post. On a machine with a load of 80 to 110, and before [W853](W853-a-node-that-is-behind-does-work-that-can-wait.md) was mended, one came after 5.01 s, and subscribers saw writes up to 3.6 s after the heal.
+
+**Cause.** The audit counts from when a post fell due. The post of that late signal waited 2.3 s on a cold node, and was published 0.7 s into a cut. The signal came 2.7 s later. A profile of such a node is flat.
+
+`BenchTest#aPartitionIsSignalledAndMended` once had 39 failed posts on busy cores, of 25 allowed. Most were refused as `overloaded` until their 10 s were over, 2 to 4 s after the heal. [W851](W851-a-recovery-runs-as-live-work.md) fits that, but is not proved to be its cause.
+
+**Fix and test.** None.
