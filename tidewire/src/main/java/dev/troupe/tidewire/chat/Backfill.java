@@ -5,6 +5,7 @@ import dev.troupe.process.Context;
 import dev.troupe.state.Page;
 import dev.troupe.state.SharedRegister;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -20,7 +21,12 @@ final class Backfill implements Behavior<Boolean> {
   private static final String DONE_IN = "members-are-listed-in";
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
-  private static final int USERS_AT_ONCE = 512;
+  private static final Duration TO_ASK_A_USER = Duration.ofSeconds(30);
+
+  /** The bound on the work under way, in both passes. */
+  private static final int MEMBERSHIPS_AT_ONCE = 256;
+
+  private static final int USERS_AT_ONCE = 64;
   private static final int ROOMS_AT_ONCE = 8;
 
   private final Chat chat;
@@ -70,7 +76,7 @@ final class Backfill implements Behavior<Boolean> {
       return;
     }
     self.onComplete(
-        forEach(page, this::relist),
+        forEach(page.items(), this::relist),
         _ -> {
           after = page.items().isEmpty() ? after : page.items().getLast();
           if (page.more()) {
@@ -89,44 +95,68 @@ final class Backfill implements Behavior<Boolean> {
 
   private CompletableFuture<?> relist(String key) {
     if (!areUsersListed) {
-      return chat.backend().relist(key.substring(Chat.ROOMS_OF.length()), Set.of());
+      return enter(key.substring(Chat.ROOMS_OF.length()));
     }
     String room = key.substring(MemberLists.MEMBERS_OF.length());
     return chat.memberLists()
         .of(room)
-        .page(USERS_AT_ONCE / ROOMS_AT_ONCE)
+        .page(MEMBERSHIPS_AT_ONCE / ROOMS_AT_ONCE)
         .thenCompose(first -> dropStrangers(room, first));
   }
 
+  private CompletableFuture<Boolean> enter(String user) {
+    if (!Chat.isName(user)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return chat.users()
+        .get(user)
+        .<FromUser.Rooms>ask(reply -> new UserMessage.ListRooms(Set.of(), reply), TO_ASK_A_USER)
+        .thenCompose(rooms -> enter(user, List.copyOf(rooms.joinedAt().keySet())));
+  }
+
+  private CompletableFuture<Boolean> enter(String user, List<String> rooms) {
+    if (rooms.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    int some = Math.min(rooms.size(), MEMBERSHIPS_AT_ONCE / USERS_AT_ONCE);
+    return forEach(
+            rooms.subList(0, some),
+            room -> relistUnless(chat.memberLists().of(room).contains(user), room, user))
+        .thenCompose(_ -> enter(user, rooms.subList(some, rooms.size())));
+  }
+
   private CompletableFuture<Boolean> dropStrangers(String room, Page<String> listed) {
-    return forEach(listed, user -> dropIfAStranger(room, user))
+    return forEach(listed.items(), user -> dropIfAStranger(room, user))
         .thenCompose(
             _ ->
                 listed.more()
                     ? chat.memberLists()
                         .of(room)
-                        .page(listed.items().getLast(), USERS_AT_ONCE / ROOMS_AT_ONCE)
+                        .page(listed.items().getLast(), MEMBERSHIPS_AT_ONCE / ROOMS_AT_ONCE)
                         .thenCompose(next -> dropStrangers(room, next))
                     : CompletableFuture.completedFuture(true));
   }
 
-  /** The user decides, and so also where its rooms cannot be read here. */
   private CompletableFuture<Boolean> dropIfAStranger(String room, String user) {
-    return chat.storedRoomsOf(user)
-        .at(room)
-        .read()
-        .handle((joins, failure) -> failure == null && !joins.isEmpty())
+    return relistUnless(
+        chat.storedRoomsOf(user).at(room).read().thenApply(joins -> !joins.isEmpty()), room, user);
+  }
+
+  /** The user decides, and so also where the read fails. */
+  private CompletableFuture<Boolean> relistUnless(
+      CompletableFuture<Boolean> isInLine, String room, String user) {
+    return isInLine
+        .exceptionally(_ -> false)
         .thenCompose(
-            isMember ->
-                isMember
+            fits ->
+                fits
                     ? CompletableFuture.completedFuture(true)
                     : chat.backend().relist(user, Set.of(room)));
   }
 
   private static CompletableFuture<Void> forEach(
-      Page<String> page, Function<String, CompletableFuture<?>> task) {
-    return CompletableFuture.allOf(
-        page.items().stream().map(task).toArray(CompletableFuture<?>[]::new));
+      List<String> names, Function<String, CompletableFuture<?>> task) {
+    return CompletableFuture.allOf(names.stream().map(task).toArray(CompletableFuture<?>[]::new));
   }
 
   private boolean seesAllKeys() {

@@ -192,7 +192,7 @@ final class Memberships {
   /** See {@link UserMessage.Relist}. {@code then} runs only if all goes well, and on any thread. */
   void relist(Context<UserMessage> self, Set<String> rooms, Runnable then) {
     var all = new ArrayList<CompletableFuture<Boolean>>();
-    for (String name : rooms.isEmpty() ? believed().keySet() : rooms) {
+    for (String name : rooms) {
       Unsettled room = unsettled(name);
       room.relisted = room.relisted == null ? new CompletableFuture<>() : room.relisted;
       room.changes++; // A read that is under way may be too old.

@@ -21,9 +21,7 @@ sealed interface UserMessage
    */
   record ListRooms(Set<String> reading, Pid<FromUser.Rooms> reply) implements UserMessage {}
 
-  /**
-   * Asks to bring the lists of these rooms' members into line, or if none is named, of all its own.
-   */
+  /** Asks to bring the lists of these rooms' members into line. */
   record Relist(Set<String> rooms, Pid<Boolean> reply) implements UserMessage {}
 
   /** Asks for a save, which is made if the session's change proves to be still open. */

@@ -7,9 +7,16 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.state.SharedMap;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.topics.Position;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +81,39 @@ class MemberListsTest {
         .join();
 
     assertThat(membersOf(new Chat(node, RestartLimit.DEFAULT), "hall")).containsExactly("ada");
+  }
+
+  /** W876. */
+  @Test
+  void thatPassTakesAUsersRoomsAFewAtATime() {
+    List<String> rooms = IntStream.range(0, 60).mapToObj(it -> "room " + it).toList();
+    var stored = node.state().map("rooms/ada", String.class, Joins.KIND);
+    rooms.stream()
+        .map(room -> stored.at(room).add(Joins.LONG_AGO).retrying(PATIENCE))
+        .toList()
+        .forEach(Write::join);
+    var open = new AtomicInteger();
+    var most = new AtomicInteger();
+    Executor slowly = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+    Detour.Change counted =
+        read -> {
+          most.accumulateAndGet(open.incrementAndGet(), Math::max);
+          return ((CompletableFuture<?>) read.call())
+              .whenCompleteAsync((_, _) -> open.decrementAndGet(), slowly);
+        };
+    Detour.Change room = at -> Detour.of(SharedSet.class, at.call(), "readAgreed", counted);
+    State state =
+        Detour.of(
+            State.class,
+            node.state(),
+            "map",
+            map -> Detour.of(SharedMap.class, map.call(), "at", room));
+
+    var chat = new Chat(Detour.of(Node.class, node, "state", _ -> state), RestartLimit.DEFAULT);
+
+    assertThat(chat.whenMembersAreListed()).succeedsWithin(PATIENCE.multipliedBy(2));
+    assertThat(rooms).allMatch(it -> chat.memberLists().of(it).contains("ada").join());
+    assertThat(most.get()).isBetween(1, 8);
   }
 
   @Test
