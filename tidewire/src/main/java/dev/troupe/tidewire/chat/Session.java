@@ -399,7 +399,10 @@ final class Session extends Trust
 
   private boolean isTooLate(Request.Say say) {
     long now = chat.nanoTime();
-    return now - client.notHeldUpSince(say.madeAt()) >= Submitter.LONGEST_WAIT
+    long waited = now - client.notHeldUpSince(say.madeAt());
+    // In overload it would wait as long again at each further step, and use up P2's 5 s.
+    return waited >= Submitter.LONGEST_WAIT
+        || (waited >= Submitter.LONGEST_WAIT / 2 && chat.isOverloaded())
         || Submitter.mayOutwaitItsKey(say, now);
   }
 

@@ -119,6 +119,16 @@ class LateRoomsTest {
     assertThat(first).succeedsWithin(PATIENCE).isInstanceOf(FromUser.Forwarded.class);
   }
 
+  @Test
+  void anOverloadedNodeRefusesAPostThatHasWaitedHalfASecond() {
+    Person ada = signIn();
+    isOverloaded = true;
+
+    ada.send(new Request.Say(7, ROOM, "old", null, System.nanoTime() - Submitter.LONGEST_WAIT / 2));
+
+    assertThat(ada.next(Notice.Answer.class)).isInstanceOf(Notice.Refused.class);
+  }
+
   /** W851. */
   @Test
   void aCheckThatHasWaitedForItsLeaseGivesWayToLiveWork() {
