@@ -32,6 +32,9 @@ public final class NameRegistrar {
     }
   }
 
+  /** By then a rival that was cut off has lost its seats, and the answer is still in time. */
+  private static final long FOR_ALL_SEATS = NamesTiming.CLAIM.minusMillis(500).toNanos();
+
   private final Directory directory;
 
   public NameRegistrar(Directory directory) {
@@ -125,12 +128,19 @@ public final class NameRegistrar {
 
   private final class Registered extends Resident {
     private final Applicant applicant;
+    private final long patientUntil = directory.rpc.now() + FOR_ALL_SEATS;
     private State state = State.CLAIMING;
     private @Nullable List<Waiter> waiters;
 
     Registered(String name, Applicant applicant) {
       super(name);
       this.applicant = applicant;
+    }
+
+    /** Nothing starts the process again if a lack of seats costs it the name. */
+    @Override
+    public boolean awaitsAllSeats(long now) {
+      return now < patientUntil;
     }
 
     @Override

@@ -93,10 +93,9 @@ final class ClaimVotes {
   }
 
   /** Call this while the claim has a majority. */
-  boolean hasWaitedEnough(boolean isKept, boolean lacksWitnesses, long now) {
+  boolean hasWaitedEnough(boolean lacksWitnesses, long now) {
     majoritySince = Math.min(majoritySince, now);
-    // Nothing starts a registered process again, so a slow seat is taken for a rival's.
-    long forTheRest = isKept && refusals.isEmpty() ? FOR_THE_SILENT : FOR_A_RIVAL;
+    long forTheRest = refusals.isEmpty() ? FOR_THE_SILENT : FOR_A_RIVAL;
     return now - majoritySince >= (lacksWitnesses ? FOR_WITNESSES : forTheRest);
   }
 

@@ -22,6 +22,11 @@ public final class Hold {
       return false;
     }
 
+    /** Whether the claim is not to win yet without the grant of every seat that answers. */
+    default boolean awaitsAllSeats(long now) {
+      return false;
+    }
+
     /** Whether the next winner is to learn of this hold. It must be false until this one is won. */
     default boolean signs() {
       return false;

@@ -1,7 +1,6 @@
 package dev.troupe.names.lock;
 
 import dev.troupe.names.rpc.NamesRpc;
-import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.NamesMessage;
 import dev.troupe.names.wire.NamesQuestion.Parting;
 import dev.troupe.names.wire.Signature;
@@ -251,7 +250,7 @@ public final class LockHolder {
             ? isGrantedByAllInReach(hold)
             : hold.shard.isGrantedByAllThatAnswer(hold, now);
     return complete
-        || claimVotes.hasWaitedEnough(Keys.isKept(hold.owner.name()), lacksWitnesses, now);
+        || (claimVotes.hasWaitedEnough(lacksWitnesses, now) && !hold.owner.awaitsAllSeats(now));
   }
 
   private void boundValidityBy(Hold hold) {

@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Network;
 import dev.troupe.names.Registration;
+import dev.troupe.names.lock.Hold;
+import dev.troupe.names.lock.Memory;
+import dev.troupe.names.protocol.NamesProtocol;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +51,23 @@ class RivalsOfAHolderTest {
     assertThat(cluster.await(outcome)).isInstanceOf(Registration.Held.class);
   }
 
+  @Test
+  void norWhileARivalThatHasBeenCutOffStillHasASeat() {
+    network.cut(
+        List.of(
+            List.of(cluster.machine(0)),
+            List.of(cluster.machine(1), cluster.machine(2), cluster.machine(3))));
+    var rival = cluster.machine(0).node().part(NamesProtocol.class);
+    rival.rpc.soon(() -> rival.holder.claim(new Claimant("/prize")));
+    cluster.simulation().runFor(ofMillis(50));
+    network.isolate(cluster.machine(0));
+
+    var outcome = register(3, "prize", holder);
+    cluster.simulation().runFor(ofMillis(2700));
+    assertThat(outcome).isNotDone();
+    assertThat(cluster.await(outcome)).isInstanceOf(Registration.Held.class);
+  }
+
   /** The rival hears no answer, and so gives nothing back. */
   private void applyAndVanish() {
     network.cutOneWay(
@@ -68,5 +90,16 @@ class RivalsOfAHolderTest {
 
   private CompletableFuture<Registration<Object>> register(int node, String name, Pid<Object> pid) {
     return cluster.node(node).names().name(name, Object.class).register(pid);
+  }
+
+  private record Claimant(String name) implements Hold.Owner {
+    @Override
+    public void onWon(Memory memory, @Nullable NodeId previous) {}
+
+    @Override
+    public void onRefused() {}
+
+    @Override
+    public void onLost() {}
   }
 }

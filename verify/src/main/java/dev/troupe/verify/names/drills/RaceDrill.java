@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 public final class RaceDrill {
   private static final int NODES = 5;
   private static final Duration PAUSE = Duration.ofSeconds(4);
+  private static final long TO_PAUSE = Duration.ofMillis(500).toNanos();
 
   /** No hold outlasts a cut from its majority by more than this. */
   private static final long LEASE = Duration.ofSeconds(3).toNanos();
@@ -74,6 +75,7 @@ public final class RaceDrill {
 
   /** Returns a time just before the node went on. */
   private long pause(RealNode node) {
+    awaitAHolderOn(node);
     node.machine().pause();
     Events.pass(PAUSE);
     long resumed = System.nanoTime();
@@ -83,6 +85,13 @@ public final class RaceDrill {
         count(reign -> reign.node().equals(node.name()) && reign.end().equals("NAME_LOST")) > 0,
         "the pause met no holder");
     return resumed;
+  }
+
+  private void awaitAHolderOn(RealNode node) {
+    Predicate<Event> staysOn =
+        event -> event.node().equals(node.name()) && event.number(0) > System.nanoTime() + TO_PAUSE;
+    Events.await(
+        () -> check(events.of("holds").stream().anyMatch(staysOn), "%s holds nothing", node));
   }
 
   private void cut(Duration time) {

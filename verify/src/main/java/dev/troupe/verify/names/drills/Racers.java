@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Keeps trying to register the same names as every other node. Each reign is reported as {@code
  * reign NAME FROM UNTIL TOKEN REASON ASKED}, by a clock that all JVMs of a machine share; each
- * refusal for want of a majority as {@code refused NAME}.
+ * refusal for want of a majority as {@code refused NAME}. A new holder reports {@code holds UNTIL}.
  */
 final class Racers implements NodeProgram {
   private static final long NO_TOKEN = -1;
@@ -60,6 +60,7 @@ final class Racers implements NodeProgram {
       var random = ThreadLocalRandom.current();
       actor.stopAt =
           from + Duration.ofMillis(random.nextInt(random.nextInt(4) == 0 ? 6000 : 1000)).toNanos();
+      console.report("holds " + actor.stopAt);
       Reason reason = end.join();
       long until = Math.max(from, actor.lastEffect.get());
       console.report(
