@@ -10,7 +10,7 @@
 
 `BenchTest#aPartitionIsSignalledAndMended` once had 39 failed posts on busy cores, of 25 allowed. Most were refused as `overloaded` until their 10 s were over, 2 to 4 s after the heal. [W851](W851-a-recovery-runs-as-live-work.md) fits that, but is not proved to be its cause.
 
-With one core a node instead of its two, that workload had 4 and 6 failed posts after the fixes, and 46 between those runs without them. While a build shared one node's core it had from 2 to 126, nearly all on that node, and once a signal after 5.19 s.
+With one core a node instead of its two, that workload had 4 and 6 failed posts after the fixes, and 46 and 16 in alternate runs without them. While a build shared one node's core it had from 2 to 126, nearly all on that node, and once a signal after 5.19 s.
 
 **Fix,** in part. A node that sheds load refuses a post that has waited for half a second, instead of a whole one. Before that, one more run had a signal after 5.37 s, for a post that took 3.6 s to be answered.
 
