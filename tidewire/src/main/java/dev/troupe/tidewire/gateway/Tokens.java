@@ -79,10 +79,16 @@ public final class Tokens {
   /** The ids of keys that have signed a good token. Their tokens seldom wait for the provider. */
   private final Set<String> provenKeys = ConcurrentHashMap.newKeySet();
 
-  private final Semaphore roomForProvenKeys = new Semaphore(Limits.SIGN_IN_BYTES);
-  private final Semaphore roomForOtherKeys = new Semaphore(Limits.SIGN_IN_BYTES);
+  private final Semaphore roomForProvenKeys;
+  private final Semaphore roomForOtherKeys;
 
   private Tokens(Issuer issuer, String audience, String userClaim) {
+    this(issuer, audience, userClaim, Limits.SIGN_IN_BYTES);
+  }
+
+  private Tokens(Issuer issuer, String audience, String userClaim, int waitingBytes) {
+    roomForProvenKeys = new Semaphore(waitingBytes);
+    roomForOtherKeys = new Semaphore(waitingBytes);
     this.issuer = issuer;
     this.audience = audience;
     this.userClaim = userClaim;
@@ -116,6 +122,11 @@ public final class Tokens {
   public static Tokens fromProvider(URI keySet, String name) {
     return new Tokens(
         new Issuer.Provider(name, ProviderKeys.at(keySet)), DEFAULT_AUDIENCE, DEFAULT_USER_CLAIM);
+  }
+
+  /** The same, with another bound on the tokens that wait for keys. Call it last. */
+  Tokens withWaitingBytes(int bytes) {
+    return new Tokens(issuer, audience, userClaim, bytes);
   }
 
   /** The same, for a server that tokens know by another {@code aud}. */

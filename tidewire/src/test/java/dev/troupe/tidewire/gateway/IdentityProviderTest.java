@@ -114,7 +114,8 @@ class IdentityProviderTest {
   @Test
   void tokensThatWaitForTheProviderAreBoundedAndLeaveRoomForKnownKeys() throws Exception {
     JWK unknown = new ECKeyGenerator(Curve.P_256).keyID("unknown").generate();
-    String huge = token(unknown, "'x':'" + "x".repeat(Limits.SIGN_IN_BYTES / 2) + "'");
+    tokens = tokens.withWaitingBytes(Limits.MAX_MESSAGE_BYTES);
+    String huge = token(unknown, "'x':'" + "x".repeat(Limits.MAX_MESSAGE_BYTES / 2) + "'");
     tokens.check(token(rsa, GOOD));
     provider.gate = new CompletableFuture<>();
 
