@@ -23,7 +23,7 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | X5 | A move assumed that the work shrinks | Open: N94, N97. The assumption is gone | Agreed. Both have marked tests |
 | X6 | An ended process's sends by name are dropped after 3.5 s | Open: N831. N750 mended the drop at a kill | Agreed. But `DeliveryCheck` still demands no progress of a killed sender, so only stories guard N750 |
 | X7 | The order between name and pid, and between an entity's runs | Said again: `OrderStoriesTest`, `RestartBehindLastSendsTest#aMovedSuccessorDoesNotOvertakeTheGoodbye`. N134 had broken it in callbacks, and is mended | Agreed. In the second test the order is kept by dropping the goodbye |
-| X8 | No fate within 15 s. A send by name waits for no room, and can be lost between two runs | The 15 s are said again: `DeliveryCheck`. The rest is right, since it is what a send by pid does. Mail that outwaits its sender keeps the sender's `Down` from coming within 5 s ([addressing](addressing.md#what-is-impossible)). The loss fires a monitor, and `offer` waits for room: `OutboxStoriesTest`. **Not settled:** a model's test on real nodes lost such mail when the heir paused for only 1.3 s, which is a bug | Agreed: weaker than before, but within P1. The loss in a pause has since been mended as [N954](bugs/N954-a-stall-during-a-move-loses-messages.md) |
+| X8 | No fate within 15 s. A send by name waits for no room, and can be lost between two runs | The 15 s are said again: `DeliveryCheck`. The rest is right, since it is what a send by pid does. Mail that outwaits its sender keeps the sender's `Down` from coming within 5 s ([addressing](addressing.md#what-is-impossible)). The loss fires a monitor, and `offer` waits for room: `OutboxStoriesTest`. A model's test on real nodes lost such mail when the heir paused for only 1.3 s, which was a bug | Agreed: weaker than before, but within P1. The loss in a pause has since been mended as [N954](bugs/N954-a-stall-during-a-move-loses-messages.md) |
 | X9 | In a slow move a monitor watches the next run, and registered names have no holder | The first is right: that run gets the watcher's messages, so only its end can lose them. The second is open: [N930](bugs/N930-a-long-move-shuts-registered-names.md), with the old assertion as its marked test | Agreed. But `AliasesTest#aRegisteredNameHasNoHolderOnceTheMoveHasCommitted` still demands that such a message comes back |
 | X10 | No times for a recovery | Said again. `bin/verify faults` demands the 10 s and the 120 s. Open: O4, S413, L3 | Agreed. `SubscriberCheck` and `Fleet` have both limits |
 | X11 | An entity's writes of records and enums need a quorum of its group | Right. An entity needs such a quorum for its lease too, and the note is what mends S22 and S25. The price is time: after a restart beside two dead nodes, the seats in reach cannot prove that they have every note | **In part.** It is safe. But these writes stop after a restart beside two dead nodes, and the promise of recovery names no such exception. Only the changelog says that `delete` needs the quorum |

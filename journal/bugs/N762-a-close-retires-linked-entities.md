@@ -11,3 +11,5 @@
 **Cost.** An entity that ends in a callback, or in such a handler, while its node closes without a drain runs once more, as at `3cbd999b`.
 
 **Test.** `StoppingBesideOthersTest#anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain`.
+
+**Still open.** A third attempt to break it kept the future of a neighbour's end in a field, or passed the end on in a message, and stopped in a later handler. `soDoesOneThatStopsInALaterHandler` is marked. A mark on the process, for any end that it hears of after the close has begun, has not been tried.

@@ -88,7 +88,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S41](S41-a-write-among-three-linked-nodes-ends-unknown.md). A write among three linked nodes ends `Unknown`
 - [S42](S42-a-new-constant-makes-a-collection-unreadable.md). A new enum constant in one element or key makes the whole collection unreadable to an older version
 - [S43](S43-a-value-under-a-second-key-is-hidden.md). An older version does not show a kept process's value under a second key
-- [S44](S44-an-overwritten-value-comes-back.md). A value that a kept process has overwritten comes back beside another writer's (*open*)
+- [S44](S44-an-overwritten-value-comes-back.md). A value that a kept process has overwritten comes back beside another writer's
 - [S45](S45-a-revoked-constant-comes-back.md). A new enum constant that an earlier run has taken out comes back
 - [S46](S46-a-page-lacks-what-lies-behind-a-new-constant.md). A page lacks elements under another version's key, if the first there has a new constant
 - [S47](S47-a-late-row-hides-a-revocation.md). A kept process's late write hides another writer's revocation of a new constant
@@ -206,7 +206,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N124](N124-offers-from-every-node-overflow-a-mailbox.md). Offers from every node at once overflow a mailbox
 - [N125](N125-a-closing-heir-gives-a-successor-no-time.md). A closing heir gives a successor no time for its work
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream
-- [N134](N134-one-callback-holds-up-all-others.md). One callback's send by a registered name holds up all other callbacks (*open*)
+- [N134](N134-one-callback-holds-up-all-others.md). One callback's send by a registered name holds up all other callbacks
 - [N135](N135-a-sender-is-held-back-for-a-name-that-nobody-can-answer.md). A sender is held back for ever where no node could answer
 - [N230](N230-a-cut-off-successor-waits-two-leases.md). A successor beyond a cut waits for two leases
 - [N290](N290-a-look-up-diverts-a-move.md). A look-up sends a process to another node than `moveTo` has named
@@ -449,9 +449,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D608](D608-down-hides-the-risk-to-logs.md). `down` hides the risk to the logs of a cluster of three
 - [D609](D609-a-drain-beside-a-death-never-ends.md). A drain beside a death never ends
 - [D610](D610-volumes-that-move-begin-a-new-epoch.md). Volumes that move in a crash of all begin a new epoch (*open*)
-- [D615](D615-a-failed-drain-scales-down.md). A drain that fails still scales down to two disks (*open*)
-- [D616](D616-a-false-loss-after-down.md). Two lost disks are taken for a loss after a `down` (*open*)
-- [D617](D617-a-drain-beside-two-deaths-never-ends.md). A drain beside two deaths never ends (*open*)
+- [D615](D615-a-failed-drain-scales-down.md). A drain that fails still scales down to two disks
+- [D616](D616-a-false-loss-after-down.md). Two lost disks are taken for a loss after a `down`
+- [D617](D617-a-drain-beside-two-deaths-never-ends.md). A drain beside two deaths never ends
 - [S630](S630-a-raised-retention-does-not-hold-for-quiet-topics.md). A raised retention does not hold for quiet topics
 - [S631](S631-an-owners-slow-clock-ages-new-messages.md). An owner's slow clock ages new messages
 - [T632](T632-history-ends-at-a-hole-that-a-restore-has-left.md). History ends at a hole that a restore has left
@@ -467,10 +467,10 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W642](W642-requests-for-history-fill-the-heap.md). Requests for history fill the heap
 - [T643](T643-a-restore-gives-numbers-of-posts-again.md). A restore gives numbers of posts again
 - [S644](S644-an-absent-nodes-longer-retention-is-forgotten.md). An absent node's longer retention is forgotten
-- [T645](T645-an-unknown-position-is-not-replayed-from-before-a-restore.md). An unknown position is not replayed from before a restore (*open*)
-- [S646](S646-a-copy-that-was-deleted-early-is-not-fetched-again.md). A copy that was deleted early is not fetched again (*open*)
+- [T645](T645-an-unknown-position-is-not-replayed-from-before-a-restore.md). An unknown position is not replayed from before a restore
+- [S646](S646-a-copy-that-was-deleted-early-is-not-fetched-again.md). A copy that was deleted early is not fetched again
 - [T660](T660-a-key-goes-with-the-memory.md). A key lasts only as long as memory retains its message
-- [T661](T661-a-clock-step-hides-keys.md). A step of the clock hides keys from the next owner (*open*)
+- [T661](T661-a-clock-step-hides-keys.md). A step of the clock hides keys from the next owner
 - [T662](T662-a-try-outwaits-its-key.md). A try waits in a mailbox until its key is forgotten
 - [W663](W663-a-post-waits-in-a-socket.md). A post waits in a socket until its key is forgotten (*open*)
 - [T664](T664-a-key-is-deleted-with-its-message.md). A key is deleted with its stored message
@@ -486,29 +486,23 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T680](T680-large-handlers-wait-for-each-other.md). Two handlers that publish 300 KB wait for each other
 - [T681](T681-old-keys-refuse-new-ones.md). After a restart, old keys leave no room for new ones
 - [T682](T682-a-stamp-ahead-stops-the-size-limit.md). A key that was stamped ahead stops the size limit
-- [T683](T683-expired-keys-are-read-back.md). Keys that have long expired are read back (*open*)
+- [T683](T683-expired-keys-are-read-back.md). Keys that have long expired are read back
 - [W690](W690-a-removed-user-is-not-out.md). A removed user goes on reading and posting
 - [W691](W691-an-abandoned-request-undoes-a-removal.md). An abandoned request to the server API undoes a later one (*open*)
 - [W692](W692-left-overtakes-posts.md). `left` overtakes posts
 - [W693](W693-left-comes-without-the-posts-or-a-gap.md). A client that was away gets `left` with neither its posts nor a gap
 - [W694](W694-a-short-membership-is-never-told.md). A client is told nothing of a room that its user joined and left while it was away
-- [W695](W695-a-cut-off-node-keeps-its-clients.md). A node that is cut off keeps its clients, and a disconnect misses them (*open*)
+- [W695](W695-a-cut-off-node-keeps-its-clients.md). A node that is cut off keeps its clients, and a disconnect misses them
 - [W696](W696-a-user-makes-itself-unremovable.md). A user makes itself impossible to remove
-- [W697](W697-no-left-while-a-home-is-down.md). A returning client is not told of a leave while a home is down (*open*)
+- [W697](W697-no-left-while-a-home-is-down.md). A returning client is not told of a leave while a home is down
 - [W698](W698-the-javascript-client-ignores-rejoined.md). The JavaScript client ignores `rejoined`
 - [W700](W700-a-fresh-change-is-taken-for-an-old-one.md). A fresh change of a member is taken for an old one
 - [W701](W701-notes-test-races-the-first-lease-term.md). `NotesTest` races the first term of the leases
 - [W702](W702-a-pipelined-change-undoes-a-later-one.md). A pipelined change of a member undoes a later one
 - [W703](W703-an-imported-stay-is-not-told.md). A returning client is not told of an imported stay
 - [W704](W704-a-join-hides-an-earlier-stay.md). A join hides an earlier stay from a returning client
-- [W705](W705-a-slow-search-hides-an-earlier-stay.md). A slow search hides an earlier stay from a returning client (*open*)
+- [W705](W705-a-slow-search-hides-an-earlier-stay.md). A slow search hides an earlier stay from a returning client
 - [W708](W708-a-signal-comes-after-more-than-five-seconds.md). A signal comes after more than five seconds
-- [R850](R850-the-rest-of-a-pass-queues-again.md). On a busy node, a fan-out waits out the queue again and again
-- [W851](W851-a-recovery-runs-as-live-work.md). After a pause or a cut, a node's whole recovery runs as live work
-- [W852](W852-a-strangers-post-counts-as-failed.md). The audit counts a stranger's post as failed when its client moves
-- [W853](W853-a-node-that-is-behind-does-work-that-can-wait.md). A node that is behind does work that can wait
-- [T854](T854-a-join-waits-behind-a-crowds-pages.md). A join waits behind a crowd's pages
-- [W855](W855-saturated-cores-leave-little-margin.md). Saturated cores leave the deadlines little margin (*open*)
 - [C720](C720-a-kotlin-class-is-read-with-the-wrong-constructor.md). A Kotlin class is read with the wrong constructor
 - [C721](C721-a-deep-protobuf-value-can-never-be-read.md). A deep protobuf value is acknowledged, and can never be read
 - [C722](C722-a-value-is-stored-that-cannot-be-read-back.md). A value is stored that cannot be read back
@@ -520,14 +514,14 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [C728](C728-type-arguments-are-not-checked.md). The type arguments of a generic class are not checked
 - [C729](C729-a-changed-value-class-gives-a-wrong-value.md). A change to or between value classes gives a wrong value (*open*)
 - [C730](C730-a-kotlin-record-ignores-default-arguments.md). A Kotlin `@JvmRecord` ignores its default arguments
-- [C731](C731-a-zero-in-an-element-is-read-as-a-default-argument.md). A zero in an element is read as a default argument (*open*)
+- [C731](C731-a-zero-in-an-element-is-read-as-a-default-argument.md). A zero in an element is read as a default argument
 - [C732](C732-saves-throw-after-a-field-is-removed.md). After a field is removed, plain saves throw for ever
 - [C733](C733-a-widened-element-is-unreadable.md). A number that is widened inside a collection is unreadable
 - [C734](C734-an-added-collection-reads-as-null.md). An added `Collection` reads as null
 - [C735](C735-a-kotlin-list-is-refused-as-a-whole-message.md). A Kotlin list is refused as a whole message
 - [C736](C736-a-protobuf-enum-goes-by-javas-names.md). A protobuf enum in a record goes by Java's names
 - [C740](C740-a-sorted-collection-arrives-as-another.md). With Kotlin on the class path, a sorted collection arrives as another
-- [C741](C741-an-added-collection-is-null-in-an-element.md). A `Collection` that is added to an element or key reads as null (*open*)
+- [C741](C741-an-added-collection-is-null-in-an-element.md). A `Collection` that is added to an element or key reads as null
 - [D742](D742-the-chart-does-not-wait-for-status.md). The chart's rolling update does not wait for `status` (*open*)
 - [N750](N750-a-stopped-worker-loses-its-sends.md). A process that is ended from outside loses its sends by name
 - [N751](N751-ended-entities-run-again.md). Entities that have ended run again
@@ -543,18 +537,18 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N761](N761-a-supervisor-waits-for-each-outbox-in-turn.md). Beside a cut, a supervisor waits 3.5 s for each child in turn
 - [N762](N762-a-close-retires-linked-entities.md). A closing node retires entities that pass its shutdown on (*open*)
 - [L763](L763-thirty-machines-counted-losses.md). Thirty machines collapsed, and their counted losses are not traced (*open*)
-- [W765](W765-an-unseen-removal-is-never-told.md). A client is told nothing of a room that its user was added to and removed from while it was away (*open*)
+- [W765](W765-an-unseen-removal-is-never-told.md). A client is told nothing of a room that its user was added to and removed from while it was away
 - [W766](W766-a-join-under-way-undoes-a-ban.md). A join that is under way undoes a ban
-- [T767](T767-a-second-restore-sends-a-subscriber-back.md). After a second restore a subscriber with a limit is sent back to it (*open*)
+- [T767](T767-a-second-restore-sends-a-subscriber-back.md). After a second restore a subscriber with a limit is sent back to it
 - [S768](S768-openings-are-given-up-on-slow-links.md). With large values on slow links, openings are still given up (*open*)
-- [W769](W769-a-stay-that-ends-during-the-search.md). A stay that ends during a resumed session's search is not told (*open*)
+- [W769](W769-a-stay-that-ends-during-the-search.md). A stay that ends during a resumed session's search is not told
 - [N770](N770-a-killed-entity-has-no-successor.md). A killed entity has no successor while its last sends wait
 - [D780](D780-a-server-with-a-full-heap-never-exits.md). A server whose heap is full neither answers nor exits
 - [W781](W781-unfinished-sign-ins-fill-the-heap.md). Unfinished sign-ins fill the heap
 - [W782](W782-idle-strangers-shut-the-server-api.md). Idle strangers shut callers out of the server API and the admin port
 - [D783](D783-short-headers-fill-the-heap-through-the-admin-port.md). The admin port takes thousands of short headers from each stranger
 - [W784](W784-watches-are-lost-after-a-stall.md). Watches are lost in silence after an uplink stalls
-- [W785](W785-a-new-client-tells-old-posts.md). A new JavaScript client tells old posts as new (*open*)
+- [W785](W785-a-new-client-tells-old-posts.md). A new JavaScript client tells old posts as new
 - [W786](W786-deep-data-gets-no-answer.md). A request with deeply nested data gets no answer
 - [W787](W787-a-slow-client-misses-its-disconnect.md). A client on a slow link misses its 4007, and comes back
 - [W788](W788-a-new-key-is-refused-for-good-in-an-outage.md). A token with a new key gets 4001 while the identity provider is down
@@ -565,7 +559,34 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S810](S810-openings-that-expire-keep-each-other-down.md). After a burst of saves, most entities stay down for good
 - [T811](T811-an-imported-member-is-told-of-a-new-epoch.md). An imported member is told of a new epoch that never was
 - [W812](W812-the-audit-counts-what-a-killed-node-forgot-as-repeats.md). The audit counts what a killed node had not saved as repeats (*open*)
-- [W813](W813-a-gap-comes-before-an-imported-members-left.md). A `new_epoch` gap comes just before an imported member's `left` (*open*)
-- [W820](W820-a-leave-in-a-later-epoch-gives-a-gap.md). A leave in a later epoch gives a gap in place of that epoch's posts (*open*)
+- [W813](W813-a-gap-comes-before-an-imported-members-left.md). A `new_epoch` gap comes just before an imported member's `left`
+- [W820](W820-a-leave-in-a-later-epoch-gives-a-gap.md). A leave in a later epoch gives a gap in place of that epoch's posts
 - [S830](S830-an-absent-nodes-retention-can-still-be-forgotten.md). An absent node's longer retention can still be forgotten (*open*)
 - [N831](N831-last-sends-are-dropped-after-a-slow-look-up.md). An ended process's sends by name are dropped after a slow look-up (*open*)
+- [R850](R850-the-rest-of-a-pass-queues-again.md). On a busy node, a fan-out waits out the queue again and again
+- [W851](W851-a-recovery-runs-as-live-work.md). After a pause or a cut, a node's whole recovery runs as live work
+- [W852](W852-a-strangers-post-counts-as-failed.md). The audit counts a stranger's post as failed when its client moves
+- [W853](W853-a-node-that-is-behind-does-work-that-can-wait.md). A node that is behind does work that can wait
+- [T854](T854-a-join-waits-behind-a-crowds-pages.md). A join waits behind a crowd's pages
+- [W855](W855-saturated-cores-leave-little-margin.md). Saturated cores leave the deadlines little margin (*open*)
+- [W870](W870-notes-test-allows-no-slow-leave.md). `NotesTest` allows no slow leave while it fills the notes
+- [W871](W871-a-test-awaits-a-refused-join.md). `OrderOfAnswersTest` awaits the effect of a refused join
+- [W872](W872-a-stay-without-an-end-is-not-told.md). A missed stay whose end is not known is not told
+- [W873](W873-a-late-question-refuses-a-fresh-change.md). A late question has a fresh change of a member refused
+- [W874](W874-a-test-makes-too-many-writes-at-once.md). `JoinInACutTest` makes too many writes at once
+- [W875](W875-a-return-that-races-a-leave-gets-a-gap.md). A return that races a leave gets a needless gap
+- [W876](W876-relisting-overloads-the-cluster.md). Relisting the members overloads the cluster
+- [W877](W877-a-tests-token-grows-with-the-heap.md). A test's token grows with the machine's memory
+- [D890](D890-status-allows-a-restart-that-stops-posts.md). `status` allows a restart that stops all posts
+- [D891](D891-down-is-advised-for-another-release.md). The log advises `down` for running nodes of another release
+- [C910](C910-a-salting-constructor-passes-the-read-back.md). A value that reads differently each time is stored
+- [S911](S911-homes-never-agree-on-unequal-readings.md). An agreed read always fails if two readings of a value are not equal
+- [S912](S912-equals-hides-a-change.md). A subscriber misses a change that `equals` overlooks
+- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width
+- [N930](N930-a-long-move-shuts-registered-names.md). In a long move, an entity's registered names take no messages (*open*)
+- [L931](L931-sign-ins-are-slow-after-lost-packets.md). Sign-ins are slow long after packets were lost (*open*)
+- [N950](N950-a-rival-costs-a-holder-its-name.md). A rival that is cut off costs a holder its registered name
+- [D951](D951-spring-closes-the-node-under-running-jobs.md). Spring closes the node under running jobs
+- [D952](D952-ready-before-the-node.md). An application is ready before its node
+- [S953](S953-a-script-in-an-entity-never-saves.md). A script that an entity runs never writes its saves
+- [N954](N954-a-stall-during-a-move-loses-messages.md). A stall of the next owner loses messages during a move

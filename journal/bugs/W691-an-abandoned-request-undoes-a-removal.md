@@ -16,3 +16,5 @@
 
 - A request that the proxy has held whole. No fix in the node is possible: take one run in which a backend gives up a `PUT` and then removes the user, and another in which it removes the user and then sends that `PUT`. If the proxy holds the first until the second would be sent, all nodes get the same bytes at the same times, and must act in opposite ways. Only a date or a version from the sender would tell them apart, and the API has neither.
 - A request whose first bytes came under 500 ms ago. Dates err on the early side, so without that margin a `DELETE` that follows a `PUT`'s answer on another connection would often get 503.
+
+A pipelined request whose first bytes come in one read with the end of the one before is dated by its next read. The case `chat-fixes-2/pipelined-put` shows it. No fix was tried.

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -34,7 +35,8 @@ class StoppingBesideOthersTest {
     AT_A_RECEIVED_SIGNAL,
     AT_A_FAILED_FUTURE,
     AT_A_JOINED_END,
-    AT_A_CALL_TO_THE_DEAD
+    AT_A_CALL_TO_THE_DEAD,
+    IN_A_LATER_HANDLER
   }
 
   private Way way = Way.WITH_THE_EXITS_REASON;
@@ -69,7 +71,7 @@ class StoppingBesideOthersTest {
 
   /** N762. */
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "IN_A_LATER_HANDLER")
   void anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain(Way chosen) {
     way = chosen;
     Pid<?> first = cluster.await(room("first").start(Placement.on("n0")));
@@ -83,15 +85,26 @@ class StoppingBesideOthersTest {
     assertThat(cluster.await(cluster.node(1).kept("room", "second").whereIs())).isPresent();
   }
 
+  @Test
+  @KnownBug("N762")
+  void soDoesOneThatStopsInALaterHandler() {
+    anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain(Way.IN_A_LATER_HANDLER);
+  }
+
   private Kept<Pid<?>> room(String id) {
     return cluster.node(0).kept("room", id);
   }
 
   /** It is busy from its first message on, and ends with the process that this names. */
   private final class Follower implements Behavior<Pid<?>> {
+    private CompletableFuture<Reason> end = new CompletableFuture<>();
+
     @Override
     public void onMessage(Context<Pid<?>> self, Pid<?> other) {
       if (other.equals(self.pid())) {
+        if (way == Way.IN_A_LATER_HANDLER) {
+          stopAfter(self, end);
+        }
         return;
       }
       try {
@@ -104,6 +117,10 @@ class StoppingBesideOthersTest {
             @SuppressWarnings("unchecked") // It is a room too.
             var dead = (Pid<Pid<?>>) other;
             dead.call(_ -> other, ofSeconds(10));
+          }
+          case IN_A_LATER_HANDLER -> {
+            end = self.processes().whenDown(other);
+            self.pid().send(self.pid());
           }
           default -> {}
         }

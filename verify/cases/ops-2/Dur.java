@@ -1,0 +1,1 @@
+../ops/Dur.java
