@@ -6,7 +6,7 @@
 
 **Cause.** The node closed in a phase before that of Spring's executors, which wait for their jobs as they stop.
 
-**Fix.** It closes in phase 1: after the executors, and before the pools of connections.
+**Fix.** It closes in phase 1: after the executors, and before the pools of connections. An attempt to break that found that with Boot's `await-termination` the executors wait only as they are destroyed. So the node waits for their jobs itself, for Boot's period.
 
 **Test.** `StarterTest#aJobThatIsRunningKeepsTheNode`.
 

@@ -97,6 +97,7 @@ final class NodeLifecycle
   @Override
   public void stop() {
     if (closing) {
+      new AwaitedJobs(context).await();
       node.close();
     }
   }

@@ -159,10 +159,14 @@ class StarterTest {
   }
 
   /** D951. */
-  @Test
-  void aJobThatIsRunningKeepsTheNode() {
+  @ParameterizedTest
+  @CsvSource({
+    "--nothing, --nothing",
+    "--spring.task.execution.shutdown.await-termination=true, --spring.task.execution.shutdown.await-termination-period=60s"
+  })
+  void aJobThatIsRunningKeepsTheNode(String awaits, String period) {
     CompletableFuture<Boolean> hadNodeStopped;
-    try (var context = run()) {
+    try (var context = run(awaits, period)) {
       Node node = context.getBean(Node.class);
       var executor = context.getBean(ThreadPoolTaskExecutor.class);
       var begun = new CompletableFuture<Boolean>();
