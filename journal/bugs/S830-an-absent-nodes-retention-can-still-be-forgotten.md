@@ -9,7 +9,7 @@
 
 **Cause.** Only members' limits counted. And a node stored another's limits only if they exceeded its own when it heard them.
 
-**Fix.** Each node stores every member's limits (`StoredLimits`), and passes on those of absent nodes that exceed its own, for nodes that never met them. A removal for silence lowers nothing. Such a limit ends when its node is drained, declared down or back, or when the members' largest limit falls or reaches it. To heed a removed node for good lost: an operator could never have lowered a limit again.
+**Fix.** Each node stores every member's limits (`StoredLimits`), and passes on those of absent nodes that exceed its own, for nodes that never met them. A removal for silence lowers nothing. Such a limit ends when its node is drained, declared down or back, when the members' largest limit falls, or when each of them asks for as much ([S895](S895-a-drain-ends-another-nodes-retention.md)). To heed a removed node for good lost: an operator could never have lowered a limit again.
 
 **Test.** `RetentionStoriesTest#theLongerAgeOfANodeThatIsAwayOutlastsItsRemoval`, `#aRaiseThatTheOthersTakeBackHoldsWhileANodeIsAway`, `#nodesThatNeverMetTheRemovedOneHeedItsAgeToo` and `#theAgeOfARemovedNodeEndsOnceAllMembersHaveLoweredTheirs` failed before. Two more have a drain and a `down`.
 

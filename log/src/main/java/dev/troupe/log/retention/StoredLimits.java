@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * restart while that node is away.
  *
  * <p>Silence lowers no limit. What a removed node has asked for beyond the members holds until they
- * lower that limit, or ask for as much themselves.
+ * lower that limit, or each of them asks for as much.
  */
 final class StoredLimits {
   private static final Logger LOG = LoggerFactory.getLogger(StoredLimits.class);
@@ -91,14 +92,19 @@ final class StoredLimits {
   }
 
   private KeptLimits ofMembers(Bytes prefix) {
+    return ofEachMember(prefix).stream().reduce(KeptLimits.NONE, KeptLimits::max);
+  }
+
+  private List<KeptLimits> ofEachMember(Bytes prefix) {
     return members.stream()
         .map(member -> asked.getOrDefault(new Asker(member, prefix), KeptLimits.NONE))
-        .reduce(KeptLimits.NONE, KeptLimits::max);
+        .filter(it -> !it.equals(KeptLimits.NONE))
+        .toList();
   }
 
   /** {@code before} is what the members have asked for until now. */
   private void reviewRemoved(Bytes prefix, KeptLimits before) {
-    KeptLimits now = ofMembers(prefix);
+    List<KeptLimits> now = ofEachMember(prefix);
     List<Asker> removed =
         asked.keySet().stream()
             .filter(it -> !members.contains(it.node()) && it.prefix().equals(prefix))
@@ -107,12 +113,12 @@ final class StoredLimits {
       KeptLimits theirs = requireNonNull(asked.remove(asker));
       var rest =
           new KeptLimits(
-              standing(theirs.millis(), before.millis(), now.millis()),
-              standing(theirs.bytes(), before.bytes(), now.bytes()));
-      if (!rest.equals(KeptLimits.NONE) && !now.equals(KeptLimits.NONE)) {
+              standing(KeptLimits::millis, theirs, before, now),
+              standing(KeptLimits::bytes, theirs, before, now));
+      if (!rest.equals(KeptLimits.NONE) && !now.isEmpty()) {
         asked.put(asker, rest);
         LOG.warn(
-            "{} was removed while it asked to keep more of '{}' than the members do, and that still"
+            "{} was removed while it asked to keep more of '{}' than some members do, and that still"
                 + " holds. To end it, start a node of that name, or lower the limit on all nodes,"
                 + " by however little",
             asker.node(),
@@ -121,8 +127,16 @@ final class StoredLimits {
     }
   }
 
-  private static long standing(long ofRemoved, long ofMembersBefore, long ofMembers) {
-    return ofMembers < ofMembersBefore || ofMembers >= ofRemoved ? 0 : ofRemoved;
+  private static long standing(
+      ToLongFunction<KeptLimits> limit,
+      KeptLimits removed,
+      KeptLimits before,
+      List<KeptLimits> now) {
+    long ofRemoved = limit.applyAsLong(removed);
+    var ofMembers = now.stream().mapToLong(limit).summaryStatistics();
+    return ofMembers.getMax() < limit.applyAsLong(before) || ofMembers.getMin() >= ofRemoved
+        ? 0
+        : ofRemoved;
   }
 
   /** The disk follows in a moment. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.Tip;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -291,11 +292,61 @@ class RetentionStoriesTest extends RecordsStories {
     Tip tip = startWithRecords(5, 5);
     keptFor = ofDays(1);
     restart(4);
-    cluster.await(cluster.machine(4).node().part(Membership.class).leave());
-    cluster.machine(4).retire();
+    drain(4);
     simulation.runFor(ofMinutes(2));
 
     assertThat(read(cluster.machine(1), tip)).isEmpty();
+  }
+
+  /** S895. */
+  @Test
+  void theAgeOfARemovedNodeOutlastsTheDrainOfAMemberThatAskedForAsMuch() {
+    cluster = new SimulatedCluster(simulation, ofSeconds(20), this::declare);
+    keptFor = ofSeconds(100);
+    Tip tip = startWithRecords(5, 5);
+    keptFor = ofDays(1);
+    restart(0, 4);
+    cluster.machine(0).crash();
+    simulation.runFor(ofMinutes(2));
+    drain(4);
+    simulation.runFor(ofMinutes(2));
+
+    assertThat(read(cluster.machine(1), tip)).isEqualTo(numbers(1, 5));
+  }
+
+  @Test
+  @KnownBug("S896")
+  void theAgeOfARemovedNodeEndsByALateDown() {
+    Tip tip = startAndLoseANodeWithALongerAge();
+    simulation.runFor(ofMinutes(2));
+    var down =
+        cluster.machine(1).node().part(Membership.class).declareDown(cluster.machine(0).name());
+    simulation.runFor(ofMinutes(2));
+
+    assertThat(down).isCompleted();
+    assertThat(read(cluster.machine(1), tip)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("S896")
+  void theAgeOfADrainedNodeEndsThoughAMemberMissedTheDrain() {
+    cluster = new SimulatedCluster(simulation, ofSeconds(20), this::declare);
+    keptFor = ofSeconds(100);
+    Tip tip = startWithRecords(5, 5);
+    keptFor = ofDays(1);
+    restart(4);
+    keptFor = ofSeconds(100);
+    cluster.machine(3).crash();
+    drain(4);
+    cluster.machine(3).start();
+    simulation.runFor(ofMinutes(3));
+
+    assertThat(read(cluster.machine(1), tip)).isEmpty();
+  }
+
+  private void drain(int machine) {
+    cluster.await(cluster.machine(machine).node().part(Membership.class).leave());
+    cluster.machine(machine).retire();
   }
 
   private Tip startAndLoseANodeWithALongerAge() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.View;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Pid;
 import dev.troupe.topics.Durability;
 import dev.troupe.topics.Event;
@@ -164,6 +165,21 @@ class RestoredTopicTest {
     publish("e");
 
     assertThat(heard(From.after(reached).notBefore(joined))).isEqualTo("d Gap e Live");
+  }
+
+  @Test
+  @KnownBug("T897")
+  void aLimitFromAnEpochThatARestoreLostWithholdsNothingOfLaterOnes() {
+    cluster.simulation().machines().forEach(Machine::backUpDisk);
+    Position lost = publish("a").getFirst();
+    cluster.simulation().machines().forEach(Machine::kill);
+    cluster.simulation().machines().forEach(Machine::restoreOldDisk);
+    restartAs("second");
+    Position reached = publish("b", "c").getFirst();
+    restartAs("third");
+    publish("d");
+
+    assertThat(heard(From.after(reached).notBefore(lost))).isEqualTo("c Gap d Live");
   }
 
   private String heard(From from) {
