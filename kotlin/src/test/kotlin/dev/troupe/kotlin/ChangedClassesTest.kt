@@ -41,6 +41,8 @@ class ChangedClassesTest {
   // This module has no Java sources, so these are versions of one of the library's records.
   @TypeName("dev.troupe.state.Agreed") data class AgreedLong(val value: Long)
   @TypeName("dev.troupe.state.Agreed") data class AgreedDuration(val value: Duration)
+  @TypeName("dev.troupe.state.Agreed") data class AgreedWithTimeout(val value: Long, val timeout: Duration = 5.seconds)
+  @TypeName("dev.troupe.state.Agreed") data class AgreedWithId(val value: Long, val id: Id?)
 
   @TempDir lateinit var folder: Path
 
@@ -81,6 +83,35 @@ class ChangedClassesTest {
     withSet<Agreed<*>> { it.add(Agreed(5000L, true)).join() }
 
     assertThatThrownBy { withSet<AgreedDuration> { it.read().join() } }.hasMessageContaining("AgreedDuration.value")
+  }
+
+  /** C921. */
+  @Test
+  fun aJavaRecordThatBecomesAClassMayGainAValueClass() {
+    assertThat(read<AgreedWithTimeout>(Agreed(7L, true))).isEqualTo(AgreedWithTimeout(7))
+  }
+
+  @Test
+  fun soMayOneThatIsAnElement() {
+    withSet<Agreed<*>> { it.add(Agreed(7L, false)).join() }
+
+    withSet<AgreedWithId> { set -> assertThat(set.read().join().map { it.value }).containsOnly(7L) }
+    withSet<AgreedWithTimeout> {
+      assertThat(it.read().join()).containsOnly(AgreedWithTimeout(7))
+      it.remove(AgreedWithTimeout(7)).join()
+      assertThat(it.read().join()).isEmpty()
+    }
+  }
+
+  @Test
+  fun aValueClassThatAJavaRecordsWriteHasKeptStaysReadable() {
+    val stored = codecOf(AgreedWithTimeout::class.java).encodeStored(AgreedWithTimeout(7, 9.seconds))
+    val older = codecOf(Agreed::class.java)
+
+    val saved = older.withUnknownPartsOf(listOf(stored), older.encodeStored(Agreed(8L, false))).toArray()
+
+    assertThat(codecOf(AgreedWithTimeout::class.java).decode(saved, Any::class.java)).isEqualTo(AgreedWithTimeout(8, 9.seconds))
+    assertThatThrownBy { codecOf(AgreedDuration::class.java).decode(saved, Any::class.java) }.hasMessageContaining("AgreedDuration.value")
   }
 
   /** The brief form has no marks, like a value of format 7. */

@@ -1,5 +1,6 @@
 package dev.troupe.cluster.codec;
 
+import java.util.function.Supplier;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.message.Flaw;
@@ -202,12 +203,12 @@ public final class Codec {
   }
 
   /**
-   * Makes sure that the brief form from which some fields were left out reads rightly here.
+   * Makes sure that the keys from which some fields were left out read rightly here.
    *
-   * @throws DecodeException if one of them has another type in this version
+   * @throws DecodeException if a field has another type in this version
    */
-  public void check(OmittedFields omitted) {
-    omitted.check(registry);
+  public void check(OmittedFields omitted, Supplier<List<byte[]>> keys) {
+    omitted.check(registry, keys);
   }
 
   /**

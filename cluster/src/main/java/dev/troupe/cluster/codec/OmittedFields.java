@@ -1,5 +1,8 @@
 package dev.troupe.cluster.codec;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.List;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.TreeMap;
@@ -41,15 +44,34 @@ public record OmittedFields(Bytes encoded) {
                         .anyMatch(other -> other != own && other >> Byte.SIZE == own >> Byte.SIZE));
   }
 
-  /** Throws {@link DecodeException} if one of these fields has another type in this version. */
-  void check(Registry registry) {
+  /** See {@link Codec#check}. */
+  void check(Registry registry, Supplier<List<byte[]>> keys) {
     fields()
         .forEach(
             field -> {
               if (registry.find((int) (field >> Integer.SIZE)) instanceof RecordFormat format) {
                 format.checkDefault((int) field >>> Byte.SIZE, (int) field & 0xFF);
+                if ((int) field >>> Byte.SIZE == ValueClassMarks.OF_JAVA && format.marks.hasValueClass()) {
+                  keys.get().stream()
+                      .flatMap(key -> tagsIn(restoreIn(ValueTree.parse(key)), (int) (field >> Integer.SIZE)))
+                      .forEach(format.marks::checkFieldOfJava);
+                }
               }
             });
+  }
+
+  /** The tags of the fields of all records of one type in a value. */
+  private static Stream<Integer> tagsIn(ValueTree value, int record) {
+    return switch (value) {
+      case ValueTree.Fields(int type, var fields) ->
+          Stream.concat(
+              type == record ? fields.keySet().stream() : Stream.empty(),
+              fields.values().stream().flatMap(field -> tagsIn(field, record)));
+      case ValueTree.Items(_, var items) -> items.stream().flatMap(item -> tagsIn(item, record));
+      case ValueTree.Entry(ValueTree key, ValueTree held) ->
+          Stream.concat(tagsIn(key, record), tagsIn(held, record));
+      case ValueTree.Leaf _, ValueTree.Default _, ValueTree.Constant _ -> Stream.empty();
+    };
   }
 
   /** A value in its brief form, with these fields put back. */

@@ -32,7 +32,7 @@ final class RecordFormat extends NamedFormat {
   private final boolean mayReadOtherwise;
   private final boolean isGeneric;
   private final boolean hasDefaultArguments;
-  private final ValueClassMarks marks;
+  final ValueClassMarks marks;
   private final MethodHandle writeFields;
   private final MethodHandle readFields;
   private final Map<Integer, Component> components = new HashMap<>();
@@ -88,6 +88,7 @@ final class RecordFormat extends NamedFormat {
     if (isGeneric) {
       in.owner = expected.as(type);
     }
+    int start = in.advance(0);
     Object record;
     try {
       record = (Object) readFields.invokeExact(in, codec, ValueReaders.deeper(depth));
@@ -98,7 +99,7 @@ final class RecordFormat extends NamedFormat {
     } finally {
       in.owner = outer;
     }
-    marks.readRest(in, depth);
+    marks.readRest(in, start, depth);
     return record;
   }
 

@@ -1,5 +1,8 @@
 package dev.troupe.cluster.codec;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.message.KotlinValueClasses;
 import dev.troupe.process.message.Shape;
@@ -30,9 +33,16 @@ final class ValueClassMarks {
   private static final List<Class<?>> WIDTHS =
       List.of(Byte.class, Short.class, Integer.class, Long.class);
 
+  private static final String CHANGED = " has changed its type to, from or between value classes";
+
   private record Mark(int content, String property, boolean isOfPid) {}
 
   private final SortedMap<Integer, Mark> byTag = new TreeMap<>();
+
+  private final Set<Integer> fieldTags = new HashSet<>();
+
+  /** The properties that have a value class, by their fields' tags. */
+  private final Map<Integer, String> wrapped = new HashMap<>();
 
   private final boolean isKotlins;
   private final SortedMap<Integer, Mark> written;
@@ -48,6 +58,10 @@ final class ValueClassMarks {
           classes.get(index) instanceof Class<?> type
               ? ValueKind.hash(TypeNames.of(type).getFirst()) | 1
               : 0;
+      fieldTags.add(ValueKind.tag(name));
+      if (id != 0) {
+        wrapped.put(ValueKind.tag(name), shape.type().getSimpleName() + "." + name);
+      }
       for (int part = 0; part < (id == 0 ? 1 : Integer.BYTES); part++) {
         byTag.merge(
             FIRST_TAG | ValueKind.tag(name + " " + part) >> 1,
@@ -84,8 +98,8 @@ final class ValueClassMarks {
     out.writeByte(isKotlins ? ValueKind.END : ValueKind.END_OF_JAVA);
   }
 
-  /** Passes over the rest of a record, and checks the marks there. */
-  void readRest(Input in, int depth) {
+  /** Passes over the rest of a record whose fields begin at {@code start}, and checks its marks. */
+  void readRest(Input in, int start, int depth) {
     while (!ValueKind.isEnd(in.peekByte())) {
       int header = in.readInt();
       if ((header & 0xFF) == ValueKind.DEFAULT) {
@@ -94,26 +108,42 @@ final class ValueClassMarks {
         Skipper.skip(header & 0xFF, in, ValueReaders.deeper(depth));
       }
     }
-    if (in.readByte() == ValueKind.END_OF_JAVA && isKotlins) {
-      check(OF_JAVA, 0);
+    if (in.readByte() == ValueKind.END_OF_JAVA && !wrapped.isEmpty()) {
+      Input again = new Input().wrap(in.array(), start, in.advance(0) - start);
+      while (!ValueKind.isEnd(again.peekByte())) {
+        int header = again.readInt();
+        checkFieldOfJava(header >>> Byte.SIZE);
+        Skipper.skip(header & 0xFF, again, ValueReaders.deeper(depth));
+      }
+    }
+  }
+
+  boolean hasValueClass() {
+    return !wrapped.isEmpty();
+  }
+
+  /** Throws if a field that a Java record had has a value class here. */
+  void checkFieldOfJava(int tag) {
+    if (wrapped.get(tag) instanceof String property) {
+      throw new DecodeException(property + CHANGED);
     }
   }
 
   void check(int tag, int content) {
-    if (tag == OF_JAVA) {
-      byTag.forEach((each, own) -> check(each, own.isOfPid ? own.content : 0));
-    } else if (byTag.get(tag) instanceof Mark own && own.content != content) {
+    if (byTag.get(tag) instanceof Mark own && own.content != content) {
       throw new DecodeException(
           own.property
               + (own.isOfPid
                   ? " is a pid that takes numbers of another width"
-                  : " has changed its type to, from or between value classes"));
+                  : CHANGED));
     }
   }
 
+  /** A Java record cannot speak for another version's fields, so beside those it marks its own. */
   void addTo(Map<Integer, ValueTree> fields) {
-    written.forEach((tag, mark) -> fields.put(tag, new ValueTree.Default(mark.content)));
-    if (!isKotlins) {
+    boolean isAllJava = !isKotlins && fieldTags.containsAll(fields.keySet());
+    (isAllJava ? written : byTag).forEach((tag, mark) -> fields.put(tag, new ValueTree.Default(mark.content)));
+    if (isAllJava) {
       fields.put(OF_JAVA, new ValueTree.Default(0));
     }
   }

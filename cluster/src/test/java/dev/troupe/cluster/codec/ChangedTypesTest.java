@@ -129,8 +129,9 @@ class ChangedTypesTest {
 
     OmittedFields omitted = older.codec().omittedFrom(older.samples().getFirst());
 
-    older.codec().check(omitted);
-    assertThatThrownBy(() -> newer.codec().check(omitted))
+    List<byte[]> keys = List.of(older.codec().encodeKey(older.samples().getFirst()));
+    older.codec().check(omitted, () -> keys);
+    assertThatThrownBy(() -> newer.codec().check(omitted, () -> keys))
         .isInstanceOf(DecodeException.class)
         .hasMessageContaining("Limit.value");
   }

@@ -50,6 +50,15 @@ public final class Places {
     return segment;
   }
 
+  /** The elements and keys on the way to a leaf, or to a place above one. */
+  public static List<byte[]> segments(Bytes place) {
+    var segments = new ArrayList<byte[]>();
+    for (int end = rootLength(place); end < place.length(); end = childLength(place, end)) {
+      segments.add(segment(place, end));
+    }
+    return segments;
+  }
+
   /** The child, of a parent of the given length, within which {@code place} lies. */
   public static Bytes childToward(Bytes place, int parentLength) {
     return first(childLength(place, parentLength), place);

@@ -87,7 +87,7 @@ record ValueLocation(
     for (Row row : rows) {
       OmittedFields left = Omissions.of(row);
       if (!left.equals(omitted)) {
-        codec.check(left);
+        codec.check(left, () -> Places.segments(Omissions.leafOf(row.place())));
       }
     }
     return rows;

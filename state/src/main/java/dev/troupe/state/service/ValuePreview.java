@@ -98,7 +98,7 @@ public record ValuePreview(List<Entry> entries, boolean more) {
   private static List<String> path(Row row, Codec codec) {
     Bytes place = Omissions.leafOf(row.place());
     try {
-      codec.check(Omissions.of(row));
+      codec.check(Omissions.of(row), () -> Places.segments(place));
     } catch (DecodeException changed) {
       return List.of("(" + changed.getMessage() + ")");
     }
