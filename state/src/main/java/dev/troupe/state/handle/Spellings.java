@@ -136,8 +136,9 @@ final class Spellings {
               var noted = new HashMap<Spelling, Bytes>();
               for (Row row : notedRows) {
                 if (isAtLevel.test(row.place())) {
-                  Bytes own = respell(meant(row, level), stem);
-                  noted.put(level.spellingOf(row), own);
+                  Bytes own =
+                      noted.computeIfAbsent(
+                          level.spellingOf(row), _ -> respell(meant(row, level), stem));
                   if (own.equals(place)) {
                     places.add(level.above(row.place()));
                   }

@@ -236,7 +236,9 @@ record ValueLocation(
     var collection = new MirrorSubject(key, stem, null);
     return new SpellingSearch(
         (rows, scopes) -> spellings.toReplace(place, collection, rows, scopes),
-        spelling -> mayErase ? List.of() : spellings.unknownIdentity(spelling, collection));
+        spelling -> mayErase ? List.of() : spellings.unknownIdentity(spelling, collection),
+        spelling ->
+            codec.maySpellOut() && Places.segments(spelling).stream().anyMatch(codec::maySpellOut));
   }
 
   /** Has a subscriber warned of other spellings of this place, until the result is run. */

@@ -57,6 +57,9 @@ final class Attempt {
   long dueAt;
   Noted noted = Noted.NONE;
 
+  /** What was written to its key after it began, and so may be neither observed nor noted. */
+  Trail meanwhile = new Trail();
+
   /** Tells the {@link Notes} that a noted delta's delivery has ended, and whether by a refusal. */
   Consumer<Boolean> onDelivered = _ -> {};
 

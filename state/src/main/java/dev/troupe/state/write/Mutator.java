@@ -126,6 +126,9 @@ public final class Mutator {
   }
 
   void begin(Attempt attempt) {
+    if (attempt.turn != null) {
+      attempt.meanwhile = attempt.turn.trail();
+    }
     if (hasEnoughNodes(attempt)) {
       notes.load(attempt, () -> apply(attempt.mutation, attempt));
     }
@@ -210,7 +213,7 @@ public final class Mutator {
           } else if (own.isPresent() || seen.hasSeenAll()) {
             otherSpellings(replace, place -> Scan.all(replace.key(), place), Bytes.EMPTY, attempt)
                 .observe(
-                    seen.caughtUp() ? replace.others() : null,
+                    replace.others(),
                     Omissions.leafOf(replace.place()),
                     seen,
                     observed ->
@@ -296,8 +299,10 @@ public final class Mutator {
               row.key(), place, secondDotAllocator.next(shard), carried.values().getLast()));
     }
     var rows = new ArrayList<>(values);
+    List<Bytes> fenced =
+        by == null ? List.of() : observed.toFence(replacedAt.keySet(), attempt.meanwhile);
     if (by != null) {
-      rows.addAll(fences(shard, row.key(), observed.toFence(replacedAt.keySet()), by, serial));
+      rows.addAll(fences(shard, row.key(), fenced, by, serial));
     }
     Dots live = Dots.of(carried.replaced());
     if (!seen.caughtUp()) {
@@ -319,7 +324,7 @@ public final class Mutator {
               point(by, serial),
               Dots.of(delta.rows()),
               values,
-              observed.toFence(replacedAt.keySet()),
+              fenced,
               live,
               carried.alone());
     }
@@ -370,7 +375,7 @@ public final class Mutator {
     boolean hasMore = places.stream().anyMatch(place -> observed.at(place).slice().hasMore());
     Stamp by = attempt.stamp().orElse(null);
     long serial = dotAllocator.peek(shard);
-    List<Bytes> fenced = hasMore ? List.of() : observed.toFence(places);
+    List<Bytes> fenced = hasMore ? List.of() : observed.toFence(places, attempt.meanwhile);
     List<Row> fences = by == null ? List.of() : fences(shard, remove.key(), fenced, by, serial);
     Delta delta = intents.completing(shard, fences, observed.joined().intents());
     var removed = new ArrayList<Row>();
@@ -504,6 +509,9 @@ public final class Mutator {
       Attempt attempt,
       Consumer<WriteOutcome> ended) {
     writtenBytes += delta.bytes();
+    if (note != null && attempt.turn != null) {
+      attempt.turn.onMade(note.rows());
+    }
     deliver(
         new Resend(attempt.mutation.key(), delta, Optional.empty(), note),
         checked,

@@ -44,6 +44,13 @@ record Note(
     return false;
   }
 
+  /** Whether it has a register's value at a place that may be shared with another key. */
+  boolean setsWithoutAFence() {
+    return !rows.isEmpty()
+        && rows.getFirst().value().length() > 0
+        && !fences(rows.getFirst().place());
+  }
+
   Bytes valueAlone() {
     return alone.length() > 0 ? alone : rows.getFirst().value();
   }

@@ -45,7 +45,11 @@ record Noted(long entity, List<Note> notes) {
   /** The notes whose places this version may spell in another way. */
   List<Note> toRespell(DotAllocator dotAllocator) {
     return notes.stream()
-        .filter(note -> !dotAllocator.isOwn(note.point().writer()) || note.fenced().size() > 1)
+        .filter(
+            note ->
+                !dotAllocator.isOwn(note.point().writer())
+                    || note.fenced().size() > 1
+                    || note.setsWithoutAFence())
         .toList();
   }
 

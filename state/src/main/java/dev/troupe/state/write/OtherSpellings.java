@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,18 +40,26 @@ record OtherSpellings(
   /**
    * Passes on what is at each place, unless the attempt is finished.
    *
-   * @param search null if there are none, or if no home answers, so that they stay as concurrent
-   * @param seen what is at the write's own place
+   * @param search null if there are none
+   * @param seen what is at the write's own place. If no home said so, they stay as concurrent
    */
   void observe(
       @Nullable SpellingSearch search, Bytes place, QueryAnswer seen, Consumer<Sightings> then) {
     if (search == null) {
-      then.accept(new Sightings(place, seen, attempt.noted, _ -> false));
+      then.accept(new Sightings(place, seen, attempt.noted, _ -> false, _ -> false));
+      return;
+    }
+    boolean mayBeShared = search.mayBeShared(place);
+    if (!seen.caughtUp()) {
+      OmittedFields own = omittedBy(attempt.mutation);
+      Predicate<Row> mayBeAnothers = row -> mayBeShared && !Omissions.of(row).equals(own);
+      then.accept(new Sightings(place, seen, attempt.noted, mayBeAnothers, search::mayBeShared));
       return;
     }
     Consumer<SpellingSearch.Result> observeAll =
         found -> {
-          var all = new Sightings(place, seen, attempt.noted, found.isAnothers());
+          var all =
+              new Sightings(place, seen, attempt.noted, found.isAnothers(), search::mayBeShared);
           observeEach(
               found.places().iterator(),
               all,
@@ -64,7 +73,9 @@ record OtherSpellings(
         };
     var _ =
         search
-            .places(attempt.noted.toRespell(dotAllocator))
+            .places(
+                attempt.noted.toRespell(dotAllocator),
+                mayBeShared ? seen.slice().rows() : List.of())
             .whenComplete(
                 (found, failure) -> steps.execute(() -> onFound(found, failure, observeAll)));
   }
@@ -98,13 +109,16 @@ record OtherSpellings(
 
   /** Whether a row has the same bytes as the write's element or key, but is of another type. */
   static boolean wouldRemoveAnotherValue(Mutation mutation, List<Row> observed) {
-    OmittedFields own =
-        switch (mutation) {
-          case Mutation.Remove remove -> remove.omitted();
-          case Mutation.Replace replace -> Omissions.at(replace.place());
-          default -> OmittedFields.NONE;
-        };
+    OmittedFields own = omittedBy(mutation);
     return !own.isEmpty() && observed.stream().map(Omissions::of).anyMatch(own::clashWith);
+  }
+
+  private static OmittedFields omittedBy(Mutation mutation) {
+    return switch (mutation) {
+      case Mutation.Remove remove -> remove.omitted();
+      case Mutation.Replace replace -> Omissions.at(replace.place());
+      default -> OmittedFields.NONE;
+    };
   }
 
   private void onFound(

@@ -3,6 +3,7 @@ package dev.troupe.state.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.crdt.Row;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ final class ProgramOrder {
   /** Mutations that may run together, once the turns before them have ended. */
   static final class Turn {
     private final String key;
+    private final Tail tail;
     private final @Nullable Bytes leaf;
     private final boolean adds;
     private final List<Runnable> held = new ArrayList<>(0);
@@ -28,7 +30,8 @@ final class ProgramOrder {
     private int awaited;
     private int members;
 
-    private Turn(String key, @Nullable Bytes leaf, boolean adds) {
+    private Turn(String key, Tail tail, @Nullable Bytes leaf, boolean adds) {
+      this.tail = tail;
       this.key = key;
       this.leaf = leaf;
       this.adds = adds;
@@ -43,6 +46,16 @@ final class ProgramOrder {
       }
     }
 
+    /** What the mutations of its key write from here on. */
+    Trail trail() {
+      return tail.trail;
+    }
+
+    /** One of its mutations has made rows. */
+    void onMade(List<Row> rows) {
+      tail.trail = tail.trail.extend(rows);
+    }
+
     private void follow(@Nullable Turn earlier) {
       if (earlier != null) {
         earlier.followers.add(this);
@@ -55,6 +68,7 @@ final class ProgramOrder {
   private static final class Tail {
     final Map<Bytes, Turn> leaves = new LinkedHashMap<>(2);
     @Nullable Turn wide;
+    Trail trail = new Trail();
   }
 
   private final Map<String, Tail> tails = new HashMap<>();
@@ -63,7 +77,7 @@ final class ProgramOrder {
   Turn enter(String key, @Nullable Bytes leaf, boolean adds) {
     Tail tail = tails.computeIfAbsent(key, _ -> new Tail());
     Turn last = leaf != null ? tail.leaves.get(leaf) : tail.leaves.isEmpty() ? tail.wide : null;
-    Turn turn = last != null && last.adds && adds ? last : new Turn(key, leaf, adds);
+    Turn turn = last != null && last.adds && adds ? last : new Turn(key, tail, leaf, adds);
     if (turn != last && leaf != null) {
       turn.follow(last != null ? last : tail.wide);
       tail.leaves.put(leaf, turn);

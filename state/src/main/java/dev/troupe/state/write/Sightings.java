@@ -22,11 +22,18 @@ final class Sightings {
   private final Bytes own;
   private final Noted noted;
   private final Predicate<Row> isAnothers;
+  private final Predicate<Bytes> mayBeShared;
 
-  Sightings(Bytes own, QueryAnswer seen, Noted noted, Predicate<Row> isAnothers) {
+  Sightings(
+      Bytes own,
+      QueryAnswer seen,
+      Noted noted,
+      Predicate<Row> isAnothers,
+      Predicate<Bytes> mayBeShared) {
     this.own = own;
     this.noted = noted;
     this.isAnothers = isAnothers;
+    this.mayBeShared = mayBeShared;
     add(own, seen);
   }
 
@@ -63,9 +70,18 @@ final class Sightings {
 
   /**
    * Those of some places that may have a fence. At a shared one it would take the other value too,
-   * so there the entity's late rows go only by its notes.
+   * so there the entity's late rows go only by its notes. One that may be shared gets a fence only
+   * if a home was observed there, and nothing was written there meanwhile.
    */
-  List<Bytes> toFence(Collection<Bytes> places) {
-    return places.stream().filter(place -> !shared.contains(place)).toList();
+  List<Bytes> toFence(Collection<Bytes> places, Trail meanwhile) {
+    return places.stream()
+        .filter(place -> !shared.contains(place))
+        .filter(
+            place -> !mayBeShared.test(place) || (sawAHomeAt(place) && !meanwhile.enters(place)))
+        .toList();
+  }
+
+  private boolean sawAHomeAt(Bytes place) {
+    return byPlace.get(place) instanceof QueryAnswer seen && seen.caughtUp();
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class SpellingSearch {
   /** Does the work, and runs the application's constructors on another thread. */
   public interface Finder {
-    /** It also looks among some noted rows, and the scopes of noted fences. */
+    /** It also looks among some noted or observed rows, and the scopes of noted fences. */
     CompletableFuture<Result> find(List<Row> rows, List<Bytes> scopes);
   }
 
@@ -30,6 +31,7 @@ public final class SpellingSearch {
 
   private final Finder finder;
   private final Function<Bytes, List<Bytes>> identity;
+  private final Predicate<Bytes> mayBeShared;
   private @Nullable CompletableFuture<Result> places;
 
   /**
@@ -37,9 +39,16 @@ public final class SpellingSearch {
    *
    * @param identity is equal for the places that the write may take for one
    */
-  public SpellingSearch(Finder finder, Function<Bytes, List<Bytes>> identity) {
+  public SpellingSearch(
+      Finder finder, Function<Bytes, List<Bytes>> identity, Predicate<Bytes> mayBeShared) {
     this.finder = finder;
     this.identity = identity;
+    this.mayBeShared = mayBeShared;
+  }
+
+  /** Whether a place can hold rows of two values, to judge by its bytes alone. */
+  boolean mayBeShared(Bytes place) {
+    return mayBeShared.test(place);
   }
 
   /** Whether some of its places may be different elements or entries to another version. */
@@ -47,12 +56,17 @@ public final class SpellingSearch {
     return found.stream().map(identity).distinct().count() > 1;
   }
 
-  /** What it finds. A search that has failed is begun again. */
-  CompletableFuture<Result> places(List<Note> noted) {
+  /**
+   * What it finds. A search that has failed is begun again.
+   *
+   * @param seen rows of which it must tell whose they are, even if they are removed meanwhile
+   */
+  CompletableFuture<Result> places(List<Note> noted, List<Row> seen) {
     if (places == null || places.isCompletedExceptionally()) {
       places =
           finder.find(
-              noted.stream().flatMap(note -> note.rows().stream()).toList(),
+              Stream.concat(noted.stream().flatMap(note -> note.rows().stream()), seen.stream())
+                  .toList(),
               noted.stream().flatMap(note -> note.fenced().stream()).toList());
     }
     return places;

@@ -17,6 +17,9 @@ final class NoteLogs {
   /** Saves still take effect, but are not confirmed. */
   boolean isFailing;
 
+  /** Saves are confirmed only once this is complete. */
+  CompletableFuture<Boolean> confirmation = CompletableFuture.completedFuture(true);
+
   private final Map<String, NoteLog> holders = new HashMap<>();
 
   NoteLog of(Author author) {
@@ -33,7 +36,7 @@ final class NoteLogs {
         if (holders.get(name) == this) {
           saved.compute(name, (_, _) -> notes.length() == 0 ? null : notes);
         }
-        return answer();
+        return confirmation.isDone() ? answer() : confirmation.thenCompose(_ -> answer());
       }
 
       private CompletableFuture<Bytes> answer() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.process.TypeName;
 import dev.troupe.state.Kind;
@@ -12,6 +13,7 @@ import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
+import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.simulation.HiddenWritesTest.User;
 import java.time.Duration;
@@ -21,9 +23,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,6 +41,10 @@ class SharedPlacesTest {
   @TypeName("test.Member")
   record New(String name, @Nullable Collection<String> tags) {}
 
+  @TypeName("test.Member")
+  record Ranked(String name, int rank) {}
+
+  private static final String SEVEN_NODES = "seven-nodes";
   private static final Old ADA = new Old("ada");
   private static final New EMPTY = new New("ada", List.of());
   private static final New NULL = new New("ada", null);
@@ -49,8 +59,8 @@ class SharedPlacesTest {
       };
 
   @BeforeEach
-  void start() {
-    cluster.start(5);
+  void start(TestInfo test) {
+    cluster.start(test.getTags().contains(SEVEN_NODES) ? 7 : 5);
   }
 
   @Test
@@ -128,6 +138,111 @@ class SharedPlacesTest {
         .isEqualTo(Map.of(EMPTY, Set.of("Rome"), NULL, Set.of("Paris")));
   }
 
+  /** S920. */
+  @Test
+  void anEntitysSetSparesTheOtherEntryAtItsFormerPlace() {
+    await(cities(Old.class).at(ADA).set("London"));
+    cluster.author = new User(1);
+    var cities = cities(New.class);
+
+    await(cities.at(EMPTY).set("Rome"));
+    await(cities.remove(EMPTY));
+    await(cities.at(NULL).set("Paris"));
+    settle();
+    await(cities.at(EMPTY).set("Oslo"));
+
+    assertThat(await(cities.readAgreed()).value())
+        .isEqualTo(Map.of(EMPTY, Set.of("Oslo"), NULL, Set.of("Paris")));
+  }
+
+  /** S920. In each round the second write begins a little later. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void anEntitysOverlappingWritesToBothEntriesTakeEffect(boolean oldFirst, boolean removes) {
+    for (int round = 0; round < 40; round++) {
+      String key = "cities/" + round;
+      var kind = Kind.register(String.class);
+      cluster.author = null;
+      await(state(Ranked.class).map(key, Ranked.class, kind).at(new Ranked("ada", 0)).set("Bath"));
+      cluster.author = new User(1);
+      var cities = state(New.class).map(key, New.class, kind);
+      Supplier<Write> ofOld = () -> removes ? cities.remove(EMPTY) : cities.at(EMPTY).set("Rome");
+      Supplier<Write> ofNew = () -> cities.at(NULL).set("Paris");
+
+      Write first = (oldFirst ? ofOld : ofNew).get();
+      simulation.runFor(Duration.ofNanos(round * 250_000L));
+      await((oldFirst ? ofNew : ofOld).get());
+      await(first);
+
+      assertThat(await(cities.readAgreed()).value())
+          .as(key)
+          .isEqualTo(
+              removes
+                  ? Map.of(NULL, Set.of("Paris"))
+                  : Map.of(NULL, Set.of("Paris"), EMPTY, Set.of("Rome")));
+    }
+  }
+
+  /** S920. The new one's row has its dot, and is at no home yet. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void anEntitysWriteToTheOldSparesOneToTheNewThatWaitsForItsNote(boolean removes) {
+    await(set(Old.class).add(ADA));
+    await(cities(Old.class).at(ADA).set("London"));
+    cluster.author = new User(1);
+    cluster.notes.confirmation = new CompletableFuture<>();
+    var cities = cities(New.class);
+
+    List<Write> writes =
+        List.of(
+            set(New.class).remove(EMPTY),
+            set(New.class).add(NULL),
+            cities.at(NULL).set("Paris"),
+            removes ? cities.remove(EMPTY) : cities.at(EMPTY).set("Rome"));
+    simulation.runFor(Duration.ofMillis(100));
+    cluster.notes.confirmation.complete(true);
+    writes.forEach(this::await);
+
+    assertThat(await(cities.readAgreed()).value().keySet())
+        .isEqualTo(removes ? Set.of(NULL) : Set.of(NULL, EMPTY));
+    assertThat(await(set(New.class).readAgreed()).value()).containsOnly(NULL);
+  }
+
+  /** S920. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  @Tag(SEVEN_NODES)
+  void anEntitysSetsWithoutAHomeReplaceOnlyTheirOwnEntries(boolean oldFirst) {
+    String writer = simulation.machine(0).name();
+    String key =
+        IntStream.range(0, 1_000)
+            .mapToObj(number -> "cities/" + number)
+            .filter(each -> !state(New.class).homes(each).contains(writer))
+            .findFirst()
+            .orElseThrow();
+    await(state(Old.class).map(key, Old.class, Kind.register(String.class)).at(ADA).set("Bath"));
+    cluster.author = new User(1);
+    var cities = state(New.class).map(key, New.class, Kind.register(String.class));
+    await(cities.at(EMPTY).set("Rome"));
+    await(cities.at(NULL).set("Paris"));
+    settle();
+    Machine[] homes =
+        IntStream.range(0, 7)
+            .mapToObj(simulation::machine)
+            .filter(machine -> state(New.class).homes(key).contains(machine.name()))
+            .toArray(Machine[]::new);
+    var cut = simulation.network().isolate(homes);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    await(cities.at(oldFirst ? EMPTY : NULL).set("Oslo"));
+    await(cities.at(oldFirst ? NULL : EMPTY).set("Oslo"));
+    cut.heal();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(await(cities.readAgreed()).value())
+        .isEqualTo(Map.of(EMPTY, Set.of("Oslo"), NULL, Set.of("Oslo")));
+  }
+
   @Test
   void anOldVersionsSetLeavesTheKeyAsItIs() {
     await(cities(New.class).at(NULL).set("Paris"));
@@ -172,7 +287,7 @@ class SharedPlacesTest {
   }
 
   private State state(Class<?> version) {
-    return StateCluster.state(simulation.machine(version == Old.class ? 1 : 0).node());
+    return StateCluster.state(simulation.machine(version == New.class ? 0 : 1).node());
   }
 
   private void settle() {
