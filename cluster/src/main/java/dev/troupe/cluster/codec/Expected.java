@@ -2,6 +2,8 @@ package dev.troupe.cluster.codec;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
+import dev.troupe.process.message.Scalar;
+import dev.troupe.process.message.Shape;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -121,15 +123,22 @@ record Expected(Class<?> type, List<Expected> arguments, String field, int varia
     return type == Long.class || type == Integer.class || type == Short.class || type == Byte.class;
   }
 
-  /** The boxes of whole numbers within the type arguments of the pids in this type, in order. */
-  Stream<Class<?>> wholesSentToPids() {
+  /**
+   * The scalars within what the pids in this type take, in order. One that is the whole message
+   * counts only if it is a whole number: no other can pass for another type.
+   */
+  Stream<Scalar> scalarsSentToPids() {
     return Pid.class.isAssignableFrom(type)
-        ? wholes()
-        : arguments.stream().flatMap(Expected::wholesSentToPids);
+        ? arguments.stream()
+            .filter(it -> it.isWhole() || !it.arguments.isEmpty())
+            .flatMap(Expected::scalars)
+        : arguments.stream().flatMap(Expected::scalarsSentToPids);
   }
 
-  private Stream<Class<?>> wholes() {
-    return isWhole() ? Stream.of(type) : arguments.stream().flatMap(Expected::wholes);
+  private Stream<Scalar> scalars() {
+    return Shape.of(type) instanceof Scalar scalar
+        ? Stream.of(scalar)
+        : arguments.stream().flatMap(Expected::scalars);
   }
 
   boolean hasVariable() {

@@ -1,13 +1,13 @@
 package dev.troupe.cluster.codec;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.List;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The fields that the {@linkplain Codec#encodeBriefly(Object) brief form} of a value leaves out,
@@ -51,9 +51,13 @@ public record OmittedFields(Bytes encoded) {
             field -> {
               if (registry.find((int) (field >> Integer.SIZE)) instanceof RecordFormat format) {
                 format.checkDefault((int) field >>> Byte.SIZE, (int) field & 0xFF);
-                if ((int) field >>> Byte.SIZE == ValueClassMarks.OF_JAVA && format.marks.hasValueClass()) {
+                if ((int) field >>> Byte.SIZE == ValueClassMarks.OF_JAVA
+                    && format.marks.hasValueClass()) {
                   keys.get().stream()
-                      .flatMap(key -> tagsIn(restoreIn(ValueTree.parse(key)), (int) (field >> Integer.SIZE)))
+                      .flatMap(
+                          key ->
+                              tagsIn(
+                                  restoreIn(ValueTree.parse(key)), (int) (field >> Integer.SIZE)))
                       .forEach(format.marks::checkFieldOfJava);
                 }
               }

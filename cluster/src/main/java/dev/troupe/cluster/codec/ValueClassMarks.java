@@ -1,13 +1,13 @@
 package dev.troupe.cluster.codec;
 
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Set;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.message.KotlinValueClasses;
 import dev.troupe.process.message.Shape;
-import java.util.List;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -22,7 +22,8 @@ import java.util.TreeMap;
  * with neither, as those of format 7 and before, is not checked.
  *
  * <p>A pid's bytes do not show its type either, and a message to it is read with no type in mind.
- * So a field with a pid that takes whole numbers has a mark of their widths, in either language.
+ * So a field with a pid that takes whole numbers, or scalars within a generic type, has a mark of
+ * those, in either language.
  */
 final class ValueClassMarks {
   private static final int FIRST_TAG = 0x80_0000;
@@ -30,10 +31,10 @@ final class ValueClassMarks {
   /** The mark that stands for {@link ValueKind#END_OF_JAVA} in a {@link ValueTree}. */
   static final int OF_JAVA = ValueKind.END_OF_JAVA << 2 * Byte.SIZE;
 
-  private static final List<Class<?>> WIDTHS =
-      List.of(Byte.class, Short.class, Integer.class, Long.class);
-
   private static final String CHANGED = " has changed its type to, from or between value classes";
+
+  /** With this many, each scalar has a code of its own. */
+  private static final int SCALAR_CODES = 254;
 
   private record Mark(int content, String property, boolean isOfPid) {}
 
@@ -69,15 +70,15 @@ final class ValueClassMarks {
                 id >>> part * Byte.SIZE & 0xFF, shape.type().getSimpleName() + "." + name, false),
             (_, _) -> null);
       }
-      int widths =
+      OptionalInt taken =
           Expected.of(shape.components().get(index).genericType(), name)
-              .wholesSentToPids()
-              .mapToInt(box -> WIDTHS.indexOf(box) + 1)
-              .reduce(0, (all, width) -> all * (WIDTHS.size() + 1) + width);
-      if (widths != 0) {
+              .scalarsSentToPids()
+              .mapToInt(scalar -> Math.floorMod(scalar.name().hashCode(), SCALAR_CODES))
+              .reduce((all, next) -> all * 23 + next);
+      if (taken.isPresent()) {
         byTag.merge(
             FIRST_TAG | ValueKind.tag(name + " takes") >> 1,
-            new Mark(widths & 0xFF, shape.type().getSimpleName() + "." + name, true),
+            new Mark(taken.getAsInt() & 0xFF, shape.type().getSimpleName() + "." + name, true),
             (_, _) -> null);
       }
     }
@@ -132,17 +133,15 @@ final class ValueClassMarks {
   void check(int tag, int content) {
     if (byTag.get(tag) instanceof Mark own && own.content != content) {
       throw new DecodeException(
-          own.property
-              + (own.isOfPid
-                  ? " is a pid that takes numbers of another width"
-                  : CHANGED));
+          own.property + (own.isOfPid ? " is a pid that takes values of another type" : CHANGED));
     }
   }
 
   /** A Java record cannot speak for another version's fields, so beside those it marks its own. */
   void addTo(Map<Integer, ValueTree> fields) {
     boolean isAllJava = !isKotlins && fieldTags.containsAll(fields.keySet());
-    (isAllJava ? written : byTag).forEach((tag, mark) -> fields.put(tag, new ValueTree.Default(mark.content)));
+    (isAllJava ? written : byTag)
+        .forEach((tag, mark) -> fields.put(tag, new ValueTree.Default(mark.content)));
     if (isAllJava) {
       fields.put(OF_JAVA, new ValueTree.Default(0));
     }

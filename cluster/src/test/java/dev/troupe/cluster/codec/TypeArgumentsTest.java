@@ -3,6 +3,7 @@ package dev.troupe.cluster.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Pid;
 import dev.troupe.process.TypeName;
 import java.util.Collection;
@@ -36,6 +37,12 @@ class TypeArgumentsTest {
   @TypeName("test.Ask")
   record AskWide(@Nullable Pid<Set<Long>> reply) {}
 
+  @TypeName("test.Ask")
+  record AskText(@Nullable Pid<Set<String>> reply) {}
+
+  @TypeName("test.Ask")
+  record AskRecords(@Nullable Pid<Set<Tagged>> reply) {}
+
   /** C913. */
   @Test
   void aRequestForAReplyOfAnotherWidthIsUnreadable() {
@@ -44,6 +51,22 @@ class TypeArgumentsTest {
         .hasMessageContaining("AskNarrow.reply");
     assertThatThrownBy(() -> read(new AskNarrow(null), AskWide.class))
         .hasMessageContaining("AskWide.reply");
+  }
+
+  @Test
+  void soIsOneForOtherBuiltInElements() {
+    assertThat(read(new AskText(null), AskText.class)).isEqualTo(new AskText(null));
+    assertThatThrownBy(() -> read(new AskNarrow(null), AskText.class))
+        .hasMessageContaining("AskText.reply");
+    assertThatThrownBy(() -> read(new AskText(null), AskNarrow.class))
+        .hasMessageContaining("AskNarrow.reply");
+  }
+
+  @Test
+  @KnownBug("C913")
+  void soIsOneForRecordsInTheirPlace() {
+    assertThatThrownBy(() -> read(new AskText(null), AskRecords.class))
+        .hasMessageContaining("AskRecords.reply");
   }
 
   /** C733. */
