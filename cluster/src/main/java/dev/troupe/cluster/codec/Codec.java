@@ -306,10 +306,12 @@ public final class Codec {
       return written;
     }
     ValueTree next = parseWithoutDefaults(written);
+    boolean isOfJava =
+        replaced.stream().allMatch(old -> unknownParts.isOfJava(ValueTree.parse(old.toArray())));
     List<Bytes> results =
         stored.stream()
             .map(old -> Objects.requireNonNull(unknownParts.carryOver(old, next, "the value")))
-            .map(unknownParts::withDefaults)
+            .map(carried -> unknownParts.withDefaults(carried, isOfJava))
             .map(ValueTree::encode)
             .distinct()
             .toList();

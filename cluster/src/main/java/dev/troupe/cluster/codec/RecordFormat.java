@@ -165,8 +165,8 @@ final class RecordFormat extends NamedFormat {
   }
 
   /** Gives each field that is not among these its default. */
-  void addDefaultsTo(Map<Integer, ValueTree> fields) {
-    marks.addTo(fields);
+  void addDefaultsTo(Map<Integer, ValueTree> fields, boolean isRestOfJava) {
+    marks.addTo(fields, isRestOfJava || components.keySet().containsAll(fields.keySet()));
     components.forEach(
         (tag, field) ->
             fields.putIfAbsent(tag, new ValueTree.Default(Expected.kindOfDefault(field.type()))));

@@ -49,9 +49,21 @@ final class UnknownParts {
         });
   }
 
-  /** The way back, as this version would write the fields that it knows. */
-  ValueTree withDefaults(ValueTree value) {
-    return withFields(value, RecordFormat::addDefaultsTo);
+  /**
+   * The way back, as this version would write the fields that it knows.
+   *
+   * @param isRestOfJava whether Java records wrote all the other fields
+   */
+  ValueTree withDefaults(ValueTree value, boolean isRestOfJava) {
+    return withFields(value, (format, fields) -> format.addDefaultsTo(fields, isRestOfJava));
+  }
+
+  /** Whether each record that this version reads in a stored value ends as a Java record does. */
+  boolean isOfJava(ValueTree value) {
+    return !anyPartRead(
+        value,
+        part ->
+            part instanceof Fields(_, var fields) && !fields.containsKey(ValueClassMarks.OF_JAVA));
   }
 
   /** Changes the fields of each record that this version reads. What is unknown stays as it is. */

@@ -4,10 +4,8 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.message.KotlinValueClasses;
 import dev.troupe.process.message.Shape;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -40,8 +38,6 @@ final class ValueClassMarks {
 
   private final SortedMap<Integer, Mark> byTag = new TreeMap<>();
 
-  private final Set<Integer> fieldTags = new HashSet<>();
-
   /** The properties that have a value class, by their fields' tags. */
   private final Map<Integer, String> wrapped = new HashMap<>();
 
@@ -59,7 +55,6 @@ final class ValueClassMarks {
           classes.get(index) instanceof Class<?> type
               ? ValueKind.hash(TypeNames.of(type).getFirst()) | 1
               : 0;
-      fieldTags.add(ValueKind.tag(name));
       if (id != 0) {
         wrapped.put(ValueKind.tag(name), shape.type().getSimpleName() + "." + name);
       }
@@ -137,9 +132,9 @@ final class ValueClassMarks {
     }
   }
 
-  /** A Java record cannot speak for another version's fields, so beside those it marks its own. */
-  void addTo(Map<Integer, ValueTree> fields) {
-    boolean isAllJava = !isKotlins && fieldTags.containsAll(fields.keySet());
+  /** A Java record cannot speak for a Kotlin version's fields, so beside those it marks its own. */
+  void addTo(Map<Integer, ValueTree> fields, boolean isRestOfJava) {
+    boolean isAllJava = !isKotlins && isRestOfJava;
     (isAllJava ? written : byTag)
         .forEach((tag, mark) -> fields.put(tag, new ValueTree.Default(mark.content)));
     if (isAllJava) {

@@ -87,7 +87,7 @@ class UnknownPartsTest {
   /** Adds the defaults of the fields that the old version lacks, and changes nothing else. */
   private static byte[] asNewer(Bytes stored) {
     var parts = new UnknownParts(newer.codec().registry);
-    return parts.withDefaults(ValueTree.parse(stored.toArray())).encode().toArray();
+    return parts.withDefaults(ValueTree.parse(stored.toArray()), true).encode().toArray();
   }
 
   private static Bytes replace(int written, int... stored) {
