@@ -193,6 +193,7 @@ final class Assembly {
     }
     hosts.start();
     hosts.loops().forEach(stalls::watch);
+    stalls.watchMemory(hosts::hasRunOutOfMemory);
     stalls.watch(new Loop(task -> clock.after(0, task), () -> 0));
     lifetime.own(stalls).start();
     if (settings.admin().isPresent()) {

@@ -1,5 +1,6 @@
 package dev.troupe.node;
 
+import dev.troupe.cluster.host.ThreadHosts;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.node.stall.SideLog;
 import dev.troupe.process.schedule.OwnThreads;
@@ -46,6 +47,7 @@ final class Lifetime {
 
   private volatile boolean brokenDown;
   private volatile @Nullable Thread hook;
+  private volatile @Nullable Consumer<NodeFailedException> handler;
 
   Lifetime(String name) {
     this.name = name;
@@ -82,6 +84,9 @@ final class Lifetime {
     try {
       part.close();
     } catch (Exception | Error failure) {
+      if (ThreadHosts.isForWantOfMemory(failure)) {
+        failForWantOfMemory();
+      }
       LOG.warn("A part of node {} did not close cleanly", name, failure);
     }
   }
@@ -98,6 +103,7 @@ final class Lifetime {
   }
 
   void begin(Consumer<NodeFailedException> onFailure) {
+    handler = onFailure;
     Thread.ofPlatform()
         .name("troupe-node-" + name)
         .daemon(false)
@@ -106,7 +112,11 @@ final class Lifetime {
 
   void fail(String why, @Nullable Throwable cause) {
     reserve = null;
-    asked.complete(failure(why, cause));
+    if (ThreadHosts.isForWantOfMemory(cause)) {
+      failForWantOfMemory();
+    } else {
+      asked.complete(failure(why, cause));
+    }
   }
 
   /** Like {@link #fail}, when a thread is dead or stuck, so that a part may never close. */
@@ -115,10 +125,19 @@ final class Lifetime {
     fail(why, null);
   }
 
+  /** If the node is stopping for another failure, the JVM does not wait for that. */
   void failForWantOfMemory() {
     brokenDown = true;
     reserve = null;
-    asked.complete(outOfMemory);
+    if (!asked.complete(outOfMemory) && !wasAskedToStop()) {
+      haltUnlessHandled();
+    }
+  }
+
+  private void haltUnlessHandled() {
+    if (handler instanceof JvmExit exit) {
+      exit.atOnce(outOfMemory.orElseThrow());
+    }
   }
 
   /**
@@ -199,8 +218,8 @@ final class Lifetime {
       }
     } finally {
       try {
-        if (failure.equals(outOfMemory) && onFailure instanceof JvmExit exit) {
-          exit.atOnce(outOfMemory.orElseThrow());
+        if (failure.equals(outOfMemory)) {
+          haltUnlessHandled();
         }
         if (brokenDown) {
           tryToCloseParts();

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +40,7 @@ public final class ThreadHosts implements Hosts, AutoCloseable {
   private final AtomicBoolean failed = new AtomicBoolean();
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile boolean started;
+  private volatile boolean hasRunOutOfMemory;
   private long newestView = Long.MIN_VALUE;
 
   /**
@@ -99,7 +101,21 @@ public final class ThreadHosts implements Hosts, AutoCloseable {
     }
   }
 
+  /** Whether a protocol has. There may then be no memory left with which to report its failure. */
+  public boolean hasRunOutOfMemory() {
+    return hasRunOutOfMemory;
+  }
+
+  /** Whether it is an {@link OutOfMemoryError}, or wraps one. It needs no memory. */
+  public static boolean isForWantOfMemory(@Nullable Throwable failure) {
+    return failure instanceof OutOfMemoryError
+        || (failure != null && failure.getCause() instanceof OutOfMemoryError);
+  }
+
   private void fail(String protocol, Throwable failure) {
+    if (isForWantOfMemory(failure)) {
+      hasRunOutOfMemory = true;
+    }
     LOG.error("Protocol '{}' has failed, so {} must stop", protocol, streams.self().id(), failure);
     halt();
     if (failed.compareAndSet(false, true)) {

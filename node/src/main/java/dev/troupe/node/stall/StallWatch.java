@@ -64,9 +64,10 @@ public final class StallWatch implements AutoCloseable {
     probes.add(new LoopProbe(loop));
   }
 
-  /** Before the start. For a part whose thread outlives an {@link OutOfMemoryError}. */
+  /** Before the start. For each part that catches an {@link OutOfMemoryError}. */
   public void watchMemory(BooleanSupplier hasRunOut) {
-    lacksMemory = hasRunOut;
+    BooleanSupplier others = lacksMemory;
+    lacksMemory = () -> hasRunOut.getAsBoolean() || others.getAsBoolean();
   }
 
   /** Begins to look. */
