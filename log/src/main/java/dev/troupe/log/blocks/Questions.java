@@ -3,6 +3,7 @@ package dev.troupe.log.blocks;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.log.time.LogTiming;
+import dev.troupe.log.time.Silences;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Asked;
 import dev.troupe.log.wire.LogMessage.Replied;
@@ -10,6 +11,7 @@ import dev.troupe.log.wire.LogQuestion;
 import dev.troupe.log.wire.LogReply;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -28,6 +30,8 @@ public final class Questions {
   private final Host<LogMessage> host;
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final Set<NodeId> peers = new HashSet<>();
+  private final Map<NodeId, Integer> owed = new HashMap<>();
+  private final Silences silences = new Silences();
   private long lastId;
   private boolean isLookDue;
 
@@ -36,9 +40,17 @@ public final class Questions {
     peers.add(host.self().id());
   }
 
-  public void onReplied(Replied replied) {
-    if (open.remove(replied.id()) instanceof Open question) {
-      question.then().accept(replied.reply());
+  public void onReplied(NodeId from, Replied replied) {
+    owed.computeIfPresent(from, (_, count) -> count == 1 ? null : count - 1);
+    if (!(replied.reply() instanceof LogReply.None)) {
+      silences.onAnswer(from, host.nanoTime());
+    }
+    end(replied.id(), replied.reply());
+  }
+
+  private void end(long id, LogReply reply) {
+    if (open.remove(id) instanceof Open question) {
+      question.then().accept(reply);
     }
   }
 
@@ -48,6 +60,8 @@ public final class Questions {
 
   public void onPeerDown(NodeId peer) {
     peers.remove(peer);
+    owed.remove(peer);
+    silences.forget(peer);
     giveUp(question -> question.to().equals(peer));
   }
 
@@ -55,9 +69,19 @@ public final class Questions {
     return peers.contains(node);
   }
 
+  /** How many replies a seat has yet to send, those that were given up included. */
+  int owedBy(NodeId seat) {
+    return owed.getOrDefault(seat, 0);
+  }
+
+  Duration silenceOf(NodeId seat, long asked) {
+    return Duration.ofNanos(silences.nanosOf(seat, asked, host.nanoTime()));
+  }
+
   void ask(NodeId to, int shard, long roster, LogQuestion question, Consumer<LogReply> then) {
     if (host.send(to, Lane.BULK, new Asked(++lastId, shard, roster, question))) {
       open.put(lastId, new Open(lastId, to, host.nanoTime(), then));
+      owed.merge(to, 1, Integer::sum);
       lookLater();
     } else {
       host.execute(() -> then.accept(NONE));
@@ -72,16 +96,12 @@ public final class Questions {
   }
 
   private void look() {
-    long now = host.nanoTime();
-    giveUp(question -> now - question.asked() > LogTiming.QUESTION.toNanos());
+    giveUp(it -> silenceOf(it.to(), it.asked()).compareTo(LogTiming.QUESTION) > 0);
     isLookDue = false;
     lookLater();
   }
 
   private void giveUp(Predicate<Open> which) {
-    open.values().stream()
-        .filter(which)
-        .toList()
-        .forEach(it -> onReplied(new Replied(it.id(), NONE)));
+    open.values().stream().filter(which).toList().forEach(it -> end(it.id(), NONE));
   }
 }

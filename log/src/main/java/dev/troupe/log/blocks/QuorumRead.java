@@ -6,9 +6,12 @@ import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.LogQuestion;
 import dev.troupe.log.wire.LogReply;
 import dev.troupe.process.NodeId;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -31,6 +34,7 @@ public final class QuorumRead<R extends LogReply> {
   private Host.@Nullable Scheduled timer;
   private int awaited;
   private boolean isOver;
+  private boolean isPatient;
 
   /**
    * When to end, and what to do with the replies then.
@@ -71,6 +75,25 @@ public final class QuorumRead<R extends LogReply> {
     goOn();
   }
 
+  /**
+   * In place of {@link #start}, for large replies that nobody waits for. It begins with the homes
+   * that owe least, and passes over none that keeps answering.
+   */
+  void startPatiently() {
+    isPatient = true;
+    List<NodeId> inOrder = unasked.stream().sorted(Comparator.comparingInt(this::rankOf)).toList();
+    unasked.clear();
+    unasked.addAll(inOrder);
+    goOn();
+  }
+
+  private int rankOf(NodeId node) {
+    if (roster.homes().stream().noneMatch(home -> home.node().equals(node))) {
+      return Integer.MAX_VALUE;
+    }
+    return node.equals(host.self().id()) ? -1 : questions.owedBy(node);
+  }
+
   /** One seat's clock may be wrong, so its word alone is no reason to pass over a slow seat. */
   static boolean isSurelyGone(Map<NodeId, LogReply.Fetched> replies, LogQuestion.Fetch fetch) {
     return replies.values().stream().filter(it -> it.goneThrough() > fetch.after()).count() > 1;
@@ -84,11 +107,25 @@ public final class QuorumRead<R extends LogReply> {
     if (goal.isMet().test(replies)
         || (unasked.isEmpty() && (awaited == 0 || goal.willDo().test(replies)))) {
       isOver = true;
-      goal.then().accept(replies);
+      goal.then().accept(new LinkedHashMap<>(replies));
+      replies.clear(); // A slow seat's open question keeps this object.
     } else if (unasked.poll() instanceof NodeId next) {
       awaited++;
       questions.ask(next, shard, roster.number(), question, reply -> onReply(next, reply));
-      timer = host.schedule(LogTiming.READ_HEDGE, this::goOn);
+      if (isPatient) {
+        goOnOnceSilent(next, host.nanoTime());
+      } else {
+        timer = host.schedule(LogTiming.READ_HEDGE, this::goOn);
+      }
+    }
+  }
+
+  private void goOnOnceSilent(NodeId seat, long asked) {
+    Duration left = LogTiming.REPAIR_HEDGE.minus(questions.silenceOf(seat, asked));
+    if (left.isPositive()) {
+      timer = host.schedule(left, () -> goOnOnceSilent(seat, asked));
+    } else {
+      goOn();
     }
   }
 

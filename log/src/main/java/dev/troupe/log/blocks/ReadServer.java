@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Answers the {@linkplain LogQuestion questions} that this node's seats are asked. */
@@ -64,6 +65,7 @@ public final class ReadServer {
               asked,
               entries -> new LogReply.Fetched(entries.blocks().lowestIn(shard, gap), 0, true));
       case LogQuestion.Offer(SeatEntry entry) when serves -> onOffer(from, asked, entry);
+      case LogQuestion.Mention mention when serves -> onMention(from, asked, mention);
       case LogQuestion.Names names when serves && seats.votes(shard) ->
           answer(from, asked, entries -> list(entries, shard, names));
       case LogQuestion.Newer(Bytes name, Version than) when serves ->
@@ -81,15 +83,39 @@ public final class ReadServer {
   private void onOffer(NodeId from, Asked asked, SeatEntry offered) {
     int shard = asked.shard();
     Chain chain = Objects.requireNonNull(offered.head().chain());
-    store.submitUnhurried(
+    tellHowWhole(
+        from,
+        asked,
+        offered.name(),
+        chain,
         entries -> {
           entries.merge(shard, offered);
-          return entries.blocks().wholeThrough(shard, offered.name(), chain);
-        },
-        whole -> {
-          reply(from, asked, new LogReply.Whole(whole));
-          if (whole < chain.newest().after()) {
-            repairs.lookAt(shard, offered.name());
+          return true;
+        });
+  }
+
+  private void onMention(NodeId from, Asked asked, LogQuestion.Mention mention) {
+    Bytes name = mention.digest().name();
+    tellHowWhole(
+        from,
+        asked,
+        name,
+        mention.chain(),
+        entries -> !mention.digest().addsTo(entries.get(asked.shard(), name).digest()));
+  }
+
+  private void tellHowWhole(
+      NodeId from, Asked asked, Bytes name, Chain chain, Predicate<Entries> hasEntry) {
+    int shard = asked.shard();
+    store.<LogReply>submitUnhurried(
+        entries ->
+            hasEntry.test(entries)
+                ? new LogReply.Whole(entries.blocks().wholeThrough(shard, name, chain))
+                : new LogReply.Behind(),
+        reply -> {
+          reply(from, asked, reply);
+          if (reply instanceof LogReply.Whole(long whole) && whole < chain.newest().after()) {
+            repairs.lookAt(shard, name);
           }
         },
         () -> reply(from, asked, Questions.NONE));
@@ -111,8 +137,7 @@ public final class ReadServer {
             return false;
           }
           if (entry.head().chain() instanceof Chain chain) {
-            Chain bare = chain.with(chain.newest().withRecords(Bytes.EMPTY));
-            Head head = Head.NONE.with(entry.head().version()).with(bare);
+            Head head = Head.NONE.with(entry.head().version()).with(chain.withoutRecords());
             found.add(new SeatEntry(entry.name(), entry.promise(), head));
           }
           progress.bytes += entry.weight();

@@ -42,6 +42,9 @@ final class Repair {
   /** So many gaps it fills before other names have their turn. */
   private static final int MOST_STEPS = 32;
 
+  /** A heavier entry goes only to a home that lacks it, since offers are repeated. */
+  private static final int LIGHT_ENTRY_BYTES = 512;
+
   interface Done {
     /** If not {@code isComplete}, it is to be tried again. */
     void accept(long wholeThrough, boolean isComplete);
@@ -51,6 +54,7 @@ final class Repair {
   private final LogSeats seats;
   private final StorePipeline store;
   private final Questions questions;
+  private final Transfers transfers;
   private final int shard;
   private final Bytes name;
   private final Done done;
@@ -65,6 +69,7 @@ final class Repair {
       LogSeats seats,
       StorePipeline store,
       Questions questions,
+      Transfers transfers,
       int shard,
       Bytes name,
       long era,
@@ -74,6 +79,7 @@ final class Repair {
     this.seats = seats;
     this.store = store;
     this.questions = questions;
+    this.transfers = transfers;
     this.shard = shard;
     this.name = name;
     this.done = done;
@@ -136,15 +142,22 @@ final class Repair {
     } else if (++steps > MOST_STEPS) {
       giveUp();
     } else if (lack.gap() instanceof Fetch gap) {
-      var goal =
-          new QuorumRead.Goal<Fetched>(
-              replies -> !blocksIn(replies).isEmpty(),
-              replies -> QuorumRead.isSurelyGone(replies, gap),
-              replies -> onFetched(gap, replies));
-      new QuorumRead<>(host, questions, shard, roster, gap, Fetched.class, goal).start();
+      transfers.add(lack.bytes(), ended -> fetch(gap, ended));
     } else {
       onDisk(entries -> entries.blocks().lackOf(shard, name), this::onLack);
     }
+  }
+
+  private void fetch(Fetch gap, Runnable ended) {
+    var goal =
+        new QuorumRead.Goal<Fetched>(
+            replies -> !blocksIn(replies).isEmpty(),
+            replies -> QuorumRead.isSurelyGone(replies, gap),
+            replies -> {
+              ended.run();
+              onFetched(gap, replies);
+            });
+    new QuorumRead<>(host, questions, shard, roster, gap, Fetched.class, goal).startPatiently();
   }
 
   private void onFetched(Fetch gap, Map<NodeId, Fetched> replies) {
@@ -229,8 +242,31 @@ final class Repair {
           }
         };
     for (Roster.Seat home : roster.homes()) {
-      questions.ask(home.node(), shard, roster.number(), new LogQuestion.Offer(entry), onReply);
+      if (entry.weight() <= LIGHT_ENTRY_BYTES) {
+        ask(home.node(), new LogQuestion.Offer(entry), onReply);
+      } else {
+        mention(home.node(), entry, chain, onReply);
+      }
     }
+  }
+
+  private void mention(NodeId home, SeatEntry entry, Chain chain, Consumer<LogReply> then) {
+    Consumer<Runnable> offer =
+        ended -> ask(home, new LogQuestion.Offer(entry), then.andThen(_ -> ended.run()));
+    ask(
+        home,
+        new LogQuestion.Mention(entry.digest(), chain.withoutRecords()),
+        reply -> {
+          if (reply instanceof LogReply.Behind) {
+            transfers.add(entry.weight(), offer);
+          } else {
+            then.accept(reply);
+          }
+        });
+  }
+
+  private void ask(NodeId seat, LogQuestion question, Consumer<LogReply> then) {
+    questions.ask(seat, shard, roster.number(), question, then);
   }
 
   private void drop(long through, boolean isAll) {

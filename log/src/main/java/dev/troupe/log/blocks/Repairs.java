@@ -39,6 +39,7 @@ public final class Repairs {
   private final Questions questions;
   private final IntToLongFunction eraOf;
   private final Runnable onProgress;
+  private final Transfers transfers;
 
   /** Those that have something to do. */
   private final Map<Integer, Shard> shards = new TreeMap<>();
@@ -66,6 +67,7 @@ public final class Repairs {
     this.store = store;
     this.questions = questions;
     this.onProgress = onProgress;
+    transfers = new Transfers(host::nanoTime);
   }
 
   /** How many shards have blocks on their way home. Thread-safe. */
@@ -211,6 +213,7 @@ public final class Repairs {
             seats,
             store,
             questions,
+            transfers,
             shard.number,
             name,
             eraOf.applyAsLong(shard.number),

@@ -190,11 +190,11 @@ public final class LogProtocol implements Protocol<LogMessage> {
       case Requests requests -> acceptor.onRequests(from, requests);
       case Answers answers -> holder.onAnswers(from, answers);
       case Compare request -> merges.onCompare(from, request);
-      case Compared answer -> merges.onCompared(answer);
+      case Compared answer -> merges.onCompared(from, answer);
       case Declined answer -> merges.onDeclined(answer);
       case Missed missed -> thirdCopies.doubt(missed.shards());
       case Asked asked -> readServer.onAsked(from, asked);
-      case Replied replied -> questions.onReplied(replied);
+      case Replied replied -> questions.onReplied(from, replied);
       case Space space -> fullDisks.onSpace(from, space);
       case Keeps keeps -> retention.onKeeps(from, keeps);
       case WhatTime question -> retention.onWhatTime(from, question);

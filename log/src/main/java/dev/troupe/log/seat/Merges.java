@@ -5,6 +5,7 @@ import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.StorePipeline;
+import dev.troupe.log.time.Silences;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Floor;
@@ -67,6 +68,7 @@ public final class Merges {
   private final Map<Addressee, Question> openTo = new HashMap<>();
 
   private final Set<NodeId> inReach = new HashSet<>();
+  private final Silences silences = new Silences();
   private boolean hasWaited;
   private long lastId;
   private long pauseMillis;
@@ -140,7 +142,7 @@ public final class Merges {
       }
     }
     long now = host.nanoTime();
-    giveUp(question -> now - question.asked() > PATIENCE_NANOS);
+    giveUp(question -> silences.nanosOf(question.to(), question.asked(), now) > PATIENCE_NANOS);
     boolean owesAny = false;
     for (int shard = 0; shard < seats.shards(); shard++) {
       Roster roster = seats.roster(shard);
@@ -215,7 +217,8 @@ public final class Merges {
         decline);
   }
 
-  public void onCompared(Compared answer) {
+  public void onCompared(NodeId from, Compared answer) {
+    silences.onAnswer(from, host.nanoTime());
     if (take(answer.id()) instanceof Question question && isRunning(question.merge())) {
       question.then().accept(answer);
     }
@@ -233,6 +236,7 @@ public final class Merges {
 
   public void onPeerDown(NodeId peer) {
     inReach.remove(peer);
+    silences.forget(peer);
     giveUp(question -> question.to().equals(peer));
   }
 

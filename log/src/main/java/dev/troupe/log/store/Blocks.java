@@ -39,8 +39,9 @@ public final class Blocks {
    *
    * @param wholeThrough the largest offset if it lacks nothing
    * @param gap what to ask for, or null if none was found in time
+   * @param bytes about what an answer to that weighs
    */
-  public record Lack(long wholeThrough, @Nullable Fetch gap) {}
+  public record Lack(long wholeThrough, @Nullable Fetch gap, long bytes) {}
 
   /** A log's blocks up to an offset were written by this time, whatever their stamps say. */
   private record StepBack(Epoch epoch, long after, long millis) {}
@@ -187,7 +188,7 @@ public final class Blocks {
     long enough = draft.bytesTouched() + EFFORT_BYTES;
     while (slot.entry.head().chain() instanceof Chain chain && !follows(slot, chain.newest())) {
       if (draft.bytesTouched() >= enough) {
-        return new Lack(slot.whole, null);
+        return new Lack(slot.whole, null, 0);
       }
       List<Block> next = consecutive(slot, slot.whole, Long.MAX_VALUE, RUN_BYTES);
       Block first = next.isEmpty() ? chain.newest() : next.getFirst();
@@ -195,12 +196,20 @@ public final class Blocks {
         Mark end = first.start();
         var gap =
             new Fetch(name, chain.epoch(), end, slot.whole, end.offset(), REPAIR_BYTES, false);
-        return new Lack(slot.whole, gap);
+        return new Lack(slot.whole, gap, expectedBytes(gap, first));
       }
       slot.whole = next.getLast().last();
       entries.write(slot);
     }
-    return new Lack(Long.MAX_VALUE, null);
+    return new Lack(Long.MAX_VALUE, null, 0);
+  }
+
+  /** Judged by the records below the block that ends the gap, or by its own if they are larger. */
+  private static long expectedBytes(Fetch gap, Block above) {
+    long ofRecord =
+        Math.max(above.bytesBefore() / above.after(), above.weight() / Math.max(1, above.count()));
+    long records = Math.min(gap.through() - gap.after(), REPAIR_BYTES);
+    return Math.min(ofRecord * records, REPAIR_BYTES + Math.max(ofRecord, above.weight()));
   }
 
   public Fetched read(int shard, Fetch fetch, Cutoff cutoff, boolean isOfRoster) {

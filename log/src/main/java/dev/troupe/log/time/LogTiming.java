@@ -28,10 +28,13 @@ public final class LogTiming {
   /** A read passes over a seat that has not answered after so long. */
   public static final Duration READ_HEDGE = Duration.ofMillis(250);
 
+  /** A repair, for which nobody waits, passes over a seat that has answered nothing for so long. */
+  public static final Duration REPAIR_HEDGE = Duration.ofSeconds(2);
+
   /** So long a read may take. */
   public static final Duration READ = Duration.ofSeconds(5);
 
-  /** A question to one seat is given up after so long. */
+  /** A question is given up once its seat has answered nothing for so long. */
   public static final Duration QUESTION = Duration.ofSeconds(5);
 
   private LogTiming() {}

@@ -25,6 +25,10 @@ public record Chain(
     return new Chain(epoch, keySeed, keptMillis, keptBytes, nextBookmark, next);
   }
 
+  public Chain withoutRecords() {
+    return with(newest.withRecords(Bytes.EMPTY));
+  }
+
   /** What the next commit builds on, once this one is acknowledged. */
   public Chain acknowledged() {
     return with(newest.next(Block.NOBODY, 0, newest.timeMillis(), Bytes.EMPTY));

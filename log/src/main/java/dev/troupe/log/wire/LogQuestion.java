@@ -30,6 +30,13 @@ public sealed interface LogQuestion {
   /** From a spare to a home: merge this, and fetch what you then lack. */
   record Offer(SeatEntry entry) implements LogQuestion {}
 
+  /**
+   * Take this as an {@link Offer}, if you have nothing to learn from that entry.
+   *
+   * @param chain without its records
+   */
+  record Mention(EntryDigest digest, Chain chain) implements LogQuestion {}
+
   /** Return your entry, if its head is above this version. */
   record Newer(Bytes name, Version than) implements LogQuestion {}
 

@@ -18,6 +18,9 @@ public sealed interface LogReply {
   /** To an offer: the home needs no block up to this offset. */
   record Whole(long through) implements LogReply {}
 
+  /** To a mention: the home needs the entry itself. */
+  record Behind() implements LogReply {}
+
   /**
    * A page of names.
    *

@@ -32,6 +32,7 @@ abstract class RecordsStories {
   static final long START = 1000;
 
   final Simulation simulation = new Simulation(1);
+  final SlowLink link = new SlowLink(simulation);
   SimulatedCluster cluster = new SimulatedCluster(simulation, ofMinutes(10), this::declare);
   String clusterName = "first";
   long budgetBytes = Long.MAX_VALUE;
@@ -61,7 +62,8 @@ abstract class RecordsStories {
                     simulation,
                     node,
                     settings,
-                    () -> clockErrors.getOrDefault(node.simulated().machine(), Duration.ZERO))
+                    () -> clockErrors.getOrDefault(node.simulated().machine(), Duration.ZERO),
+                    link.under(node.simulated()))
                 .durableKind("room", Long.class, 0L, keptFor, keptBytes, keysFor));
   }
 

@@ -1,6 +1,7 @@
 package dev.troupe.log.simulation;
 
 import dev.troupe.cluster.membership.Membership;
+import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.SimulatedProcesses;
 import dev.troupe.cluster.simulation.Simulation;
@@ -43,11 +44,21 @@ public final class SavingNode {
   /** The same, with a clock that can be set. */
   static LogService install(
       Simulation simulation, WholeNode whole, LogSettings settings, Supplier<Duration> clockError) {
+    return install(simulation, whole, settings, clockError, whole.simulated());
+  }
+
+  /** The same, on the given hosts. */
+  static LogService install(
+      Simulation simulation,
+      WholeNode whole,
+      LogSettings settings,
+      Supplier<Duration> clockError,
+      Hosts hosts) {
     SimulatedNode node = whole.simulated();
     var processes = node.part(SimulatedProcesses.class);
     var service =
         new LogService(
-            node,
+            hosts,
             LogDisk.of(node.machine()),
             node.disk(),
             settings,

@@ -1,0 +1,111 @@
+package dev.troupe.log.simulation;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Hosts;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** One link that all nodes' bulk messages share, each for as long as its size takes. */
+final class SlowLink {
+  private final Simulation simulation;
+  private int bytesASecond;
+  private long busyUntil;
+  private long carried;
+
+  SlowLink(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  void limit(int bytesASecond) {
+    this.bytesASecond = bytesASecond;
+  }
+
+  /** The bytes since it was limited. */
+  long carried() {
+    return carried;
+  }
+
+  /** The protocols that are installed through the result use this link. */
+  Hosts under(Hosts hosts) {
+    return new Hosts() {
+      @Override
+      public <M, P extends Protocol<M>> P install(
+          String name, Class<M> messages, Function<Host<M>, P> make) {
+        return hosts.install(name, messages, host -> make.apply(new End<>(SlowLink.this, host)));
+      }
+
+      @Override
+      public void publish(View view) {
+        hosts.publish(view);
+      }
+    };
+  }
+
+  private Duration carry(Object message) {
+    int bytes = simulation.codec().encodeBriefly(message).length;
+    carried += bytes;
+    busyUntil = Math.max(busyUntil, simulation.now()) + bytes * 1_000_000_000L / bytesASecond;
+    return Duration.ofNanos(busyUntil - simulation.now());
+  }
+
+  private record End<M>(SlowLink link, Host<M> host) implements Host<M> {
+    @Override
+    public boolean send(NodeId to, Lane lane, M message) {
+      if (link.bytesASecond == 0 || lane != Lane.BULK || to.equals(self().id())) {
+        return host.send(to, lane, message);
+      }
+      schedule(link.carry(message), () -> host.send(to, lane, message));
+      return true;
+    }
+
+    @Override
+    public Member self() {
+      return host.self();
+    }
+
+    @Override
+    public long nanoTime() {
+      return host.nanoTime();
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return host.random();
+    }
+
+    @Override
+    public long backlog(NodeId to, Lane lane) {
+      return host.backlog(to, lane);
+    }
+
+    @Override
+    public void dial(Address address) {
+      host.dial(address);
+    }
+
+    @Override
+    public Scheduled schedule(Duration delay, Runnable task) {
+      return host.schedule(delay, task);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      host.execute(task);
+    }
+
+    @Override
+    public <T> void offload(Callable<T> work, Consumer<T> done, Consumer<Exception> failed) {
+      host.offload(work, done, failed);
+    }
+  }
+}
