@@ -541,6 +541,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W766](W766-a-join-under-way-undoes-a-ban.md). A join that is under way undoes a ban
 - [T767](T767-a-second-restore-sends-a-subscriber-back.md). After a second restore a subscriber with a limit is sent back to it
 - [S768](S768-openings-are-given-up-on-slow-links.md). With large values on slow links, openings are still given up (*open*)
+- [S960](S960-an-added-node-never-catches-up-on-slow-links.md). On slow links an added node never catches up
+- [D961](D961-a-protocol-without-memory-does-not-end-the-jvm.md). A node whose protocol runs out of memory does not exit at once
+- [S962](S962-merges-fill-a-slow-link.md). On slow links, requests fail while an added node merges (*open*)
 - [W769](W769-a-stay-that-ends-during-the-search.md). A stay that ends during a resumed session's search is not told
 - [N770](N770-a-killed-entity-has-no-successor.md). A killed entity has no successor while its last sends wait
 - [D780](D780-a-server-with-a-full-heap-never-exits.md). A server whose heap is full neither answers nor exits

@@ -8,4 +8,4 @@
 
 **Fix.** **Open.** None was tried. Merges could take turns in `Transfers`, if a request said how many bytes it wants.
 
-**Test.** `SlowLinkStoriesTest.historyCanBeReadWhileAnAddedNodeMerges`, marked.
+**Test.** None is marked. Two simulated stories, which read history on a node that joined over a slow link, did not show it, so the cause may be another.
