@@ -71,11 +71,13 @@ record OtherSpellings(
                 }
               });
         };
+    List<Row> values =
+        mayBeShared && attempt.mutation instanceof Mutation.Replace
+            ? seen.slice().rows().stream().map(Row::asWritten).toList()
+            : List.of();
     var _ =
         search
-            .places(
-                attempt.noted.toRespell(dotAllocator),
-                mayBeShared ? seen.slice().rows() : List.of())
+            .places(attempt.noted.toRespell(dotAllocator), values)
             .whenComplete(
                 (found, failure) -> steps.execute(() -> onFound(found, failure, observeAll)));
   }

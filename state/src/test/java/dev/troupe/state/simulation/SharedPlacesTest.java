@@ -272,6 +272,8 @@ class SharedPlacesTest {
     assertThat(await(counts.read())).isEqualTo(Map.of(EMPTY, 10L, NULL, 1L));
     await(counts.at(EMPTY).reset());
     assertThat(await(counts.readAgreed()).value()).isEqualTo(Map.of(NULL, 1L));
+    await(counts.remove(NULL));
+    assertThat(await(counts.readAgreed()).value()).isEmpty();
   }
 
   private <K> SharedSet<K> set(Class<K> version) {
