@@ -19,12 +19,12 @@ import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -77,11 +77,11 @@ final class Memberships {
 
   private record Unheard(Subscription subscription, Timer timer) {}
 
-  private record Waiting(Save save, long since) {}
+  private record Waiting(Save save, long since, boolean hasSoughtEnd) {}
 
   /** A room that has a note, or of which the replica or a session says something else. */
   private static final class Unsettled {
-    final Queue<Waiting> waiting = new ArrayDeque<>(0);
+    final Deque<Waiting> waiting = new ArrayDeque<>(0);
 
     /** Whether its note is being changed. One change at a time is made, and the others wait. */
     boolean isBusy;
@@ -243,7 +243,7 @@ final class Memberships {
   /** Notes, writes and answers a change, after the room's earlier ones. */
   void save(Context<UserMessage> self, Save save) {
     Unsettled room = unsettled(save.room());
-    room.waiting.add(new Waiting(save, chat.nanoTime()));
+    room.waiting.add(new Waiting(save, chat.nanoTime(), false));
     if (!room.isBusy) {
       takeNext(self, save.room());
     }
@@ -255,6 +255,11 @@ final class Memberships {
     while (room.waiting.poll() instanceof Waiting next) {
       if (refusalOf(next) instanceof Refusal why) {
         next.save().reply().send(new Refused(next.save().tag(), why));
+      } else if (!next.hasSoughtEnd()
+          && lacksEnd(next.save())
+          && chat.pastMemberships().isEndWorthSeeking()) {
+        seekEnd(self, room, next);
+        return;
       } else {
         begin(self, next.save());
         return;
@@ -263,12 +268,40 @@ final class Memberships {
     reviewIn(self, name, WHILE_IN_DOUBT);
   }
 
+  /** A removal does without one, so that no room's absence can put it off. */
+  private boolean lacksEnd(Save save) {
+    return save.head() == null
+        && save.end() == null
+        && !save.isByOthers()
+        && believed().containsKey(save.room());
+  }
+
+  /**
+   * The leave's session had not heard of the join. It reads no head of such a room, since that
+   * would let anyone open any room.
+   */
+  private void seekEnd(Context<UserMessage> self, Unsettled room, Waiting leave) {
+    room.isBusy = true;
+    room.changes++;
+    Context.Callback<Save> resume =
+        save -> {
+          room.waiting.addFirst(new Waiting(save, leave.since(), true));
+          takeNext(self, save.room());
+        };
+    self.onComplete(
+        chat.pastMemberships().findEnd(leave.save().room()),
+        end -> resume.accept(leave.save().endingAt(end)),
+        _ -> resume.accept(leave.save()));
+  }
+
   private @Nullable Refusal refusalOf(Waiting change) {
     Save save = change.save();
     Note last = notes.all().get(save.room());
     boolean endsOne = save.head() == null && believed().containsKey(save.room());
     if (chat.nanoTime() - change.since() > Change.ANSWER_WITHIN.toNanos()) {
       return Refusal.UNAVAILABLE; // Its session has given it up.
+    } else if (change.hasSoughtEnd() && lacksEnd(save) && chat.pastMemberships().areKept()) {
+      return Refusal.UNAVAILABLE;
     } else if (last == null
         && notes.all().size() >= (endsOne ? MOST_NOTES_WITH_OTHERS : MOST_NOTES)) {
       return Refusal.OVERLOADED;

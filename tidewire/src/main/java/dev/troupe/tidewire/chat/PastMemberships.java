@@ -73,6 +73,11 @@ record PastMemberships(Chat chat, Duration keepPosts) {
     return !keepPosts.isZero();
   }
 
+  /** If not, a session may have waited for it in vain, and its leave has no time for more. */
+  boolean isEndWorthSeeking() {
+    return areKept() || !chat.backend().hasANodeFallenSilent();
+  }
+
   /** The room's head. It fails soon if the room may be out of reach, and is not only slow. */
   CompletableFuture<Position> findEnd(String room) {
     CompletableFuture<Position> head = chat.rooms().get(room).head();

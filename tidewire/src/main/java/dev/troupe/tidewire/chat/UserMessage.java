@@ -42,6 +42,10 @@ sealed interface UserMessage
       boolean isByOthers,
       Pid<Answer> reply)
       implements UserMessage {
+    Save endingAt(Position found) {
+      return new Save(session, tag, room, head, found, isByOthers, reply);
+    }
+
     boolean undoes(Save other) {
       return room.equals(other.room) && (head == null) != (other.head == null);
     }
