@@ -191,7 +191,8 @@ final class HolderLookup {
   private void review() {
     if (vacancies >= replicas.majority) {
       finish(
-          new LookupResult.Vacant(orphan, rpc.now() - startedAt < LockHolder.GRANTS_OUTLAST_HOLDS));
+          new LookupResult.Vacant(
+              orphan, rpc.now() - startedAt < LockHolder.GRANTS_OUTLAST_HOLDS, !denied.isEmpty()));
     } else if (outstanding > 0 || done) {
       return;
     } else if (wide || Collections.frequency(named, lostHolder) >= replicas.majority) {

@@ -44,8 +44,9 @@ public sealed interface LookupResult {
    * @param orphan whether it is a kept process that should be running
    * @param certain false if they answered so slowly that a holder could have traded some of its
    *     seats for others meanwhile. That is still reason enough to claim the name.
+   * @param claimed whether some replica has granted it to a node that has not won it
    */
-  record Vacant(boolean orphan, boolean certain) implements LookupResult {}
+  record Vacant(boolean orphan, boolean certain, boolean claimed) implements LookupResult {}
 
   /**
    * Too few nodes answered.

@@ -354,7 +354,8 @@ public final class EntityLocator {
       case LookupResult.Found found ->
           askYesOrNo(retryLoop, found.node(), new NamesQuestion.Move(name, nextOwner));
       case LookupResult.GivenUp _, LookupResult.Dormant _ -> retryLoop.finish(Optional.of(false));
-      case LookupResult.Vacant(boolean orphan, boolean certain) when certain && !orphan ->
+      case LookupResult.Vacant(boolean orphan, boolean certain, boolean claimed)
+          when certain && !orphan && !claimed ->
           retryLoop.finish(Optional.of(false));
       case LookupResult.Vacant _,
           LookupResult.Leaving _,

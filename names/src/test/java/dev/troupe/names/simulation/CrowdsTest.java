@@ -212,7 +212,10 @@ class CrowdsTest implements Scenario {
     simulation.runUntil(ofSeconds(1), () -> found.size() == 2 * LAMPS);
     var host = new LookupResult.Reported(simulation.machine(HOST).node().id());
     assertThat(found).filteredOn(host::equals).hasSize(LAMPS);
-    assertThat(found).filteredOn(new LookupResult.Vacant(false, true)::equals).hasSize(LAMPS);
+    assertThat(found)
+        .filteredOn(
+            it -> it instanceof LookupResult.Vacant vacant && vacant.certain() && !vacant.orphan())
+        .hasSize(LAMPS);
     assertThat(finds).isLessThan(LAMPS / 20);
   }
 

@@ -1,0 +1,26 @@
+package dev.troupe.names.keeping;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.names.Kept;
+import dev.troupe.names.Placement;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+
+/** N955. */
+class MoveAfterAMoveTest {
+  @Test
+  void anEntityThatIsOnItsWayIsNotTakenForStopped() {
+    var cluster =
+        SimulatedCluster.start(1, 5, node -> node.names().keepAlive("box", _ -> (_, _) -> {}));
+    Kept<Object> box = cluster.node(4).kept("box", "one");
+    cluster.await(box.start(Placement.on("n0")));
+    cluster.simulation().network().delay(cluster.machine(1), ofMillis(20));
+    cluster.simulation().network().delay(cluster.machine(2), ofMillis(20));
+
+    for (int move = 0; move < 100; move++) {
+      assertThat(cluster.await(box.moveTo("n" + (1 + move % 2)))).as("move %d", move).isTrue();
+    }
+  }
+}
