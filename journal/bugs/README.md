@@ -541,9 +541,6 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W766](W766-a-join-under-way-undoes-a-ban.md). A join that is under way undoes a ban
 - [T767](T767-a-second-restore-sends-a-subscriber-back.md). After a second restore a subscriber with a limit is sent back to it
 - [S768](S768-openings-are-given-up-on-slow-links.md). With large values on slow links, openings are still given up (*open*)
-- [S960](S960-an-added-node-never-catches-up-on-slow-links.md). On slow links an added node never catches up
-- [D961](D961-a-protocol-without-memory-does-not-end-the-jvm.md). A node whose protocol runs out of memory does not exit at once
-- [S962](S962-merges-fill-a-slow-link.md). On slow links, requests fail while an added node merges (*open*)
 - [W769](W769-a-stay-that-ends-during-the-search.md). A stay that ends during a resumed session's search is not told
 - [N770](N770-a-killed-entity-has-no-successor.md). A killed entity has no successor while its last sends wait
 - [D780](D780-a-server-with-a-full-heap-never-exits.md). A server whose heap is full neither answers nor exits
@@ -580,12 +577,18 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W875](W875-a-return-that-races-a-leave-gets-a-gap.md). A return that races a leave gets a needless gap
 - [W876](W876-relisting-overloads-the-cluster.md). Relisting the members overloads the cluster
 - [W877](W877-a-tests-token-grows-with-the-heap.md). A test's token grows with the machine's memory
+- [W880](W880-a-leave-before-the-news-of-the-join.md). A leave that comes before the news of the join stores no end
 - [D890](D890-status-allows-a-restart-that-stops-posts.md). `status` allows a restart that stops all posts
 - [D891](D891-down-is-advised-for-another-release.md). The log advises `down` for running nodes of another release
+- [S895](S895-a-drain-ends-another-nodes-retention.md). A drain ends another node's longer retention
+- [S896](S896-a-retired-nodes-retention-can-stay.md). A retired node's longer retention can stay in force (*open*)
+- [T897](T897-a-limit-from-a-lost-epoch-withholds-a-replay.md). A limit from a lost epoch withholds a replay (*open*)
 - [C910](C910-a-salting-constructor-passes-the-read-back.md). A value that reads differently each time is stored
 - [S911](S911-homes-never-agree-on-unequal-readings.md). An agreed read always fails if two readings of a value are not equal
 - [S912](S912-equals-hides-a-change.md). A subscriber misses a change that `equals` overlooks
-- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width
+- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width (*open*)
+- [S920](S920-a-fence-takes-the-other-value-of-a-place.md). An entity's fence takes the other value of a shared place
+- [C921](C921-an-added-value-class-makes-a-record-unreadable.md). An added value class makes a Java record's values unreadable
 - [N930](N930-a-long-move-shuts-registered-names.md). In a long move, an entity's registered names take no messages (*open*)
 - [L931](L931-sign-ins-are-slow-after-lost-packets.md). Sign-ins are slow long after packets were lost (*open*)
 - [N950](N950-a-rival-costs-a-holder-its-name.md). A rival that is cut off costs a holder its registered name
@@ -593,3 +596,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D952](D952-ready-before-the-node.md). An application is ready before its node
 - [S953](S953-a-script-in-an-entity-never-saves.md). A script that an entity runs never writes its saves
 - [N954](N954-a-stall-during-a-move-loses-messages.md). A stall of the next owner loses messages during a move
+- [N955](N955-a-move-takes-an-entity-on-its-way-for-stopped.md). `moveTo` takes an entity that is on its way for stopped
+- [N956](N956-the-warning-of-an-end-comes-too-late.md). The warning of an end comes too late for a slow link
+- [S960](S960-an-added-node-never-catches-up-on-slow-links.md). On slow links an added node never catches up
+- [D961](D961-a-protocol-without-memory-does-not-end-the-jvm.md). A node whose protocol runs out of memory does not exit at once
+- [S962](S962-merges-fill-a-slow-link.md). On slow links, requests fail while an added node merges (*open*)

@@ -39,7 +39,7 @@ final class Session implements Receiver, HeldFrames.Owner {
    * What is left of P2's 5 s when {@link SessionControl.Ending} is sent, less a tenth for queues.
    */
   private static final long DUE_AFTER_ENDING =
-      Duration.ofMillis(4900).minus(ProcessTiming.AFTER_THE_END.dividedBy(2)).toNanos();
+      Duration.ofMillis(4900).minus(ProcessTiming.BEFORE_THE_WARNING).toNanos();
 
   final Peer peer;
   final NodeId node;

@@ -1,5 +1,6 @@
 package dev.troupe.process.spi;
 
+import java.time.Duration;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Undelivered;
@@ -216,7 +217,7 @@ public final class SenderOutbox implements Attachment {
           }
           whenEmpty = then;
           due.addAll(lanes.values());
-          afterHalfTheWait(this::warnOfTheEnd);
+          after(ProcessTiming.BEFORE_THE_WARNING, this::warnOfTheEnd);
         });
   }
 
@@ -331,18 +332,18 @@ public final class SenderOutbox implements Attachment {
     }
   }
 
-  private void afterHalfTheWait(Runnable step) {
-    long half = ProcessTiming.AFTER_THE_END.toNanos() / 2;
-    deadline = engine.clock().after(half, () -> engine.execute(step));
+  private void after(Duration delay, Runnable step) {
+    deadline = engine.clock().after(delay.toNanos(), () -> engine.execute(step));
   }
 
-  /** A cut that began from now on would be noticed too late for this process's signals. */
+  /** A fault that began from now on could be noticed too late for this process's signals. */
   private void warnOfTheEnd() {
     update(
         () -> {
           if (whenEmpty != null) {
             owner.warnOfTheEnd();
-            afterHalfTheWait(this::giveUp);
+            after(
+                ProcessTiming.AFTER_THE_END.minus(ProcessTiming.BEFORE_THE_WARNING), this::giveUp);
           }
         });
   }

@@ -10,6 +10,9 @@ public final class ProcessTiming {
   /** How long a process that has ended waits for look-ups. Its signals are due after 5 s. */
   public static final Duration AFTER_THE_END = Duration.ofMillis(3500);
 
+  /** Then it warns other nodes, so early that a stream delivers that or ends within those 5 s. */
+  public static final Duration BEFORE_THE_WARNING = Duration.ofMillis(300);
+
   /** A sender with a full outbox is held back for so long at most. No look-up takes longer. */
   public static final Duration LONGEST_HOLD = Duration.ofSeconds(10);
 

@@ -52,6 +52,13 @@ class TimingTest {
         .allSatisfy(limit -> assertThat(ofNanos(limit + Timing.TICK)).isLessThan(SIGNAL_IS_DUE));
   }
 
+  /** N956. */
+  @Test
+  void aStreamDeliversTheWarningOfAnEndOrEndsInTime() {
+    assertThat(ProcessTiming.BEFORE_THE_WARNING.plusNanos(Timing.STALENESS + Timing.TICK))
+        .isLessThanOrEqualTo(SIGNAL_IS_DUE);
+  }
+
   @Test
   void aSignalThatWaitsForSomethingElseIsStillInTime() {
     assertThat(
