@@ -12,16 +12,28 @@ Each pass is a model's test on real nodes, by one that did not write the code. I
 | `2fe9ae70` | The fixes of rights and doors | W702, W704, W705, W765, W766, and a loss by W785's fix | The last; that fix was undone |
 | `2fe9ae70` | The fixes of retention and keys | T680, T681, T682, T767, and a wrong answer by S673's fix | All; S673's was undone |
 | `bd198bb8` and later | The fixes of openings and of the audit | W703, S768, the rest of N762, and a weaker audit | All but S768 |
+| `9ef7ab0e` | The core, with a record of requests | S953, N954 | S953 |
+| `9ef7ab0e` | Clients and connectors | D951, D952, C910, C913, S911, S912 | D951 |
+| `9ef7ab0e` | The operator's tools | W876, S960, D961 | W876 |
+| `21458d02` | The second fixes of retention, restores and drains | S895, S896, T897 | S896 |
+| `4b56f2de` | The second fixes of names, types and Spring | S920, C921, and more of N762 and D951 | The first two |
+| `4b56f2de` | The second fixes of the chat | W880, and more of W691 | |
 
-The record of the first pass covered P0 to P5, F2, F3 and about 35 further promises, some only in part. It did not cover F1, messages, streams, supervisors, operations, security or the chat.
+The record of the first pass covered P0 to P5, F2, F3 and about 35 further promises, some only in part. It did not cover F1, messages, streams, supervisors, operations, security or the chat. That at `9ef7ab0e` added F1, messages and supervisors. Of 166 promises, 29 held, 41 held as far as they were checked, 4 were broken, and 92 were not checked.
 
-No pass ran these fixes, though some were read: R753, C757, R758, D755, D759, D760, C725 to C727, C732, D602, D605, D607, W638, W642, W663, T636, T637, those of reminders, D780 to D792, and W695 to W697. D615, T680 to T682, W700 to W704, W766 and the last fix of N762 were only read, which found W769 and the rest of N762. N770 had no pass.
+No pass ran these fixes, though some were read: R753, C757, R758, D755, D759, D760, C725 to C727, C732, D602, D605, D607, W638, W642, W663, T636, T637, those of reminders, D780 to D792, and W695 to W697. D615, T680 to T682, W700 to W704, W766 and the last fix of N762 were only read, which found W769 and the rest of N762. N770, N955 and N956 had no pass, nor had the last fixes of N950 and D951. R850, S44 and D952 were only read.
 
 ## Leads that are not traced
 
 - Four entities that stopped themselves as a cut or pause began ran again (N751).
 - A restart of all nodes with 1.2 GB of saved state stalled once in two runs, and a drain took seven minutes on saturated cores. Both were before S810.
-- With three nodes left of five, `status` allows a restart, which then stops all posts. A new node's log advises `down` for running nodes of the old version.
+- A burst of 12,000 saves of 100 KB ended 97% of their entities with `NAME_LOST`. All were back in 54 s.
+- One failing disk and one dead node failed half of the agreed reads.
+- `troupe drain`, sent to the leaving node, once failed with "Connection refused" as that node stopped.
+- A throwing `onPublished` got rooms given up, and their posts failed after the hook had recovered.
+- Two runs of the chat with faults had 26 signalled gaps and lacked two `left`. Runs without faults had about 25 needless gaps, probably W880.
+- The chat's checker failed its rule `close` with seed 4411: a node rested after flapping cuts on saturated cores.
+- On shared cores, `JoinInACutTest` once could not start a room, and `PostInAPauseTest` once lost its connection.
 - By reading, over 55 large handlers that call each other can still time out (T680).
 - `remindEvery` may fire twice after a backward step of the clock and a move.
 - On starved cores, one run delivered a third less than `3cbd999b`, and had 3,534 late signals against none.
@@ -38,7 +50,9 @@ A separate model read each. Those not listed were judged as strict as before, or
 | `ChangedKeysTest`, `SpellingsTest` | The old version could be refused in every round | They demand that it is not |
 | `KotlinMessagesTest` | It hid C740 | Mended with C740 |
 | The load of the cases of restores | It was lighter than in the first form | Put back |
-| `DiskFaults.mayLose` | It trusts the product's own flag, and so missed D615 | **Not mended** |
+| `DiskFaults.mayLose` | It trusts the product's own flag, and so missed D615 | `ScalingJudge` judges by itself |
+| `Person`, `NotesTest` (W870) | The old test was wrong. But every test of the chat now sends a first join again that has run out of time | Kept; that part is looser |
+| `JoinInACutTest` (W874) | As strict on its subject, but the homes have longer to agree. That only a lack of CPU failed it is not proved | Kept |
 | `ViewHistory` (N460) | Weaker by one step, which is sound | Kept |
 | `StateTest`'s slow constructor | It also blocked the writer's own reading back, which C722 needs | Only that thread is exempt |
 | Scenario `upgrade` | Narrower, which follows from C727 | Kept |
@@ -59,6 +73,16 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 
 `89f4dda3` has the leases, the keys and the outbox. Which of them costs what was not measured.
 
+| | `3cbd999b` | `0ac733af` |
+| --- | --- | --- |
+| µs of CPU for a post | 26.7, 31.0, 27.7 | 28.6, 30.9, 31.3 |
+| Recovery from a death, in seconds | 5.0, 5.1, 4.8 | 5.4, 5.6, 5.9 |
+| The bystanders' worst second, in ms | 155, 171, 68 | 141, 153, 264 |
+| Deliveries missed, and signalled | 20, 30, 0 | 0, 4, 0 |
+| A sign-in, in ms | 3.9, 4.1, 5.1 | 6.0, 6.3, 6.5 |
+| Bytes for a process | 1,486, 1,490, 1,488 | 1,701, 1,702, 1,701 |
+| CPU seconds for both commands | 1,336, 1,235, 1,242 | 1,323, 1,398, 1,407 |
+
 ## The last runs
 
 | Run | Result |
@@ -69,3 +93,6 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 | `bin/verify faults` on five shared cores, seeds 63104 and 60417 | Both failed before any fault (S413) |
 | The suite at `f5de20a8`, alone | **One failure:** W708, in `BenchTest#everyKindOfEventMayOverlap`. 3,670 passed, and 49 were skipped |
 | At `f5de20a8`: the chat's checker with seed 101902, the library's with 101904, and `bin/verify faults` on 20 cores with 101903 | All passed, with 60 s of faults each |
+| CI at `9ef7ab0e` | Five failures: W708, W870 twice, W871 and N950 |
+| `RaceDrillTest` on two cores, after N950's first fix | Four failures in the six runs that were read. They led to its second fix, and to the wait for a holder |
+| The suite at `0ac733af` | Two failures: N955 and N956. 3,791 passed |
