@@ -18,6 +18,7 @@ Each pass is a model's test on real nodes, by one that did not write the code. I
 | `21458d02` | The second fixes of retention, restores and drains | S895, S896, T897 | S896 |
 | `4b56f2de` | The second fixes of names, types and Spring | S920, C921, and more of N762 and D951 | The first two |
 | `4b56f2de` | The second fixes of the chat | W880, and more of W691 | |
+| `f3a5f60f` | The fixes of those finds, for 20 minutes | W957 | |
 
 The record of the first pass covered P0 to P5, F2, F3 and about 35 further promises, some only in part. It did not cover F1, messages, streams, supervisors, operations, security or the chat. That at `9ef7ab0e` added F1, messages and supervisors. Of 166 promises, 29 held, 41 held as far as they were checked, 4 were broken, and 92 were not checked.
 
@@ -34,6 +35,8 @@ No pass ran these fixes, though some were read: R753, C757, R758, D755, D759, D7
 - Two runs of the chat with faults had 26 signalled gaps and lacked two `left`. Runs without faults had about 25 needless gaps, probably W880.
 - The chat's checker failed its rule `close` with seed 4411: a node rested after flapping cuts on saturated cores.
 - On shared cores, `JoinInACutTest` once could not start a room, and `PostInAPauseTest` once lost its connection.
+- Under faults, 338 connections got nine needless gaps with `invalid_position`.
+- Of four nodes with a leak, three exited after 13 to 23 s, and one still ran after 25 s (D961).
 - By reading, over 55 large handlers that call each other can still time out (T680).
 - `remindEvery` may fire twice after a backward step of the clock and a move.
 - On starved cores, one run delivered a third less than `3cbd999b`, and had 3,534 late signals against none.
@@ -96,3 +99,5 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 | CI at `9ef7ab0e` | Five failures: W708, W870 twice, W871 and N950 |
 | `RaceDrillTest` on two cores, after N950's first fix | Four failures in the six runs that were read. They led to its second fix, and to the wait for a holder |
 | The suite at `0ac733af` | Two failures: N955 and N956. 3,791 passed |
+| At `022f8a8d`: the library's checker with seed 140202, and `bin/verify faults` on 15 cores with 140203 | Both passed |
+| At `022f8a8d`: the chat's checker with seed 140201 | **Failed** its rules `members` and `recovery`. All nodes were killed, and one came back with an old disk, which is S414 |

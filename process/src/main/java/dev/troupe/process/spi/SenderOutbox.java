@@ -1,6 +1,5 @@
 package dev.troupe.process.spi;
 
-import java.time.Duration;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Undelivered;
@@ -11,6 +10,7 @@ import dev.troupe.process.spi.OutboxEntry.State;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.process.time.ProcessTiming;
 import dev.troupe.process.time.SystemClock;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
