@@ -101,3 +101,6 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 | The suite at `0ac733af` | Two failures: N955 and N956. 3,791 passed |
 | At `022f8a8d`: the library's checker with seed 140202, and `bin/verify faults` on 15 cores with 140203 | Both passed |
 | At `022f8a8d`: the chat's checker with seed 140201 | **Failed** its rules `members` and `recovery`. All nodes were killed, and one came back with an old disk, which is S414 |
+| The suite at `c65c3990` | **Two failures on saturated cores,** probably O4 and W855: `FaultRunTest` had late signals and writes and a stretch without progress, and `everyKindOfEventMayOverlap` fell 22 s behind. Other classes took a fifth longer then than at `0ac733af`. Neither failure is traced |
+
+The simulator's seeds ran beside both, at the lowest priority. A loop on one core did 330, 364 and 566 rounds beside them, and 362, 636 and 674 while they were stopped. Running them last was built and undone, since a separate review found that it only eases the two tests.
