@@ -561,7 +561,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W812](W812-the-audit-counts-what-a-killed-node-forgot-as-repeats.md). The audit counts what a killed node had not saved as repeats (*open*)
 - [W813](W813-a-gap-comes-before-an-imported-members-left.md). A `new_epoch` gap comes just before an imported member's `left`
 - [W820](W820-a-leave-in-a-later-epoch-gives-a-gap.md). A leave in a later epoch gives a gap in place of that epoch's posts
-- [S830](S830-an-absent-nodes-retention-can-still-be-forgotten.md). An absent node's longer retention can still be forgotten (*open*)
+- [S830](S830-an-absent-nodes-retention-can-still-be-forgotten.md). An absent node's longer retention can still be forgotten
 - [N831](N831-last-sends-are-dropped-after-a-slow-look-up.md). An ended process's sends by name are dropped after a slow look-up (*open*)
 - [R850](R850-the-rest-of-a-pass-queues-again.md). On a busy node, a fan-out waits out the queue again and again
 - [W851](W851-a-recovery-runs-as-live-work.md). After a pause or a cut, a node's whole recovery runs as live work
@@ -581,7 +581,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D890](D890-status-allows-a-restart-that-stops-posts.md). `status` allows a restart that stops all posts
 - [D891](D891-down-is-advised-for-another-release.md). The log advises `down` for running nodes of another release
 - [S895](S895-a-drain-ends-another-nodes-retention.md). A drain ends another node's longer retention
-- [S896](S896-a-retired-nodes-retention-can-stay.md). A retired node's longer retention can stay in force (*open*)
+- [S896](S896-a-retired-nodes-retention-can-stay.md). A retired node's longer retention can stay in force
 - [T897](T897-a-limit-from-a-lost-epoch-withholds-a-replay.md). A limit from a lost epoch withholds a replay (*open*)
 - [C910](C910-a-salting-constructor-passes-the-read-back.md). A value that reads differently each time is stored
 - [S911](S911-homes-never-agree-on-unequal-readings.md). An agreed read always fails if two readings of a value are not equal

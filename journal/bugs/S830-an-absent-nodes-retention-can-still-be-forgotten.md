@@ -9,8 +9,10 @@
 
 **Cause.** Only members' limits counted. And a node stored another's limits only if they exceeded its own when it heard them.
 
-**Fix.** Each node stores every member's limits (`StoredLimits`), and passes on those of absent nodes that exceed its own, for nodes that never met them. A removal for silence lowers nothing. Such a limit ends when its node is drained, declared down or back, when the members' largest limit falls, or when each of them asks for as much ([S895](S895-a-drain-ends-another-nodes-retention.md)). To heed a removed node for good lost: an operator could never have lowered a limit again.
+**First fix.** Each node stored every member's limits in a file, and passed on those of absent nodes. Nobody stored what was passed on, so the limit was lost once each disk of that time had been replaced. It also caused [S895](S895-a-drain-ends-another-nodes-retention.md) and [S896](S896-a-retired-nodes-retention-can-stay.md). All three came from each node keeping a record of its own.
 
-**Test.** `RetentionStoriesTest#theLongerAgeOfANodeThatIsAwayOutlastsItsRemoval`, `#aRaiseThatTheOthersTakeBackHoldsWhileANodeIsAway`, `#nodesThatNeverMetTheRemovedOneHeedItsAgeToo` and `#theAgeOfARemovedNodeEndsOnceAllMembersHaveLoweredTheirs` failed before. Two more have a drain and a `down`.
+**Fix.** The view records each node's limits, and one function of the leader says when they end (`AskedLimits`): when the node asks for less, is drained or is declared down. A removed node's limit also ends when the members' largest falls, or when each of them asks for as much. To heed a removed node for good lost: after any death, lowering a limit on all nodes would have done nothing. A node deletes nothing until its view is as new as the one in which most members have told it their limits. The file `logs.limits`, `StoredLimits` and the passing on are deleted.
 
-**Cost.** A small synced write when a member joins or goes. A limit that is lowered in the minute before a dead node's removal must be lowered once more, and the log says so. The limit is still lost once every disk that stored it has been replaced.
+**Test.** `RetentionStoriesTest#theAgeOfARemovedNodeOutlastsEveryDiskOfItsTime` failed with the first fix, at the fourth empty disk. `#theLongerAgeOfANodeThatIsAwayOutlastsItsRemoval`, `#aRaiseThatTheOthersTakeBackHoldsWhileANodeIsAway`, `#nodesThatNeverMetTheRemovedOneHeedItsAgeToo` and `#theAgeOfARemovedNodeEndsOnceAllMembersHaveLoweredTheirs` failed before the first. Two more have a drain and a `down`.
+
+**Cost.** One more view when a node first declares a durable kind or changes its limits. The view's format is 7, with about 60 bytes for each node and kind, and each heartbeat has as many for each kind. A raise outlasts its node only once a view has it, which takes a heartbeat and a leader. No release wrote `logs.limits`, and it is not read.

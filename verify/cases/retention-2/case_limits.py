@@ -19,14 +19,14 @@ def late_down(r, control):
     """The manual's remedies for a removed node's limit. The control runs `down` before the removal."""
     ns = begin_long(r, 15); ns[4].kill(); time.sleep(3 if control else 30)
     if not control: r.well(); r.admin('drain', 'n5')
-    r.admin('down', '--yes', 'n5'); r.well(); said(r, 'was removed while'); return watch(r, 75)
+    r.admin('down', '--yes', 'n5'); r.well(); said(r, 'removed while'); return watch(r, 75)
 def missed_drain(r, control):
     """n4 is stopped while n5 is drained. The control restarts n4 afterwards."""
     ns = begin_long(r, 15)
     if control: r.admin('drain', 'n5')
     ns[3].term()
     if not control: r.admin('drain', 'n5')
-    ns[4].p.wait(100); ns[4].up = False; aged(r, ns[3], 10); r.well(); said(r, 'was removed while'); return watch(r, 75)
+    ns[4].p.wait(100); ns[4].up = False; aged(r, ns[3], 10); r.well(); said(r, 'removed while'); return watch(r, 75)
 def twin(r, control):
     """n4 and n5 ask for a day. n5 is removed for its silence, and then n4 is drained. The control drains n4 first."""
     ns = begin_long(r, 25); aged(r, ns[3], 86400); r.well()
@@ -34,4 +34,4 @@ def twin(r, control):
     if control: drain()
     ns[4].kill(); time.sleep(28); assert r.well() and left(r) == 10
     if not control: drain()
-    said(r, 'was removed while'); return watch(r, 30) < 10
+    said(r, 'removed while'); return watch(r, 30) < 10

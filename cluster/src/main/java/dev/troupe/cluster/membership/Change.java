@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -30,7 +31,7 @@ import java.util.stream.IntStream;
  * the whole agreement, so one format serves the log, the network and the disk.
  */
 public record Change(Bytes bytes) {
-  private static final byte FORMAT = 6;
+  private static final byte FORMAT = 7;
 
   // A disk may still have a view in any earlier format. These are the first to have each part.
   private static final byte WITH_LOCATIONS = 2;
@@ -38,6 +39,7 @@ public record Change(Bytes bytes) {
   private static final byte WITH_LINEAGES = 4;
   private static final byte WITH_HORIZON = 5;
   private static final byte WITH_THREE_DISKS = 6;
+  private static final byte WITH_LIMITS = 7;
 
   private interface Writer<T> {
     void write(T element) throws IOException;
@@ -227,6 +229,16 @@ public record Change(Bytes bytes) {
     out.writeLong(after.acceptedThrough());
     writeAll(out, after.topicKinds(), out::writeUTF);
     out.writeBoolean(after.needThreeDisks());
+    var changed = new TreeSet<>(before.limits().keySet());
+    changed.addAll(after.limits().keySet());
+    changed.removeIf(node -> before.limitsOf(node).equals(after.limitsOf(node)));
+    writeAll(
+        out,
+        changed,
+        node -> {
+          out.writeUTF(node);
+          writeNumbers(out, Map.of(), after.limitsOf(node));
+        });
   }
 
   private static Logs readLogs(DataInputStream in, Logs before, byte format) throws IOException {
@@ -235,7 +247,17 @@ public record Change(Bytes bytes) {
         readShards(in, before.lostIn()),
         in.readLong(),
         Set.copyOf(readAll(in, in::readUTF)),
-        format >= WITH_THREE_DISKS && in.readBoolean());
+        format >= WITH_THREE_DISKS && in.readBoolean(),
+        format < WITH_LIMITS ? Map.of() : readLimits(in, before));
+  }
+
+  private static Map<String, Map<String, Long>> readLimits(DataInputStream in, Logs before)
+      throws IOException {
+    var limits = new HashMap<>(before.limits());
+    for (int left = in.readUnsignedShort(); left > 0; left--) {
+      limits.put(in.readUTF(), readNumbers(in, Map.of()));
+    }
+    return limits;
   }
 
   /** Writes the entries that are new or changed. */

@@ -57,10 +57,11 @@ final class Declarations {
     return removed.isDone();
   }
 
-  /** Whether it is a member, or a removed node that has not handed over. */
+  /** Whether it is a member, or a removed node that has not handed over or still has a limit. */
   private static boolean isKnown(String name, Agreement agreement) {
     View view = agreement.view();
     return view.members().containsKey(name)
+        || view.logs().limits().containsKey(name)
         || agreement.removed().stream().anyMatch(node -> Removals.isMeant(name, node, view));
   }
 }

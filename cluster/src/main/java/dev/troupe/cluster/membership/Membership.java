@@ -182,7 +182,8 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
    * Takes an operator's word that a node is gone for good, so that nothing waits for it any more.
    * If it is in fact running, or held the last copy of something, promises may break. To declare
    * several nodes, tell the same node about all of them. It also takes a node off the {@linkplain
-   * MembershipStatus#removed list of removed nodes}; give its id if a member has its name now.
+   * MembershipStatus#removed list of removed nodes}; give its id if a member has its name now. The
+   * retention that the node has asked for ends, however long ago it was removed.
    *
    * @return completes once the node is out of the view. Fails if it is no member, or stays in reach
    */
@@ -219,6 +220,12 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
   @Override
   public void keepTopicsOf(String kind) {
     host.execute(() -> requests = requests.keepingTopicsOf(kind));
+  }
+
+  @Override
+  public void recordLimits(Map<String, Long> limits, boolean areAll) {
+    var asked = new Report.Limits(limits, areAll);
+    host.execute(() -> requests = requests.keeping(asked));
   }
 
   @Override

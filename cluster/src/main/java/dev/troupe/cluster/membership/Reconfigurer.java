@@ -38,6 +38,7 @@ final class Reconfigurer {
     View next = nextView(current);
     Removals.Lists lists = Removals.after(current, next, conditions(view), heartbeats.reports());
     next = withWhatWasTold(view, lists.recordedIn(next));
+    next = AskedLimits.advance(current, next, heartbeats.reports());
     boolean hasRisen = next.horizon().passed() > view.horizon().passed();
     List<NodeId> removed = hasRisen ? List.of() : lists.removed();
     List<NodeId> voters =

@@ -48,6 +48,18 @@ public record Report(
     Custody custody,
     Requests requests) {
   /**
+   * A node's part of {@link Logs#limits}.
+   *
+   * @param areAll if not, it may yet ask for others that its earlier starts have asked for
+   */
+  public record Limits(Map<String, Long> byName, boolean areAll) {
+    /** Makes the map immutable. */
+    public Limits {
+      byName = Collections.unmodifiableMap(new TreeMap<>(byName));
+    }
+  }
+
+  /**
    * What a member asks for until its start ends. Granting it twice changes nothing.
    *
    * @param readmitAfter it has lost a store in the view of this number, or 0
@@ -56,14 +68,17 @@ public record Report(
    * @param lostLogs shards whose logs may be lost, each with the number of the roster under which
    *     it has found that
    * @param topicKinds the kinds whose topics it has declared durable
+   * @param limits how much of the logs it asks to keep
    */
   public record Requests(
       long readmitAfter,
       long acceptLossThrough,
       boolean logs,
       Map<Integer, Long> lostLogs,
-      List<String> topicKinds) {
-    static final Requests NONE = new Requests(0, 0, false, Map.of(), List.of());
+      List<String> topicKinds,
+      Limits limits) {
+    static final Requests NONE =
+        new Requests(0, 0, false, Map.of(), List.of(), new Limits(Map.of(), false));
 
     /** Makes the map immutable. */
     public Requests {
@@ -71,24 +86,28 @@ public record Report(
     }
 
     Requests readmittingAfter(long view) {
-      return new Requests(view, acceptLossThrough, logs, lostLogs, topicKinds);
+      return new Requests(view, acceptLossThrough, logs, lostLogs, topicKinds, limits);
     }
 
     Requests acceptingLossThrough(long view) {
-      return new Requests(readmitAfter, view, logs, lostLogs, topicKinds);
+      return new Requests(readmitAfter, view, logs, lostLogs, topicKinds, limits);
     }
 
     Requests usingLogs() {
-      return new Requests(readmitAfter, acceptLossThrough, true, lostLogs, topicKinds);
+      return new Requests(readmitAfter, acceptLossThrough, true, lostLogs, topicKinds, limits);
     }
 
     Requests keepingTopicsOf(String kind) {
       List<String> kinds = Stream.concat(topicKinds.stream(), Stream.of(kind)).toList();
-      return new Requests(readmitAfter, acceptLossThrough, true, lostLogs, kinds);
+      return new Requests(readmitAfter, acceptLossThrough, true, lostLogs, kinds, limits);
+    }
+
+    Requests keeping(Limits asked) {
+      return new Requests(readmitAfter, acceptLossThrough, logs, lostLogs, topicKinds, asked);
     }
 
     Requests recording(Map<Integer, Long> lost) {
-      return new Requests(readmitAfter, acceptLossThrough, logs, lost, topicKinds);
+      return new Requests(readmitAfter, acceptLossThrough, logs, lost, topicKinds, limits);
     }
 
     /** Grants them in the next view. */
@@ -115,7 +134,8 @@ public record Report(
           lostIn,
           lostIn.isEmpty() ? 0 : Math.max(before.acceptedThrough(), acceptLossThrough),
           kinds,
-          before.needThreeDisks());
+          before.needThreeDisks(),
+          before.limits());
     }
   }
 }

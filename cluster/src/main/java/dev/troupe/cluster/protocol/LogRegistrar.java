@@ -13,6 +13,13 @@ public interface LogRegistrar {
   void keepTopicsOf(String kind);
 
   /**
+   * Asks for these to be on record as this node's {@linkplain Logs#limits limits}.
+   *
+   * @param areAll whether any others that are on record for it end
+   */
+  void recordLimits(Map<String, Long> limits, boolean areAll);
+
+  /**
    * This start has lost a store. A view after the one that it has now will admit it again, and so
    * renew its seats in every {@linkplain View#roster roster}.
    */

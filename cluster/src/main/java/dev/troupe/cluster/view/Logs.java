@@ -18,24 +18,41 @@ import java.util.TreeSet;
  * @param needThreeDisks whether every commit needs three disks, however few seats its group has
  *     left. That holds from when all groups have five seats until an operator scales the cluster
  *     down
+ * @param limits by a node's name, what it has last asked to keep, such as the age of a kind. The
+ *     largest of each holds. A node that was removed for its silence may still be among them
  */
 public record Logs(
     long since,
     Map<Integer, Long> lostIn,
     long acceptedThrough,
     Set<String> topicKinds,
-    boolean needThreeDisks) {
+    boolean needThreeDisks,
+    Map<String, Map<String, Long>> limits) {
   /** They are not in use. */
-  public static final Logs NONE = new Logs(0, Map.of(), 0, Set.of(), false);
+  public static final Logs NONE = new Logs(0, Map.of(), 0, Set.of(), false, Map.of());
 
   /** Makes the collections immutable, in an order that is the same on every node. */
   public Logs {
     lostIn = Collections.unmodifiableMap(new TreeMap<>(lostIn));
     topicKinds = Collections.unmodifiableSet(new TreeSet<>(topicKinds));
+    var sorted = new TreeMap<>(limits);
+    sorted.values().removeIf(Map::isEmpty);
+    sorted.replaceAll((_, asked) -> Collections.unmodifiableMap(new TreeMap<>(asked)));
+    limits = Collections.unmodifiableMap(sorted);
   }
 
   Logs needingThreeDisks(boolean need) {
-    return new Logs(since, lostIn, acceptedThrough, topicKinds, need);
+    return new Logs(since, lostIn, acceptedThrough, topicKinds, need, limits);
+  }
+
+  /** A copy with those limits. */
+  public Logs withLimits(Map<String, Map<String, Long>> others) {
+    return new Logs(since, lostIn, acceptedThrough, topicKinds, needThreeDisks, others);
+  }
+
+  /** What the node of this name has last asked to keep, which may be nothing. */
+  public Map<String, Long> limitsOf(String node) {
+    return limits.getOrDefault(node, Map.of());
   }
 
   /** The number of the view that last recorded a loss of the shard, or 0. */

@@ -54,12 +54,16 @@ class SavedViewTest {
         VIEW.followedBy(8, Map.of("a", MEMBER, "b", joiner), Set.of("a"), groups)
             .with(new Horizon(4, 2, 8, true, List.of(new NodeId("c", 3))))
             .with(new Loss(Map.of(0, 8L), Set.of("a")))
-            .with(new Logs(3, Map.of(0, 8L), 5, Set.of("room"), true));
+            .with(
+                new Logs(
+                    3, Map.of(0, 8L), 5, Set.of("room"), true, Map.of("c", Map.of("age", 9L))));
     Agreement before = agreement(VIEW, Map.of(NODE, LOCATION));
     Agreement after = agreement(next, Map.of(NODE, LOCATION.with(77)));
 
     assertThat(Change.whole(after).applyTo(Agreement.NONE)).isEqualTo(after);
     assertThat(Change.between(before, after).applyTo(before)).isEqualTo(after);
+    Agreement ended = agreement(next.with(next.logs().withLimits(Map.of())), after.locations());
+    assertThat(Change.between(after, ended).applyTo(after)).isEqualTo(ended);
   }
 
   private static Agreement agreement(View view, Map<NodeId, NodeLocation> locations) {

@@ -116,7 +116,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
     questions = new Questions(host);
     repairs = new Repairs(host, seats, store, questions, this::eraOf, this::onProgress);
     seats.afterEachMerge(repairs::onMerged);
-    retention = new RetentionTerms(host, disk, wallMillis);
+    retention = new RetentionTerms(host, registrar, wallMillis);
     readServer = new ReadServer(host, seats, store, repairs, retention::cutoff);
     reads = new Reads(host, seats, questions);
     reminderScheduler = new ReminderScheduler(host, seats, store, questions, repairs, wallMillis);

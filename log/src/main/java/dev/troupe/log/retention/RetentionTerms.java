@@ -1,8 +1,8 @@
 package dev.troupe.log.retention;
 
-import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.protocol.LogRegistrar;
 import dev.troupe.cluster.view.View;
 import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.KeptLimits;
@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Exchanges clocks and limits with all other nodes, so that no record is deleted on one node's
@@ -30,16 +31,19 @@ public final class RetentionTerms {
 
   private final Host<LogMessage> host;
   private final AgreedTime time;
-  private final AgreedLimits limits;
+  private final Supplier<LogRegistrar> registrar;
+  private final AgreedLimits limits = new AgreedLimits();
   private final Set<NodeId> peers = new LinkedHashSet<>();
   private final Map<Bytes, KeptLimits> own = new LinkedHashMap<>();
   private List<Cutoff.Rule> rules = List.of();
-  private Map<Bytes, KeptLimits> ofAbsent = Map.of();
+  private long viewNumber;
+  private boolean hasDeclaredAll;
   private boolean isStarted;
 
-  public RetentionTerms(Host<LogMessage> host, Disk disk, LongSupplier wallMillis) {
+  public RetentionTerms(
+      Host<LogMessage> host, Supplier<LogRegistrar> registrar, LongSupplier wallMillis) {
     this.host = host;
-    limits = new AgreedLimits(new StoredLimits(host, disk));
+    this.registrar = registrar;
     time = new AgreedTime(host::nanoTime, wallMillis);
     peers.add(host.self().id());
   }
@@ -62,13 +66,20 @@ public final class RetentionTerms {
   /** This node asks to keep so much of each log whose name has the prefix. */
   public void declare(Bytes prefix, KeptLimits kept) {
     own.merge(prefix, kept, KeptLimits::max);
-    ofAbsent = limits.ofAbsentBeyond(own);
+    if (viewNumber > 0) {
+      recordOwn();
+    }
     if (isStarted) {
       peers.forEach(this::tell);
     }
   }
 
   public void onView(View view) {
+    if (viewNumber == 0) {
+      recordOwn();
+      host.schedule(AgreedLimits.TO_DECLARE, this::onAllDeclared);
+    }
+    viewNumber = view.number();
     var members = new LinkedHashSet<>(view.members().keySet());
     members.removeAll(view.declared());
     time.onMembers(members);
@@ -122,16 +133,20 @@ public final class RetentionTerms {
     host.schedule(BETWEEN_LOOKS, () -> look((asks ? LOOKS_A_ROUND : looksLeft) - 1));
   }
 
+  private void onAllDeclared() {
+    hasDeclaredAll = true;
+    recordOwn();
+  }
+
+  private void recordOwn() {
+    registrar.get().recordLimits(RecordedLimits.named(own), hasDeclaredAll);
+  }
+
   private void tell(NodeId peer) {
-    host.send(peer, Lane.LIVE, new Keeps(new LinkedHashMap<>(own), ofAbsent));
+    host.send(peer, Lane.LIVE, new Keeps(new LinkedHashMap<>(own), viewNumber));
   }
 
   private void review() {
     rules = limits.rulesAt(host.nanoTime());
-    Map<Bytes, KeptLimits> told = ofAbsent;
-    ofAbsent = limits.ofAbsentBeyond(own);
-    if (isStarted && !ofAbsent.equals(told)) {
-      peers.forEach(this::tell);
-    }
   }
 }

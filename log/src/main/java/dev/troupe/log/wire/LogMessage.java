@@ -75,10 +75,9 @@ public sealed interface LogMessage {
   /**
    * What the sender asks to keep of each kind that it has declared so far.
    *
-   * @param ofAbsent what nodes that are away have told it, where that is more
+   * @param view the number of its view, which may have the limits of a node that is away
    */
-  record Keeps(Map<Bytes, KeptLimits> byPrefix, Map<Bytes, KeptLimits> ofAbsent)
-      implements LogMessage {}
+  record Keeps(Map<Bytes, KeptLimits> byPrefix, long view) implements LogMessage {}
 
   /** {@code askedAt} is in milliseconds of the asker's steady clock. */
   record WhatTime(long askedAt) implements LogMessage {}

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.Tip;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -263,6 +262,20 @@ class RetentionStoriesTest extends RecordsStories {
 
   /** S830. */
   @Test
+  void theAgeOfARemovedNodeOutlastsEveryDiskOfItsTime() {
+    Tip tip = startAndLoseANodeWithALongerAge();
+    simulation.runFor(ofSeconds(60));
+    for (int i = 1; i < 5; i++) {
+      cluster.machine(i).crash();
+      cluster.machine(i).emptyDisk();
+      cluster.machine(i).start();
+      simulation.runFor(ofSeconds(40));
+      assertThat(read(cluster.machine(1), tip)).as("after n%d", i).isEqualTo(numbers(1, 5));
+    }
+  }
+
+  /** S830. */
+  @Test
   void theAgeOfARemovedNodeEndsOnceAllMembersHaveLoweredTheirs() {
     Tip tip = startAndLoseANodeWithALongerAge();
     simulation.runFor(ofMinutes(2));
@@ -314,8 +327,8 @@ class RetentionStoriesTest extends RecordsStories {
     assertThat(read(cluster.machine(1), tip)).isEqualTo(numbers(1, 5));
   }
 
+  /** S896. */
   @Test
-  @KnownBug("S896")
   void theAgeOfARemovedNodeEndsByALateDown() {
     Tip tip = startAndLoseANodeWithALongerAge();
     simulation.runFor(ofMinutes(2));
@@ -327,8 +340,8 @@ class RetentionStoriesTest extends RecordsStories {
     assertThat(read(cluster.machine(1), tip)).isEmpty();
   }
 
+  /** S896. */
   @Test
-  @KnownBug("S896")
   void theAgeOfADrainedNodeEndsThoughAMemberMissedTheDrain() {
     cluster = new SimulatedCluster(simulation, ofSeconds(20), this::declare);
     keptFor = ofSeconds(100);

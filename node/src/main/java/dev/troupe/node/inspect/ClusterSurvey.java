@@ -182,8 +182,9 @@ public final class ClusterSurvey {
   }
 
   private boolean isRemoved(String nameOrId) {
-    return membership.removed().stream()
-        .anyMatch(node -> node.name().equals(nameOrId) || node.toString().equals(nameOrId));
+    return view.logs().limits().containsKey(nameOrId)
+        || membership.removed().stream()
+            .anyMatch(node -> node.name().equals(nameOrId) || node.toString().equals(nameOrId));
   }
 
   private Status.Row row(Member member) {
