@@ -566,6 +566,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [R850](R850-the-rest-of-a-pass-queues-again.md). On a busy node, a fan-out waits out the queue again and again
 - [W851](W851-a-recovery-runs-as-live-work.md). After a pause or a cut, a node's whole recovery runs as live work
 - [W852](W852-a-strangers-post-counts-as-failed.md). The audit counts a stranger's post as failed when its client moves
+- [W1050](W1050-the-audit-drops-a-rooms-first-posts.md). The audit drops the posts that come before a new room is live
+- [W1051](W1051-a-strangers-refused-post-counts-as-failed.md). The audit counts a stranger's post as failed if it was first refused for overload
 - [W853](W853-a-node-that-is-behind-does-work-that-can-wait.md). A node that is behind does work that can wait
 - [T854](T854-a-join-waits-behind-a-crowds-pages.md). A join waits behind a crowd's pages
 - [W855](W855-saturated-cores-leave-little-margin.md). Saturated cores leave the deadlines little margin (*open*)

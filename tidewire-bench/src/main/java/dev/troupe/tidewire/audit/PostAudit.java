@@ -63,7 +63,7 @@ record PostAudit(
     }
     Seat seat = post.seat();
     int refused = post.setback().first().isRefusal() ? 1 : 0;
-    int failed = post.answer() == Answer.ACCEPTED ? 0 : 1;
+    int failed = hasFailed(post) ? 1 : 0;
     findings.add(Count.REFUSED, refused);
     findings.add(Count.UNCONFIRMED, post.setback().first() == Answer.UNCONFIRMED ? 1 : 0);
     findings.add(Count.FAILED, failed);
@@ -72,6 +72,12 @@ record PostAudit(
       findings.add(Count.BYSTANDERS_REFUSED, refused);
       findings.add(Count.BYSTANDERS_FAILED, failed);
     }
+  }
+
+  /** A post whose author was outside the room all along must not be accepted. */
+  private boolean hasFailed(Post post) {
+    return post.answer() != Answer.ACCEPTED
+        && !members.membership(post.user()).isSurelyOutside(post.due(), post.answered());
   }
 
   private boolean isABystanders(Post post) {

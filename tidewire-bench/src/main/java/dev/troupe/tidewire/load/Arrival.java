@@ -95,9 +95,7 @@ final class Arrival {
     arrived.add(Popularity.session(user, device));
     Recorder client = new Recorder(crowd, user, device);
     Set<Draft> posts = new LinkedHashSet<>();
-    find(user, device, posts)
-        .ifPresentOrElse(
-            it -> client.resume(it.slots, it.left, it.displacedAt), client::restoreNothing);
+    find(user, device, posts).ifPresentOrElse(client::resume, client::restoreNothing);
     // Others may have got these posts, so they must reach a ledger even if the positions are lost.
     crowd.add(client, List.copyOf(posts));
     return client;

@@ -54,7 +54,7 @@ final class Departure implements Backup {
   void enrol(Recorder client) {
     synchronized (client) {
       client.backUp();
-      append(Line.CLIENT, client.userNumber(), client.device(), 0, 0, 0, 0);
+      append(Line.CLIENT, client.userNumber(), client.device(), client.since(), 0, 0, 0);
     }
   }
 

@@ -36,6 +36,9 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
   private volatile boolean isNew = true;
   private short connection;
 
+  /** See {@link Client#since}. A client that has lost its positions begins anew. */
+  private long since;
+
   /**
    * Its positions in the rooms that a sign-in has omitted, until it hears of them again. The tally
    * takes those rooms for left, and the audit checks that they were. But by the protocol a client
@@ -46,6 +49,7 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
   Recorder(Crowd crowd, int user, int device) {
     super(crowd.stage().witness(), user, device, crowd.slowReceivers().includes(user, device));
     this.crowd = crowd;
+    since = System.currentTimeMillis();
   }
 
   @Override
@@ -65,6 +69,11 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
     Map<String, Position> positions = new HashMap<>(omitted);
     forEachPosition((room, position) -> positions.put(Ids.room(room), position));
     return isNew ? Optional.empty() : Optional.of(positions);
+  }
+
+  @Override
+  public synchronized long since() {
+    return since;
   }
 
   @Override
@@ -147,15 +156,17 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
   }
 
   /** This client has been connected before, on another node. */
-  void resume(long[] slots, Map<Integer, Position> left, long displacedAt) {
+  synchronized void resume(SavedClients.Saved saved) {
     isNew = false;
-    restore(slots, left, displacedAt);
+    since = saved.since;
+    restore(saved.slots, saved.left, saved.displacedAt);
   }
 
   /** Retires this recorder, and returns that of the client's next connection. */
   synchronized Recorder succeed() {
     Recorder successor = crowd.stage().access().newClient(crowd, userNumber(), device());
     successor.isNew = isNew;
+    successor.since = since;
     successor.connection = (short) (connection + 1);
     handOverTo(successor);
     retired = true;
@@ -269,6 +280,7 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
           }
         });
     signedIn(numbers);
+    since = isNew ? System.currentTimeMillis() : since;
     isNew = false;
     hasSignedIn = true;
   }

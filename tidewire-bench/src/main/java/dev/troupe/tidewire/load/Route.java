@@ -9,7 +9,9 @@ import java.nio.file.Path;
 record Route(int move, int from, int to) {
   /** A line of the route's {@link ClientLog}: its kind, a client, and four numbers. */
   enum Line {
-    /** All of the client's state has been saved, and every change will be. */
+    /**
+     * All of the client's state has been saved, and every change will be. It has its {@code since}.
+     */
     CLIENT,
     /** Its slot for one room, as {@link Slots} lays it out. */
     SLOT,

@@ -31,6 +31,9 @@ final class SavedClients {
     /** When it lost its node, in microseconds. */
     long displacedAt;
 
+    /** See {@link Recorder#since}. */
+    long since;
+
     /** False if its node was killed before it had saved all the slots. It saves the posts first. */
     boolean whole;
   }
@@ -80,7 +83,10 @@ final class SavedClients {
 
   private void apply(Line kind, long client, long[] numbers, LongList departed) {
     switch (kind) {
-      case CLIENT -> saved(client).whole = true;
+      case CLIENT -> {
+        saved(client).since = numbers[0];
+        saved(client).whole = true;
+      }
       case SLOT -> replaceSlot(saved(client), Slots.room(numbers, 0), numbers);
       case LEFT -> {
         replaceSlot(saved(client), (int) numbers[0], new long[0]);

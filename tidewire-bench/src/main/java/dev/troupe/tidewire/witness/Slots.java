@@ -28,6 +28,9 @@ public final class Slots {
   /** Later than any time of a run, in microseconds. */
   static final long NEVER = ((1L << 63 - AWAY_SHIFT) - 1) * 1000;
 
+  /** As {@link #NEVER}, for a room that began with a post. */
+  static final long UNANNOUNCED = NEVER - 1000;
+
   private Slots() {}
 
   /** The room of a slot. */
@@ -58,6 +61,11 @@ public final class Slots {
   /** When the client last stopped being live, or {@link #NEVER}. */
   static long awaySince(long[] slots, int slot) {
     return (slots[slot + STATE] >> AWAY_SHIFT) * 1000;
+  }
+
+  /** Whether the client has heard nothing of the room but posts. */
+  static boolean hasHadOnlyPosts(long[] slots, int slot) {
+    return awaySince(slots, slot) == UNANNOUNCED && began(slots, slot) == Cause.JOINED;
   }
 
   /** Begins a stretch at the slot's position. */

@@ -141,22 +141,27 @@ public class Tally {
     return slots;
   }
 
-  /** A post has arrived. */
+  /** A post has arrived. It may be the first that the client hears of a room. */
   public final synchronized void said(
       int room, Position position, String author, String text, long tag) {
     long now = witness.now();
     int slot = find(room);
+    if (slot < 0) {
+      slot = findOrAdd(room);
+      Slots.begin(slots, slot, room, now, Cause.JOINED, Slots.UNANNOUNCED);
+      review();
+    }
+    boolean isStray = Slots.hasHadOnlyPosts(slots, slot);
     if (!Stamp.vouchesFor(tag, room, author, text)) {
       witness.breaks().corrupted(this, room, position.offset());
-    } else if (slot >= 0) {
+    } else if (!isStray) {
       time(slot, position, tag, now);
     }
-    if (slot < 0) {
+    if (isStray) {
       witness.enter(new Entry.Stray(room, user, now));
-    } else {
-      follow(slot, position, 1);
-      backUp(slot);
     }
+    follow(slot, position, 1);
+    backUp(slot);
   }
 
   /** The user has joined a room, whose posts follow from this position on. */

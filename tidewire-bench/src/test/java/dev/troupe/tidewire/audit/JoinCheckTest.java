@@ -160,6 +160,41 @@ class JoinCheckTest {
     story.at(11);
   }
 
+  /** W1050. A room that has had posts since the join is live only after them. */
+  @Test
+  void postsThatComeBeforeANewRoomIsLiveAreNotMissed() throws IOException {
+    leaveAndJoinAgain();
+    story.client.left(0);
+    story.deliver(story.post(), story.post());
+    story.live();
+
+    assertThat(story.verdict(folder))
+        .satisfies(it -> assertThat(it.missed()).isZero())
+        .satisfies(it -> assertThat(it.complaints()).isEmpty());
+  }
+
+  @Test
+  void aHoleAmongThemIsALoss() throws IOException {
+    leaveAndJoinAgain();
+    story.client.left(0);
+    story.deliver(story.post());
+    story.post();
+    story.deliver(story.post());
+    story.live();
+
+    assertThat(story.verdict(folder).lost()).isOne();
+  }
+
+  @Test
+  void andNoneOfThemMayBeFromBeforeTheJoin() throws IOException {
+    Posted secret = leaveAndJoinAgain();
+    story.client.left(0);
+    story.deliver(secret);
+    story.live();
+
+    assertThat(complaints()).singleElement().asString().contains("before its join");
+  }
+
   /** Returns a post of the time between. The client hears nothing of it all. */
   private Posted leaveAndJoinAgain() {
     story.change(false, Answer.ACCEPTED);

@@ -117,6 +117,19 @@ class MembershipCheckTest {
     assertThat(story.verdict(folder).findings().count(Findings.Count.FAILED)).isEqualTo(failed);
   }
 
+  /** W1051. No node could have accepted it. */
+  @ParameterizedTest
+  @CsvSource({"ACCEPTED, 0", "UNCONFIRMED, 1", "UNAVAILABLE, 1"})
+  void soHasOneThatWasFirstRefusedForOverload(Answer toLeave, int failed) throws IOException {
+    story.change(LEAVE, toLeave);
+    story.at(12);
+    story.post(Answer.UNAVAILABLE, new Setback(true, false, Answer.OVERLOADED, Cause.NONE));
+
+    Findings findings = story.verdict(folder).findings();
+    assertThat(findings.count(Findings.Count.FAILED)).isEqualTo(failed);
+    assertThat(findings.count(Findings.Count.REFUSED)).isOne();
+  }
+
   @Test
   void notInRoomIsTrueAfterALeaveThatMayHaveTakenEffect() throws IOException {
     story.change(LEAVE, Answer.UNCONFIRMED);
