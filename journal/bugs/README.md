@@ -600,7 +600,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N954](N954-a-stall-during-a-move-loses-messages.md). A stall of the next owner loses messages during a move
 - [N955](N955-a-move-takes-an-entity-on-its-way-for-stopped.md). `moveTo` takes an entity that is on its way for stopped
 - [N956](N956-the-warning-of-an-end-comes-too-late.md). The warning of an end comes too late for a slow link
-- [W957](W957-a-stay-during-a-pause-is-not-told.md). A connected client is not told of a stay during its node's pause (*open*)
+- [W957](W957-a-stay-during-a-pause-is-not-told.md). A connected client is not told of a stay during its node's pause
 - [S960](S960-an-added-node-never-catches-up-on-slow-links.md). On slow links an added node never catches up
 - [D961](D961-a-protocol-without-memory-does-not-end-the-jvm.md). A node whose protocol runs out of memory does not exit at once
 - [S962](S962-merges-fill-a-slow-link.md). On slow links, requests fail while an added node merges (*open*)
+- [W1010](W1010-a-second-stay-without-an-end-passes-for-told.md). A second stay without an end passes for one that was told
+- [W1011](W1011-a-restart-gives-a-gap-for-mere-doubt.md). A restart of one node gives a client a gap for mere doubt

@@ -6,10 +6,12 @@
 
 **Cause.** A frame was dated when it was read. The session also excused any wait behind a slow client.
 
-**Fix.** After a pause of 3 s, `SocketWait` dates a client's frames from before it, until the client has answered a new ping. It does the same if a client was pinged for its silence, and something comes 10 s later that is not the pong. A message in fragments is as old as its first. The server API answers 429 to a POST on a connection that is older than the pause, and closes it. A session refuses a keyed post that is 7 s old, whatever it has waited for.
+**Fix.** After a pause of 3 s, `SocketWait` dates a client's frames from before it, until the client has answered a new ping. A message in fragments is as old as its first. The server API answers 429 to a POST on a connection that is older than the pause, and closes it. A session refuses a keyed post that is 7 s old, whatever it has waited for.
 
-**Test.** `PostInAPauseTest`.
+A frame may also be held up on its way. So each client gets `DatedPings`, and what is read behind a pong was sent after its ping. A keyed post is refused unless that ping is under 60 s old, or 20 s with posts only in memory. A topic keeps a key 15 s longer than that. The server API refuses a keyed POST whose first bytes came 7 s ago.
 
-**Cost.** After such a pause each client gets one ping, and its posts are refused until its pong. So are those of a silent client that is 10 s behind in its reading. The API refuses POSTs for a second.
+**Test.** `PostInAPauseTest` and `DatedPingsTest`. While it was marked, `andWhatIsHeldUpWholeWhileNoPingIsDue` held its post for 10 s, which no key is too short for. It now holds it for 20 s, where a key lasts 35 s and the node may take 12 more.
 
-**What is open.** A frame that is held up whole for under 40 s is still dated when it is read, and so is one on a connection whose delay grows while it keeps delivering, and a POST that is held up on its way. If the post was sent elsewhere meanwhile, and the delay outlasts the key, it is published twice. Under 40 s that takes a server that keeps posts only in memory and is short of it. `PostInAPauseTest#andWhatIsHeldUpWholeWhileNoPingIsDue` shows the wrong date; it does not wait for the repeat. A fix needs a challenge to each client every few seconds, or a round trip before a post. Neither was built.
+**Cost.** After such a pause each client gets one ping, and its posts are refused until its pong. The API refuses POSTs for a second. Every client is pinged each 29 s, where only silent ones were each 30 s, and its keyed posts are refused if it is 31 s behind in its reading. With posts only in memory those times are 9 s and 11 s.
+
+**What is open.** A POST to the server API that a proxy holds whole for longer than its key lasts is published twice, if it was sent elsewhere meanwhile. `PostInAPauseTest#andOneThatIsHeldUpWhole` shows the wrong date; it does not wait for the repeat. No node can date such a request, as [W691](W691-an-abandoned-request-undoes-a-removal.md) shows, and a room that has forgotten the key cannot tell it from a new post. Only keys that last for ever would help.

@@ -10,4 +10,4 @@
 
 **Test.** `UnlistedLeaveTest`.
 
-**Cost.** Such a leave takes one more round trip, and with posts on disk it needs its room in reach. With posts only in memory it does without an end for a while after a node has fallen silent, and clients then get a `gap`.
+**Cost.** Such a leave takes one more round trip, and with posts on disk it needs its room in reach. With posts only in memory it does without an end for a while after a node has fallen silent, and clients then get a `gap` ([W1010](W1010-a-second-stay-without-an-end-passes-for-told.md) was one that did not). The end cannot be read afterwards, since a later head may lie beyond the answer to the leave.

@@ -216,6 +216,14 @@ public final class Chat {
             new Notice.Refused(tag, Notice.Refusal.OVERLOADED, admission.retryAfter().toMillis()));
   }
 
+  /**
+   * How long a post with a key may have been on its way to its session. If it has taken longer, its
+   * room may have published a retry and forgotten the key.
+   */
+  public Duration longestWayOfAKey() {
+    return pastMemberships.areKept() ? Room.KEYS_ON_DISK : Room.KEYS_IN_MEMORY;
+  }
+
   /** Whether clients may sign in here: the node is ready, and is not being drained. */
   public boolean takesClients() {
     return node.isReady() && !isDraining;
@@ -374,6 +382,11 @@ public final class Chat {
 
   boolean reachesAllNodes() {
     return nodesInReach() >= nodes();
+  }
+
+  /** Whether at most one node is away, and that has stopped and not fallen silent. */
+  boolean mayBeInARestart() {
+    return nodes() - nodesInReach() <= 1 && !backend.hasANodeFallenSilent();
   }
 
   /**

@@ -45,6 +45,11 @@ final class Following {
   /** The forwarder's last list. */
   private @Nullable Map<String, Position> listed;
 
+  /** See {@link Client#since}. A client that is new begins with its first list. */
+  private long since;
+
+  private int searches;
+
   Following(
       Context<SessionMessage> self,
       Chat chat,
@@ -82,6 +87,31 @@ final class Following {
       findRejoined(back, known, true);
     }
     follow(joinedAt, known, false);
+  }
+
+  /** A membership may have begun and ended since the last list. Call this before the next. */
+  void searchAgain() {
+    if (listed == null) {
+      return;
+    }
+    var seen = new HashSet<>(listed.keySet());
+    if (remainders != null) {
+      seen.addAll(remainders.readSpansAgain());
+    }
+    if (omitted != null) {
+      seen.addAll(omitted.rooms());
+    }
+    if (left.areKnown()) {
+      var _ = searchBeside(seen);
+    }
+  }
+
+  private UnseenMemberships searchBeside(Set<String> seen) {
+    if (unseen == null) {
+      unseen = new UnseenMemberships(self, chat, client, left, since, ++searches, this::onUnseen);
+    }
+    unseen.begin(seen);
+    return unseen;
   }
 
   /** Null until the reader has had to give up a live room. */
@@ -141,9 +171,9 @@ final class Following {
     Map<String, Position> known = brought.orElse(Map.of());
     listed = joinedAt;
     findRejoined(joinedAt, known, false);
+    since = brought.isPresent() ? client.since() : System.currentTimeMillis();
     if (brought.isPresent() && left.areKnown()) {
-      unseen =
-          new UnseenMemberships(self, chat, client, left, known.keySet(), joinedAt, this::onUnseen);
+      searchBeside(known.keySet()).onListed(joinedAt);
     }
     follow(joinedAt, known, brought.isEmpty());
     if (!joinedAt.keySet().containsAll(known.keySet())) {
@@ -195,6 +225,11 @@ final class Following {
             }
             Position doubted = remainders().doubtedAt(room);
             Position reached = reader.reached(room).orElse(doubted);
+            if (reached == null && reader.contains(room)) { // It was to begin now, and never has.
+              ended.stream()
+                  .filter(it -> it.room().equals(room))
+                  .forEach(it -> left.note(room, it.until()));
+            }
             boolean isOwed = reached != null && (join == null || isBefore(reached, join));
             remainders().onEnded(room, from, isOwed ? reached : null, ended, join != null);
             if (reader.isLive(room)) {

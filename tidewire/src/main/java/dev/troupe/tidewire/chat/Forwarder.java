@@ -42,6 +42,7 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
   private final String user;
   private final Feeds<Post, ForwarderMessage> feeds;
   private final Audience sessions;
+  private final ListedEnds ends;
   private KnownRooms rooms;
 
   /** The sessions that it monitors, with those that wait for their first list. */
@@ -56,6 +57,7 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
     this.chat = chat;
     this.user = user;
     sessions = new Audience(chat.blockages());
+    ends = new ListedEnds(chat.nanoTime());
     feeds = new Feeds<>(chat.rooms(), FORWARD);
   }
 
@@ -87,6 +89,7 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
       case KnownRooms.Prompt prompt -> rooms.onPrompt(prompt);
       case ForwarderMessage.Blocked(var session) -> sessions.stopPacing(session);
       case ForwarderMessage.RepeatHeads _ -> feeds.repeatHeads();
+      case ForwarderMessage.LeaseBegun _ -> tellOfMissedEnds(self);
       case ForwarderMessage.Retire _ -> {
         if (opened == 0) {
           chat.forwarders().forget(user);
@@ -110,7 +113,13 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
   @Override
   public void onKnown(
       Context<ForwarderMessage> self, Map<String, Position> latest, List<Span> ended) {
+    tellOfMissedEnds(self);
     Map<String, Position> before = feeds.limits();
+    List<Span> news =
+        ended.stream()
+            .filter(it -> !Objects.equals(before.get(it.room()), latest.get(it.room())))
+            .toList();
+    ends.onList(rooms.checkedAt(), news);
     boolean hasChanged = !latest.equals(before);
     if (hasChanged) {
       feeds.follow(self.pid(), latest);
@@ -121,10 +130,6 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
       sessions.sendAll(self, new FromUser.Rooms(latest, ended));
       feeds.repeatHeads();
     } else if (hasChanged && !sessions.all().isEmpty()) {
-      List<Span> news =
-          ended.stream()
-              .filter(it -> !Objects.equals(before.get(it.room()), latest.get(it.room())))
-              .toList();
       sessions.sendAll(self, RoomList.difference(before, latest, news));
     }
     sessions.sendAll(self, new FromUser.Checked(rooms.checkedAt()));
@@ -137,6 +142,13 @@ final class Forwarder implements Behavior<ForwarderMessage>, KnownRooms.Listener
       isInterrupted = true;
       sessions.sendAll(self, new FromUser.Interrupted(reason));
       lendSessions();
+    }
+  }
+
+  /** After an interruption the sessions search unasked. */
+  private void tellOfMissedEnds(Context<ForwarderMessage> self) {
+    if (ends.takeDoubt(chat, user, feeds.limits().keySet()) && !isInterrupted) {
+      sessions.sendAll(self, new FromUser.Missed());
     }
   }
 

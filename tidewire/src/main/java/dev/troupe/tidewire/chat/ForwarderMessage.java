@@ -10,6 +10,7 @@ sealed interface ForwarderMessage
         ForwarderMessage.Confirm,
         ForwarderMessage.Blocked,
         ForwarderMessage.RepeatHeads,
+        ForwarderMessage.LeaseBegun,
         ForwarderMessage.Retire,
         KnownRooms.Prompt {
   /**
@@ -30,6 +31,9 @@ sealed interface ForwarderMessage
 
   /** A session has begun to read a room later than it was listed. */
   record RepeatHeads() implements ForwarderMessage {}
+
+  /** This node may have missed the ends of some memberships. */
+  record LeaseBegun() implements ForwarderMessage {}
 
   /** The forwarder's timer for ending, unless it has a session again. */
   record Retire() implements ForwarderMessage {}

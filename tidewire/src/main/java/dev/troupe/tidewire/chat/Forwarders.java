@@ -131,6 +131,7 @@ final class Forwarders {
     private long lastView;
     private long lookedAt = node.nanoTime();
     private int late;
+    private long leaseBegunAt;
 
     @Override
     public void onStart(Context<Optional<NodeEvent>> self) {
@@ -142,6 +143,7 @@ final class Forwarders {
     public void onMessage(Context<Optional<NodeEvent>> self, Optional<NodeEvent> event) {
       if (event.isEmpty()) {
         noteLateness();
+        lookAtLeases();
       }
       var nodes = new HashSet<>(Set.of(node.id().name()));
       node.cluster().reachable().forEach(member -> nodes.add(member.name()));
@@ -155,6 +157,15 @@ final class Forwarders {
         if (!after.isLike(before)) {
           byUser.forEach((user, run) -> tell(user, run.pid(), before, after));
         }
+      }
+    }
+
+    private void lookAtLeases() {
+      long latest = chat.leases().lastBegunAt();
+      if (latest != leaseBegunAt) {
+        leaseBegunAt = latest;
+        var news = new ForwarderMessage.LeaseBegun();
+        WorkClass.RECOVERY.run(() -> byUser.values().forEach(run -> run.pid().send(news)));
       }
     }
 

@@ -32,6 +32,9 @@ sealed interface FromUser extends SessionMessage {
   /** The last list was found right by a check that began then; see {@link Trust}. */
   record Checked(long at) implements FromUser {}
 
+  /** A membership may have begun and ended that no list has; see {@link ListedEnds}. */
+  record Missed() implements FromUser {}
+
   /** An update of a room, which the forwarder passes on as it is. */
   record Forwarded(Update<Post> update) implements FromUser, ForwarderMessage {}
 

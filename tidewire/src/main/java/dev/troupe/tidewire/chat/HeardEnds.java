@@ -4,6 +4,7 @@ import dev.troupe.tidewire.lease.End;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * When this node has heard that memberships of one user have ended. A list of that user's rooms
@@ -16,7 +17,7 @@ record HeardEnds(long floor, List<Heard> recent) {
   private static final int MOST_RECENT = 256;
 
   /** By then the sessions have a later list. */
-  private static final long RECENT = Duration.ofSeconds(10).toNanos();
+  static final long RECENT = Duration.ofSeconds(10).toNanos();
 
   record Heard(End end, long at) {}
 
@@ -42,7 +43,12 @@ record HeardEnds(long floor, List<Heard> recent) {
   }
 
   boolean areBefore(long checkedAt, String room) {
-    return checkedAt - floor >= 0
-        && recent.stream().noneMatch(it -> it.at() - checkedAt > 0 && it.end().room().equals(room));
+    return allSince(checkedAt, end -> !end.room().equals(room));
+  }
+
+  /** Whether each end that was heard after that time is still known, and passes the test. */
+  boolean allSince(long time, Predicate<End> test) {
+    return time - floor >= 0
+        && recent.stream().allMatch(it -> it.at() - time <= 0 || test.test(it.end()));
   }
 }

@@ -48,10 +48,8 @@ final class LeftRooms {
     }
   }
 
-  boolean hasReached(String room, Position position) {
-    return reached != null
-        && reached.get(room) instanceof Position last
-        && last.offset() >= position.offset();
+  boolean hasReached(String room, long offset) {
+    return reached != null && reached.get(room) instanceof Position last && last.offset() >= offset;
   }
 
   /** Where the client stood in the room if that is later, or else {@code start}. */

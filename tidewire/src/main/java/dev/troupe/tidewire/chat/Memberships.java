@@ -15,6 +15,7 @@ import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.PastMemberships.Span;
 import dev.troupe.tidewire.chat.UserMessage.Save;
+import dev.troupe.tidewire.lease.End;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -367,10 +368,7 @@ final class Memberships {
     String room = save.room();
     believe(room, note.start());
     listener.follow(self);
-    CompletableFuture<Boolean> holds =
-        note.start() == null
-            ? chat.leases().revoke(notes.user(), room)
-            : CompletableFuture.completedFuture(true);
+    CompletableFuture<Boolean> holds = revokeIfLeft(room, note);
     Context.Callback<Boolean> answer =
         isDone ->
             end(
@@ -381,6 +379,13 @@ final class Memberships {
                     : new Notice.Unconfirmed(save.tag(), Reason.TIMEOUT));
     // No successor may write it again once it is done, over another writer's later change.
     edit(self, room, note.written(), () -> self.onComplete(holds, answer));
+  }
+
+  private CompletableFuture<Boolean> revokeIfLeft(String room, Note note) {
+    long leftAt = note.ended() instanceof Span span ? span.leftAtMillis() : End.OF_NO_MEMBERSHIP;
+    return note.start() == null
+        ? chat.leases().revoke(notes.user(), room, leftAt)
+        : CompletableFuture.completedFuture(true);
   }
 
   private void end(Context<UserMessage> self, Save save, Answer answer) {
@@ -465,6 +470,7 @@ final class Memberships {
   private void onWrittenAgain(
       Context<UserMessage> self, String room, Note note, WriteOutcome outcome) {
     if (outcome instanceof WriteOutcome.Acknowledged) {
+      var _ = revokeIfLeft(room, note); // Nobody waits for it, but see ListedEnds.
       settle(self, room, note.written(), note.start());
     }
   }

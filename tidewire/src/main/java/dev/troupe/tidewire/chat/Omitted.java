@@ -7,19 +7,16 @@ import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rooms that a client has brought positions for, and that its user is not known to be in. The
  * client keeps those until it is told that it has left. It runs inside its session.
  *
  * <p>Invariant: that is told only if all homes agree, or a stored span reaches to that position, or
- * the reads have for some time been {@linkplain Chat#mayMissWritesSince unable to miss a write}.
- * During a cut a room may be known only on the other side, and a client that forgot its position
- * would get old posts again.
+ * a read has met all {@link WritesInReach}. During a cut a room may be known only on the other
+ * side, and a client that forgot its position would get old posts again.
  */
 final class Omitted {
   private static final Backoff RETRIES =
@@ -32,14 +29,18 @@ final class Omitted {
   private final Client client;
   private final Context.Callback<String> onLeft;
   private final Set<String> rooms;
+  private final WritesInReach writes = new WritesInReach();
   private int checks;
-  private @Nullable Long inReachSince;
 
   Omitted(Chat chat, Client client, Set<String> rooms, Context.Callback<String> onLeft) {
     this.chat = chat;
     this.client = client;
     this.onLeft = onLeft;
     this.rooms = rooms;
+  }
+
+  Set<String> rooms() {
+    return rooms;
   }
 
   /** The session reads these rooms, and so tells of their leaves itself. */
@@ -63,7 +64,7 @@ final class Omitted {
     self.onComplete(
         WorkClass.RECOVERY.call(chat.storedRoomsOf(client.user())::readAgreed),
         agreed -> {
-          boolean isSure = meetsAllWrites(began) || agreed.byAllHomes();
+          boolean isSure = writes.areMetBy(chat, began) || agreed.byAllHomes();
           for (String room : isSure ? List.copyOf(rooms) : List.<String>of()) {
             if (!agreed.value().containsKey(room)) {
               rooms.remove(room);
@@ -73,13 +74,6 @@ final class Omitted {
           checkSpans(self);
         },
         _ -> checkSpans(self));
-  }
-
-  /** Whether a read that began then has met a disk of every write. A cut takes time to notice. */
-  private boolean meetsAllWrites(long began) {
-    inReachSince =
-        chat.mayMissWritesSince(0) ? null : Objects.requireNonNullElse(inReachSince, began);
-    return inReachSince != null && began - inReachSince > Memberships.OUTLASTS_A_CUT;
   }
 
   private void checkSpans(Context<SessionMessage> self) {

@@ -56,6 +56,10 @@ record PastMemberships(Chat chat, Duration keepPosts) {
       return new Span(other, from, until, leftAtMillis, isRemoval, mayBeLonger);
     }
 
+    boolean mayFollow(Span other) {
+      return !equals(other) && room.equals(other.room) && other.from.offset() <= from.offset();
+    }
+
     boolean hasPostsAfter(Position reached) {
       return until.offset() > reached.offset() && !until.equals(from);
     }

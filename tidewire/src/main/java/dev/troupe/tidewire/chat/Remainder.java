@@ -24,6 +24,17 @@ final class Remainder {
 
   boolean hasAllSpans;
 
+  /** Counts the reasons to read the spans anew. A read from before the last is too old. */
+  int outdatings;
+
+  WritesInReach writes = new WritesInReach();
+
+  /** When it was first {@linkplain #isInDoubt in doubt}. */
+  @Nullable Long doubtedSince;
+
+  /** Whether its spans are to be read again, but not yet. */
+  boolean isResting;
+
   /** When it is late, unless it gets further. Null if the client can wait. */
   @Nullable Long dueAt;
 
@@ -41,6 +52,13 @@ final class Remainder {
     this.reached = reached;
   }
 
+  /** Further memberships may have ended. */
+  void outdate() {
+    spans = null;
+    outdatings++;
+    writes = new WritesInReach();
+  }
+
   /** A client that comes back after a removal gets no more of that membership. */
   @Nullable Span nextSpan() {
     return known().stream()
@@ -49,30 +67,59 @@ final class Remainder {
         .orElse(null);
   }
 
-  boolean isRead() {
-    return spans != null && nextSpan() == null;
-  }
-
   boolean isLateAt(long now) {
     return dueAt != null && now - dueAt >= 0;
   }
 
   /** Whether the client surely has all posts of the memberships that began before that offset. */
   boolean lacksNothingBefore(long offset) {
-    long own =
-        known().stream()
-            .mapToLong(it -> it.from().offset())
-            .filter(from -> from <= reached.offset())
-            .max()
-            .orElse(-1);
-    return own >= 0
+    return ownStart() >= 0
         && known().stream().map(Span::from).toList().containsAll(ended)
         && (hasAllSpans
             || !ended.isEmpty()
             || known().stream().anyMatch(it -> it.until().equals(reached)))
-        && known().stream()
-            .filter(it -> it.from().offset() >= own && it.from().offset() < offset)
-            .allMatch(it -> it.isReadAt(reached));
+        && hasReadTheKnownBefore(offset);
+  }
+
+  /**
+   * Whether its next step would be a gap that a read of all homes might spare the client.
+   *
+   * @param join the start of the present membership, if there is one
+   */
+  boolean isInDoubt(@Nullable Position join) {
+    long next =
+        nextSpan() instanceof Span span
+            ? span.from().offset()
+            : join != null && !wasUnlisted ? join.offset() : Long.MAX_VALUE;
+    return spans != null
+        && !hasAllSpans
+        && next > reached.offset()
+        && !lacksNothingBefore(next)
+        && hasReadTheKnownBefore(next);
+  }
+
+  boolean needsSpans() {
+    return spans == null && !isResting;
+  }
+
+  boolean isRead() {
+    return spans != null && nextSpan() == null;
+  }
+
+  /** That of the membership in which the client stands, or -1 if none is known. */
+  private long ownStart() {
+    return known().stream()
+        .mapToLong(it -> it.from().offset())
+        .filter(from -> from <= reached.offset())
+        .max()
+        .orElse(-1);
+  }
+
+  private boolean hasReadTheKnownBefore(long offset) {
+    long own = ownStart();
+    return known().stream()
+        .filter(it -> it.from().offset() >= own && it.from().offset() < offset)
+        .allMatch(it -> it.isReadAt(reached));
   }
 
   /** Where a gap leaves the client that stands for all that it lacks. */

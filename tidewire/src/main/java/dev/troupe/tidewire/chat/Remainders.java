@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ final class Remainders {
 
   /** A client that waits is then told of a gap, if the room may be out of reach. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /** A restart of one node, which loses nothing, may hold a remainder up for so long. */
+  private static final long OUTLASTS_A_RESTART = Duration.ofSeconds(20).toNanos();
 
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(50), Duration.ofSeconds(2));
@@ -83,7 +88,7 @@ final class Remainders {
 
   /** The membership in which the client had come so far has ended while it was away. */
   void add(String room, Position reached, boolean wasUnlisted) {
-    if (open.values().stream().noneMatch(it -> it.spans == null)) {
+    if (open.values().stream().noneMatch(Remainder::needsSpans)) {
       self.pid().send(new Next(false));
     }
     open.computeIfAbsent(room, _ -> new Remainder(room, reached)).wasUnlisted |= wasUnlisted;
@@ -107,11 +112,19 @@ final class Remainders {
     }
     if (open.get(room) instanceof Remainder rest) {
       rest.ended.add(from);
+      rest.outdate();
       rest.wasUnlisted |= !isListed && reached != null;
       List<Span> spans = recalled.stream().filter(it -> it.room().equals(room)).toList();
       rest.hasAllSpans = reached != null && spans.stream().anyMatch(it -> it.from().equals(from));
       rest.spans = rest.hasAllSpans ? spans : null;
     }
+  }
+
+  /** Further memberships may have ended in the rooms that are here, which it returns. */
+  Set<String> readSpansAgain() {
+    open.values().forEach(Remainder::outdate);
+    self.pid().send(new Next(false));
+    return open.keySet();
   }
 
   /** The client waits for this room; see {@link #PATIENCE}. */
@@ -124,6 +137,7 @@ final class Remainders {
 
   void onAlarm() {
     isAlarmSet = false;
+    open.values().forEach(it -> it.isResting = false);
   }
 
   /** Takes away the rooms that have nothing left to read, each with the client's position. */
@@ -131,7 +145,10 @@ final class Remainders {
     var finished = new HashMap<String, Position>();
     long now = chat.nanoTime();
     for (Remainder rest : open.values()) {
-      if (rest.isRead() || (rest.isLateAt(now) && failures > 0 && !chat.reachesAllNodes())) {
+      if (rest.isInDoubt(joinedAt.get(rest.room)) && mayBecomeSure(rest, now)) {
+        rest.spans = null;
+        rest.isResting = true;
+      } else if (rest.isRead() || isOutOfReach(rest, now)) {
         finish(rest, joinedAt.get(rest.room));
         finished.put(rest.room, rest.reached);
       }
@@ -140,10 +157,22 @@ final class Remainders {
     return finished;
   }
 
+  private boolean mayBecomeSure(Remainder rest, long now) {
+    rest.doubtedSince = Objects.requireNonNullElse(rest.doubtedSince, now);
+    return now - rest.doubtedSince < OUTLASTS_A_RESTART
+        && !chat.mayMissWritesSince(chat.viewNumber());
+  }
+
+  private boolean isOutOfReach(Remainder rest, long now) {
+    return failures > 0
+        && !chat.reachesAllNodes()
+        && rest.isLateAt(chat.mayBeInARestart() ? now - OUTLASTS_A_RESTART : now);
+  }
+
   /** Rooms take turns, so that one which is out of reach holds up no other for good. */
   void readOn() {
     setAlarm();
-    if (!isReadingSpans && open.values().stream().anyMatch(it -> it.spans == null)) {
+    if (!isReadingSpans && open.values().stream().anyMatch(Remainder::needsSpans)) {
       urgency().run(this::readSpans);
     }
     for (Remainder next : isReadingAPage ? List.<Remainder>of() : open.values()) {
@@ -156,11 +185,13 @@ final class Remainders {
   }
 
   private WorkClass urgency() {
-    return isAlarmSet ? WorkClass.LIVE : WorkClass.RECOVERY;
+    return open.values().stream().anyMatch(it -> it.dueAt != null)
+        ? WorkClass.LIVE
+        : WorkClass.RECOVERY;
   }
 
   private void setAlarm() {
-    if (!isAlarmSet && open.values().stream().anyMatch(it -> it.dueAt != null)) {
+    if (!isAlarmSet && open.values().stream().anyMatch(it -> it.dueAt != null || it.isResting)) {
       isAlarmSet = true;
       self.sendAfter(PATIENCE.dividedBy(8), new Next(true));
     }
@@ -168,19 +199,20 @@ final class Remainders {
 
   private void readSpans() {
     isReadingSpans = true;
+    long began = chat.nanoTime();
     var asked = new HashMap<Remainder, Integer>();
     open.values().stream()
-        .filter(it -> it.spans == null)
-        .forEach(it -> asked.put(it, it.ended.size()));
+        .filter(Remainder::needsSpans)
+        .forEach(it -> asked.put(it, it.outdatings));
     self.onComplete(
         chat.pastMemberships().of(client.user()),
         all -> {
           asked.forEach(
-              (each, ends) -> {
-                if (each.ended.size() == ends) { // Or else the read is too old.
+              (each, outdatings) -> {
+                if (each.outdatings == outdatings) {
                   each.spans =
                       all.value().stream().filter(it -> it.room().equals(each.room)).toList();
-                  each.hasAllSpans = all.byAllHomes();
+                  each.hasAllSpans = each.writes.areMetBy(chat, began) || all.byAllHomes();
                 }
               });
           isReadingSpans = false;

@@ -124,7 +124,11 @@ final class Session extends Trust
       case Local.Receipted mail -> onReceipt(mail);
       case Submitter.Look _ -> submitter(self).look();
       case FromUser.Interrupted(var reason) -> interruptForNow(self, reason);
-      case FromUser.Rooms(var joinedAt, var ended) -> onRooms(self, joinedAt, ended);
+      case FromUser.Rooms(var joinedAt, var ended) -> {
+        following.searchAgain(); // Any whole list but the first follows an interruption.
+        onRooms(self, joinedAt, ended);
+      }
+      case FromUser.Missed _ -> following.searchAgain();
       case FromUser.Changed change ->
           onRooms(self, RoomList.apply(following.listed(), change), change.ended());
       case FromUser.Checked(long at) -> {

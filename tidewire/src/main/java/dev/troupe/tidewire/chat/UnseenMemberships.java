@@ -15,8 +15,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 
 /**
- * Finds the memberships that began and ended while a client was away, in rooms for which it
- * therefore brings no position. It runs inside its session, once.
+ * Finds the memberships that began and ended while a client was away or its session got no lists,
+ * in rooms for which it therefore has no position. It runs inside that session.
  *
  * <p>Invariant: such a room begins only after the search, or after a gap. Whatever ends while it
  * waits is owed like what the search finds.
@@ -39,8 +39,10 @@ final class UnseenMemberships {
 
   private static final int MOST_TIMES_PUT_OFF = 4;
 
-  /** The session's timers. */
-  enum Due implements SessionMessage {
+  /** The session's timer. It may outlast its search, and is then nothing to a later one. */
+  record Due(int search, Step step) implements SessionMessage {}
+
+  enum Step {
     /** The first search, unless it has begun or can wait. */
     BEGIN,
     SEARCH,
@@ -68,12 +70,18 @@ final class UnseenMemberships {
   private final Chat chat;
   private final Client client;
   private final LeftRooms left;
+  private final long since;
+  private final int number;
   private final Context.Callback<Findings> listener;
 
   /** The rooms for which the session answers itself. */
-  private final Set<String> seen;
+  private final Set<String> seen = new HashSet<>();
 
   private final Map<String, Waiting> waiting = new HashMap<>();
+
+  /** A read counts only if there has been no further beginning since it was asked for. */
+  private int beginnings;
+
   private int looks;
   private int failures;
   private int timesPutOff;
@@ -86,17 +94,26 @@ final class UnseenMemberships {
       Chat chat,
       Client client,
       LeftRooms left,
-      Set<String> brought,
-      Map<String, Position> listed,
+      long since,
+      int number,
       Context.Callback<Findings> listener) {
     this.self = self;
     this.chat = chat;
     this.client = client;
     this.left = left;
+    this.since = since;
+    this.number = number;
     this.listener = listener;
-    seen = new HashSet<>(brought);
-    self.pid().send(Due.BEGIN);
-    onListed(listed);
+  }
+
+  /** Begins, or begins anew. The session answers for these rooms, unless they are waiting. */
+  void begin(Set<String> known) {
+    seen.clear();
+    seen.addAll(known);
+    seen.removeAll(waiting.keySet());
+    if (beginnings++ == 0) {
+      self.pid().send(new Due(number, Step.BEGIN));
+    }
   }
 
   /** Those of these rooms that are new to the client wait for the search. */
@@ -111,8 +128,8 @@ final class UnseenMemberships {
         });
     if (!isLookDue && !waiting.isEmpty()) {
       looks = 0;
-      self.pid().send(Due.BEGIN);
-      self.sendAfter(BETWEEN_LOOKS, Due.LOOK);
+      self.pid().send(new Due(number, Step.BEGIN));
+      self.sendAfter(BETWEEN_LOOKS, new Due(number, Step.LOOK));
     }
   }
 
@@ -135,17 +152,23 @@ final class UnseenMemberships {
   }
 
   void onDue(Due due) throws Exception {
-    if (due == Due.BEGIN) {
+    if (due.search() != number) {
+      return;
+    }
+    if (due.step() == Step.BEGIN) {
       beginUnlessPutOff();
-    } else if (due == Due.SEARCH) {
+    } else if (due.step() == Step.SEARCH) {
       search(
           WorkClass.RECOVERY,
-          _ -> self.sendAfter(RETRIES.delay(++failures, ThreadLocalRandom.current()), Due.SEARCH));
+          _ ->
+              self.sendAfter(
+                  RETRIES.delay(++failures, ThreadLocalRandom.current()),
+                  new Due(number, Step.SEARCH)));
     } else if (++looks == MOST_LOOKS
         || (failures > 0 && chat.mayMissWritesSince(chat.viewNumber()))) {
       giveUp();
     } else {
-      self.sendAfter(BETWEEN_LOOKS, Due.LOOK);
+      self.sendAfter(BETWEEN_LOOKS, new Due(number, Step.LOOK));
       if (!isHurrying) { // The other search may stand in line behind a crowd's.
         isHurrying = true;
         search(WorkClass.LIVE, _ -> isHurrying = false);
@@ -158,18 +181,22 @@ final class UnseenMemberships {
       return;
     }
     if (waiting.isEmpty() && timesPutOff++ < MOST_TIMES_PUT_OFF && chat.isBehind()) {
-      self.sendAfter(PUT_OFF.delay(timesPutOff, ThreadLocalRandom.current()), Due.BEGIN);
+      self.sendAfter(
+          PUT_OFF.delay(timesPutOff, ThreadLocalRandom.current()), new Due(number, Step.BEGIN));
     } else {
       hasBegun = true;
-      onDue(Due.SEARCH);
+      onDue(new Due(number, Step.SEARCH));
     }
   }
 
   private void search(WorkClass urgency, Context.Callback<Throwable> onFailure) {
+    int asked = beginnings;
     self.onComplete(
         urgency.call(() -> chat.pastMemberships().of(client.user())),
         spans -> {
-          if (!isOver) {
+          if (!isOver && asked != beginnings) {
+            search(urgency, onFailure);
+          } else if (!isOver) {
             isOver = true;
             report(spans.value());
           }
@@ -192,7 +219,9 @@ final class UnseenMemberships {
                 room,
                 left.laterOf(room, from),
                 (one, other) -> one.offset() < other.offset() ? one : other);
-    spans.stream().filter(this::isUnseen).forEach(span -> owe.accept(span.room(), span.from()));
+    spans.stream()
+        .filter(span -> isUnseen(span, spans))
+        .forEach(span -> owe.accept(span.room(), span.from()));
     Map<String, Waiting> released = Map.copyOf(waiting);
     released.forEach((room, it) -> it.ended().forEach(from -> owe.accept(room, from)));
     waiting.clear();
@@ -201,10 +230,19 @@ final class UnseenMemberships {
   }
 
   /** Whether it may have posts of which the client has not been told. */
-  private boolean isUnseen(Span span) {
+  private boolean isUnseen(Span span, Set<Span> all) {
     return !seen.contains(span.room())
-        && span.leftAtMillis() >= client.since()
+        && span.leftAtMillis() >= since
         && (span.mayBeLonger() || !span.until().equals(span.from()))
-        && !left.hasReached(span.room(), span.until());
+        && !isTold(span, all);
+  }
+
+  /**
+   * The gap for a span without an end leaves the client at its start. But so may an earlier stay,
+   * and then only a later position shows that the client has been told.
+   */
+  private boolean isTold(Span span, Set<Span> all) {
+    boolean isInDoubt = span.mayBeLonger() && all.stream().anyMatch(span::mayFollow);
+    return left.hasReached(span.room(), span.until().offset() + (isInDoubt ? 1 : 0));
   }
 }

@@ -6,10 +6,12 @@ import dev.troupe.node.http.Lobby;
 import dev.troupe.topics.Receipt;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -25,6 +27,8 @@ import io.netty.handler.codec.http.TooLongHttpContentException;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ByteProcessor;
 import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -40,8 +44,11 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   /** By then the connections that were made during a pause have been accepted. */
   private static final long TO_ACCEPT = Duration.ofSeconds(1).toNanos();
 
-  /** A request that has waited so long behind earlier ones publishes nothing. */
-  private static final long LONGEST_WAIT = Duration.ofSeconds(7).toNanos();
+  /**
+   * A request that has waited so long behind earlier ones publishes nothing, nor does one with a
+   * key that has taken so long to arrive.
+   */
+  static final long LONGEST_WAIT = Duration.ofSeconds(7).toNanos();
 
   /** Passes on an oversized request as a faulty one, which Netty would answer out of turn. */
   static final class Bodies extends HttpObjectAggregator {
@@ -65,7 +72,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private final long openedAt = System.nanoTime();
   private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
 
-  /** On the clock of the arrivals. What is read after a response was not there before it. */
+  /** On the clock of the arrivals. A response was written then, and nothing waited to be read. */
   private @Nullable Long answeredAt;
 
   /** When the first bytes came of the request that is being read. */
@@ -82,10 +89,14 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   ChannelHandler onBytes() {
     return new ChannelInboundHandlerAdapter() {
       @Override
-      public void channelRead(ChannelHandlerContext context, Object bytes) {
+      public void channelRead(ChannelHandlerContext context, Object read) {
+        var bytes = (ByteBuf) read;
         // Some clients send an empty line after a request.
-        if (beganAt == null && ((ByteBuf) bytes).forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0) {
-          beganAt = date(context);
+        int last = bytes.forEachByteDesc(ByteProcessor.FIND_NON_CRLF);
+        if (last >= 0) {
+          // This ends all requests but the one that the last byte belongs to.
+          context.fireChannelRead(bytes.readRetainedSlice(last - bytes.readerIndex()));
+          beganAt = beganAt != null ? beganAt : date(context);
         }
         context.fireChannelRead(bytes);
       }
@@ -180,7 +191,8 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   /** It never completes if the connection has ended, so no later request is carried out. */
   private CompletableFuture<Boolean> write(
       ChannelHandlerContext context, FullHttpResponse response) {
-    answeredAt = arrivals.now();
+    long now = arrivals.now();
+    answeredAt = hasUnreadBytes(context.channel()) ? answeredAt : Long.valueOf(now);
     var written = new CompletableFuture<Boolean>();
     context
         .writeAndFlush(response)
@@ -191,6 +203,15 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
               }
             });
     return written;
+  }
+
+  private static boolean hasUnreadBytes(Channel channel) {
+    var socket = (SocketChannel) ((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch();
+    try {
+      return socket.socket().getInputStream().available() > 0;
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   private static CompletableFuture<FullHttpResponse> last(FullHttpResponse response) {

@@ -93,6 +93,10 @@ final class ApiRoutes {
     Inbound body = request.body("author", "text", "data", "key");
     var post = new Post(body.name("author"), body.text(), body.data(), 0);
     String key = body.key();
+    if (key != null
+        && chat.nanoTime() - request.sender().arrivedAt() >= ApiConnection.LONGEST_WAIT) {
+      return completedFuture(ApiResponses.overloaded(new Receipt.Overloaded().retryAfterMillis()));
+    }
     return ifAdmitted(
         () -> backend.publish(room, post, key),
         it ->

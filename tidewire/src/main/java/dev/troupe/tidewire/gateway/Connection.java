@@ -108,7 +108,9 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
         outbox.send(Outbound.done(message.tag()));
       } else if (message.isRefresh()) {
         refresh(channel, client.user(), message);
-      } else if (!client.pass(message.request(service.node().nanoTime() - socketWait.nanos()))) {
+      } else if (!client.pass(
+          message.request(service.node().nanoTime() - socketWait.nanos()),
+          socketWait.mayHaveOutlastedAKey())) {
         outbox.send(Outbound.error(id, "too_early", "Wait for signed_in"));
       }
     } catch (Inbound.Invalid mistake) {
@@ -227,6 +229,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
       outbox.close(refusal);
     } else {
       SignInBudget.onSignedIn(channel);
+      socketWait.onSignIn(service.chat().longestWayOfAKey());
       client = new SocketClient(user, positions, left, since, service, outbox);
       var unused =
           service

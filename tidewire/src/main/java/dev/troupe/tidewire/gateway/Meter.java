@@ -37,10 +37,9 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     long now = System.nanoTime();
-    if (isPinged && !(frame instanceof PongWebSocketFrame)) {
-      connection.socketWait.onPongOvertaken(quietSince, now);
-    }
-    if (frame instanceof TextWebSocketFrame) {
+    if (frame instanceof PongWebSocketFrame) {
+      connection.socketWait.onPong(frame.content());
+    } else if (frame instanceof TextWebSocketFrame) {
       connection.socketWait.onMessageBegun(now);
     }
     quietSince = now;
@@ -93,6 +92,7 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
   /** Pings or closes, if a deadline has passed. A client that is reading its way on may stay. */
   void checkDeadlines(long now, double dateNow) {
     connection.closeIfExpired(dateNow);
+    connection.socketWait.pingIfDue(now);
     boolean pingMayBeQueued = isPinged && now - outbox.madeRoomAt() <= 2 * pingAfterNanos;
     if (now - quietSince <= pingAfterNanos || pingMayBeQueued) {
       outbox.closeIfStalled(now);

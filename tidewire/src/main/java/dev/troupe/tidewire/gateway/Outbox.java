@@ -149,6 +149,15 @@ final class Outbox {
     send(nextPing());
   }
 
+  /** Sends one of the {@link DatedPings}. */
+  synchronized void ping(Frame dated) {
+    expectPong();
+    send(dated);
+    if (!hasMetChallenges()) {
+      ping();
+    }
+  }
+
   /** Sends a ping whose pong every later {@link #lookForClose} waits for. */
   void challenge() {
     onEventLoop(this::sendChallenge);
@@ -334,8 +343,12 @@ final class Outbox {
 
   private Frame nextPing() {
     bytesSincePing = 0;
-    pongsDue = Math.min(MOST_PONGS_DUE, pongsDue + 1);
+    expectPong();
     return ping;
+  }
+
+  private void expectPong() {
+    pongsDue = Math.min(MOST_PONGS_DUE, pongsDue + 1);
   }
 
   private void gatherOrAppend(Frame frame) {

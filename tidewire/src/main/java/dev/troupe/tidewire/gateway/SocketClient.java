@@ -149,12 +149,14 @@ final class SocketClient implements Client {
   }
 
   /** Returns false if the session has yet to start. */
-  boolean pass(Request request) {
+  boolean pass(Request request, boolean mayHaveOutlastedAKey) {
     Pid<SessionMessage> started = session;
     if (started == null) {
       return false;
     }
-    if (request instanceof Request.Say post
+    if (request instanceof Request.Say post && post.key() != null && mayHaveOutlastedAKey) {
+      onNotice(new Notice.Refused(post.tag(), Notice.Refusal.OVERLOADED));
+    } else if (request instanceof Request.Say post
         && service.chat().refusalOfAPost(post.tag(), hashOf(post)).orElse(null)
             instanceof Notice refusal) {
       onNotice(refusal);
@@ -175,6 +177,6 @@ final class SocketClient implements Client {
   /** The socket has closed. Either this sees the session, or {@link #onStart} sees this. */
   void end() {
     ended = true;
-    pass(new Request.Close());
+    pass(new Request.Close(), false);
   }
 }

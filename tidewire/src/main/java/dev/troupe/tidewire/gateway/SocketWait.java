@@ -1,20 +1,18 @@
 package dev.troupe.tidewire.gateway;
 
 import dev.troupe.tidewire.gateway.LongPauses.Pause;
+import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How long a client's frames may have waited before they are read. It runs on the event loop.
  *
- * <p>Invariant: after a long pause of this node or of the way to it, each frame counts as sent
- * before it, until the client has answered a ping that followed the pause. An empty socket would
- * not prove that, since the client's kernel may hold more.
+ * <p>Invariant: after a long pause of this node, each frame counts as sent before it, until the
+ * client has answered a ping that followed the pause. An empty socket would not prove that, since
+ * the client's kernel may hold more.
  */
 final class SocketWait {
-  /** With the 30 s before the ping and the 7 s in a session, that is well within a key's minute. */
-  private static final long LATE_PONG = Duration.ofSeconds(10).toNanos();
-
   private final LongPauses pauses;
   private final Outbox outbox;
   private @Nullable Pause seen;
@@ -23,6 +21,7 @@ final class SocketWait {
   private @Nullable Pause open;
 
   private long sentAt;
+  private @Nullable DatedPings pings;
 
   SocketWait(LongPauses pauses, Outbox outbox) {
     this.pauses = pauses;
@@ -41,15 +40,26 @@ final class SocketWait {
     }
   }
 
-  /**
-   * Something else has come ahead of the pong to a ping that was sent then, for the client's
-   * silence.
-   */
-  void onPongOvertaken(long pingedAt, long now) {
-    if (now - pingedAt >= LATE_PONG) {
-      lookForAPause();
-      challengeFor(new Pause(pingedAt, now));
+  /** Posts follow the answer to this, so none is older. */
+  void onSignIn(Duration longestWay) {
+    pings = new DatedPings(System.nanoTime(), longestWay);
+  }
+
+  void pingIfDue(long now) {
+    if (pings != null && pings.takeDue(now) instanceof Frame ping) {
+      outbox.ping(ping);
     }
+  }
+
+  void onPong(ByteBuf content) {
+    if (pings != null) {
+      pings.onPong(content);
+    }
+  }
+
+  /** Whether the message that is being read may have taken longer than a key allows. */
+  boolean mayHaveOutlastedAKey() {
+    return pings != null && !pings.isFresh(System.nanoTime());
   }
 
   /** The first or only frame of a message is being read. */

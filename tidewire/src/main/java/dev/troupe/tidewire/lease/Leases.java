@@ -55,6 +55,7 @@ public final class Leases {
 
   private volatile List<Lease> byShard = List.of();
   private volatile long allHeldUntil;
+  private volatile long lastBegunAt;
 
   /**
    * Holds no lease until {@link #start}.
@@ -103,13 +104,24 @@ public final class Leases {
   /**
    * Outdates every node's copy of a membership. Call it once every new copy would lack that.
    *
+   * @param leftAtMillis see {@link End}
    * @return completes within 4 s, with false if some copy may still pass for good
    */
-  public CompletableFuture<Boolean> revoke(String user, String room) {
+  public CompletableFuture<Boolean> revoke(String user, String room, long leftAtMillis) {
     var done = new CompletableFuture<Boolean>();
-    var end = new End(user, room, ThreadLocalRandom.current().nextLong());
+    var end = new End(user, room, ThreadLocalRandom.current().nextLong(), leftAtMillis);
     WorkClass.LIVE.run(() -> node.spawn(new Revocation(this, end, done)));
     return done;
+  }
+
+  /** It changes whenever a lease has ceased to {@linkplain Lease#covers cover} older copies. */
+  public long lastBegunAt() {
+    return lastBegunAt;
+  }
+
+  void beginAnew(Lease lease, long now) {
+    lease.beginAnew(now);
+    lastBegunAt = nanoTime();
   }
 
   List<Lease> all(View view) {

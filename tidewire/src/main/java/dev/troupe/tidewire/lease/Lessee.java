@@ -137,7 +137,7 @@ final class Lessee {
     }
     if (granted >= group.majority()) {
       if (whole < group.majority()) {
-        lease.beginAnew(now);
+        leases.beginAnew(lease, now);
       }
       Arrays.sort(left);
       lease.holdUntil(now + left[left.length - group.majority()]);

@@ -37,7 +37,7 @@ class ForwarderTest {
   private final Chat chat =
       new Chat(withMuteReplicas(), new RestartLimit(0, Duration.ofSeconds(9)));
 
-  private record Mute(CompletableFuture<Subscription> ended) implements Subscription {
+  record Mute(CompletableFuture<Subscription> ended) implements Subscription {
     @Override
     public CompletableFuture<Subscription> catchUp() {
       return CompletableFuture.failedFuture(new IllegalStateException("mute"));

@@ -11,6 +11,7 @@ import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
+import dev.troupe.tidewire.lease.End;
 import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.Event;
 import java.time.Duration;
@@ -79,7 +80,7 @@ class LateRoomsTest {
     post("first");
     post("withheld");
 
-    chat.leases().revoke("ada", ROOM).join();
+    chat.leases().revoke("ada", ROOM, End.OF_NO_MEMBERSHIP).join();
     ada.reading.complete(null);
 
     assertThat(ada.hearUpTo("withheld")).containsExactly("first", "withheld");
@@ -181,7 +182,7 @@ class LateRoomsTest {
       node.kill(user);
       node.whenDown(user).join();
     }
-    chat.leases().revoke("ada", ROOM).join();
+    chat.leases().revoke("ada", ROOM, End.OF_NO_MEMBERSHIP).join();
   }
 
   private void post(String text) {

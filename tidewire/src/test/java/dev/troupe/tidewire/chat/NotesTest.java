@@ -19,6 +19,7 @@ import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.state.WriteOutcome;
+import dev.troupe.tidewire.lease.End;
 import dev.troupe.topics.Position;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -237,7 +238,9 @@ class NotesTest {
 
   /** W701. The absent nodes might hold leases from an earlier run, for as long as a leave waits. */
   private void awaitTheEndOfUnknownLeases() {
-    await().atMost(PATIENCE).until(() -> chat.leases().revoke("nobody", "nowhere").join());
+    await()
+        .atMost(PATIENCE)
+        .until(() -> chat.leases().revoke("nobody", "nowhere", End.OF_NO_MEMBERSHIP).join());
   }
 
   private void fillHerNotes(Person ada) {

@@ -44,7 +44,12 @@ final class Person implements Client {
   private volatile boolean returning;
 
   Person(Chat chat, String name, String... rooms) {
+    this(chat, name, (Map<String, Position>) null, rooms);
+  }
+
+  Person(Chat chat, String name, @Nullable Map<String, Position> left, String... rooms) {
     this.name = name;
+    this.left = left;
     signIn(chat);
     for (String room : rooms) {
       insist(List.of(room), Request.Join::new);

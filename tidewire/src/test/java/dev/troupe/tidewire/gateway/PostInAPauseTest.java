@@ -75,9 +75,41 @@ class PostInAPauseTest {
   }
 
   @Test
-  @KnownBug(value = "W663", race = true)
   void andWhatIsHeldUpWholeWhileNoPingIsDue(@TempDir Path folder) throws Exception {
     assertThat(answerToAPostThatIsHeldUp(folder, false)).contains("overloaded");
+  }
+
+  @Test
+  void andARequestToTheApiWhoseEndIsHeldUp(@TempDir Path folder) throws Exception {
+    assertThat(answerToARequestThatIsHeldUp(folder, 100)).contains(" 429 ");
+  }
+
+  @Test
+  @KnownBug(value = "W663", race = true)
+  void andOneThatIsHeldUpWhole(@TempDir Path folder) throws Exception {
+    assertThat(answerToARequestThatIsHeldUp(folder, 0)).contains(" 429 ");
+  }
+
+  private static String answerToARequestThatIsHeldUp(Path folder, int inTime) throws Exception {
+    String body = "{'author':'bot','text':'old','key':'b'}".replace('\'', '"');
+    byte[] request =
+        "POST %s HTTP/1.1\r\nHost: here\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(POSTS, KEY, body.length(), body)
+            .getBytes(UTF_8);
+    Path key = Files.writeString(folder.resolve("key"), KEY);
+    try (var lone = LoneServer.start(folder, Hooks.none());
+        var api = new ServerApi(lone.server().chat(), key, new InetSocketAddress("127.0.0.1", 0));
+        var proxy = new Socket("127.0.0.1", api.uri().getPort())) {
+      proxy.setSoTimeout((int) Talker.PATIENCE.toMillis());
+      String first =
+          "GET /none HTTP/1.1\r\nHost: here\r\nAuthorization: Bearer " + KEY + "\r\n\r\n";
+      proxy.getOutputStream().write(first.getBytes(UTF_8));
+      readUpTo(proxy, "\"}");
+      proxy.getOutputStream().write(request, 0, inTime);
+      Thread.sleep(10_200);
+      proxy.getOutputStream().write(request, inTime, request.length - inTime);
+      return readUpTo(proxy, "\r\n");
+    }
   }
 
   private static String answerToAPostThatIsHeldUp(Path folder, boolean beyondAPing)
@@ -94,7 +126,7 @@ class PostInAPauseTest {
         socket.setSoTimeout((int) Limits.DEFAULT.maxSilence().toMillis());
         readUpTo(socket, RawClient.PING);
       }
-      Thread.sleep(10_200);
+      Thread.sleep(beyondAPing ? 10_200 : 20_200); // A key lasts 35 s, and may wait for 12 more.
 
       send(socket, "{'type':'post','id':99,'room':'hall','text':'old','key':'a'}");
 

@@ -7,15 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.tidewire.chat.Backend;
 import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.chat.Post;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** W691. A backend has given up a request, and a proxy keeps the node from seeing the close. */
 class ProxiedChangeTest {
@@ -33,17 +37,25 @@ class ProxiedChangeTest {
 
   @Test
   void aRequestWhoseEndTheProxyHasHeldUndoesNoLaterRemoval(@TempDir Path folder) throws Exception {
-    assertThatItUndoesNoRemoval(folder, REQUEST.length() - 2);
+    assertThatItUndoesNoRemoval(folder, "", REQUEST.length() - 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 42, 60, 150})
+  void norDoesOneThatBeganRightBehindAnother(int inTime, @TempDir Path folder) throws Exception {
+    String other = REQUEST.replace("eve", "bob").replace("close", "keep-alive");
+    assertThatItUndoesNoRemoval(folder, other, inTime);
   }
 
   @Test
   @KnownBug(value = "W691", race = true)
   void norDoesOneThatItHasHeldWhole(@TempDir Path folder) throws Exception {
-    assertThatItUndoesNoRemoval(folder, 0);
+    assertThatItUndoesNoRemoval(folder, "", 0);
   }
 
   /** The test is the proxy, which passes on only so many bytes in time. */
-  private static void assertThatItUndoesNoRemoval(Path folder, int inTime) throws Exception {
+  private static void assertThatItUndoesNoRemoval(Path folder, String before, int inTime)
+      throws Exception {
     Path key = Files.writeString(folder.resolve("key"), KEY);
     var address = new InetSocketAddress("127.0.0.1", 0);
     try (var lone = LoneServer.start(folder, Hooks.none());
@@ -54,7 +66,7 @@ class ProxiedChangeTest {
 
       proxy.connect(new InetSocketAddress("127.0.0.1", api.uri().getPort()));
       proxy.setSoTimeout((int) PATIENCE.toMillis());
-      pass(proxy, REQUEST.substring(0, inTime));
+      pass(proxy, before + REQUEST.substring(0, inTime));
       Thread.sleep(Duration.ofSeconds(1));
       backend.addMember("eve", "board", PATIENCE).join();
       backend.removeMember("eve", "board", PATIENCE).join();
@@ -64,6 +76,47 @@ class ProxiedChangeTest {
       assertThat(lone.signIn("eve").first("signed_in").path("rooms"))
           .as("eve's rooms after %s", answer)
           .isEmpty();
+    }
+  }
+
+  @Test
+  void norDoesOneThatLayInItsSocketAsAnotherWasAnswered(@TempDir Path folder) throws Exception {
+    var isJudged = new CompletableFuture<Boolean>();
+    var loopStands = new CompletableFuture<Boolean>();
+    var loopGoesOn = new CompletableFuture<Boolean>();
+    var hooks =
+        new Hooks() {
+          @Override
+          public boolean mayPost(String room, Post post) {
+            isJudged.complete(true);
+            return loopStands.join();
+          }
+        };
+    String body = "{\"author\":\"bot\",\"text\":\"hi\"}";
+    String post =
+        "POST /v1/rooms/hall/posts HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(KEY, body.length(), body);
+    Path key = Files.writeString(folder.resolve("key"), KEY);
+    try (var lone = LoneServer.start(folder, hooks);
+        var api = new ServerApi(lone.server().chat(), key, new InetSocketAddress("127.0.0.1", 0));
+        var proxy = new Socket("127.0.0.1", api.uri().getPort())) {
+      Backend backend = lone.server().chat().backend();
+      proxy.setSoTimeout((int) PATIENCE.toMillis());
+      pass(proxy, post);
+      assertThat(isJudged).succeedsWithin(PATIENCE);
+      var _ = api.loop.submit(() -> loopStands.complete(true) && loopGoesOn.join());
+      try {
+        loopStands.join();
+        pass(proxy, REQUEST);
+        Thread.sleep(Duration.ofSeconds(1));
+        backend.addMember("eve", "board", PATIENCE).join();
+        backend.removeMember("eve", "board", PATIENCE).join();
+      } finally {
+        loopGoesOn.complete(true);
+      }
+      String answers = new String(proxy.getInputStream().readAllBytes(), US_ASCII);
+
+      assertThat(lone.signIn("eve").first("signed_in").path("rooms")).as(answers).isEmpty();
     }
   }
 
