@@ -23,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -52,6 +53,7 @@ public final class LogsScenario implements Scenario {
   private final List<Transcript> transcripts = new ArrayList<>();
 
   private @Nullable RetentionFaults retention;
+  private @Nullable GivenUpSeats givenUp;
 
   private final Readers readers;
   private final int slowness;
@@ -101,6 +103,13 @@ public final class LogsScenario implements Scenario {
       scenario.transcripts.add(new Transcript(simulation, PREFIX + name));
     }
     scenario.retention = new RetentionFaults(simulation, scenario.transcripts);
+    return scenario;
+  }
+
+  /** The same without records, and with {@link GivenUpSeats} in place of the machines' faults. */
+  public static LogsScenario shrinking(Simulation simulation) {
+    var scenario = new LogsScenario(simulation);
+    scenario.givenUp = new GivenUpSeats(simulation, scenario.membership);
     return scenario;
   }
 
@@ -261,6 +270,9 @@ public final class LogsScenario implements Scenario {
     if (retention != null) {
       retention.start();
     }
+    if (givenUp != null) {
+      givenUp.start();
+    }
     lateNodes.start();
     simulation.every(Duration.ofMillis(simulation.pick(List.of(15, 50))), this::act);
     simulation.every(Duration.ofMillis(simulation.pick(List.of(500, 2_000, 20_000))), this::lag);
@@ -303,6 +315,9 @@ public final class LogsScenario implements Scenario {
     unproven.set(0, NAMES);
     writers.forEach(List::clear);
     simulation.nodes().forEach(node -> node.part(Lag.class).heal());
+    if (givenUp != null) {
+      givenUp.onHealed();
+    }
     lateNodes.onHealed();
     disks.onHealed();
     membership.onHealed();
@@ -351,7 +366,7 @@ public final class LogsScenario implements Scenario {
 
   @Override
   public Set<Fault> faults() {
-    return membership.faults();
+    return givenUp == null ? membership.faults() : EnumSet.of(Fault.DELAY, Fault.RESET);
   }
 
   @Override

@@ -67,6 +67,7 @@ final class Scenarios {
     all.put("two-writers", TwoWritersScenario::new);
     all.put("logs", LogsScenario::new);
     all.put("records", LogsScenario::withRecords);
+    all.put("shrinking", LogsScenario::shrinking);
     all.put("saved", SavedScenario::new);
     all.put("notes", SavedScenario::withNotes);
     all.put("reminders", RemindersScenario::new);

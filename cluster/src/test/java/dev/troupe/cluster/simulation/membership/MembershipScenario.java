@@ -256,7 +256,8 @@ public final class MembershipScenario implements Scenario {
     }
   }
 
-  void destroy(Machine machine) {
+  /** It is declared down within seconds. Ask {@link #mayLoseDisk} first. */
+  public void destroy(Machine machine) {
     simulation.count("node destroyed");
     behind.remove(machine.name());
     destroyed.add(machine.name());
