@@ -39,3 +39,14 @@ One more field in the vitals that nodes exchange for `status`. After three disks
 **Review.** By reading only. The new test is stricter than the one that it replaces, which a change of the guide alone would have satisfied.
 
 **Still open.** `FormerMembersTest#aWriteOutlivesTheRollbackOfAllItsHomes` is marked, and demands the write. It loses three disks, which is one more than P4 assumes.
+
+## Why no fix is possible
+
+1. Every side of a cut with three nodes must take writes. So a write can be acknowledged while only three disks can hear of it.
+2. Let those three disks be copied after the cut and before the write, and put back before the cut heals.
+3. Every disk and every running node is now as it would be had the three crashed at the moment of the copy, with no write made. Nodes act on nothing else.
+4. So no protocol can give the write back. One that warned of a loss here would also have to warn after every crash of three nodes, and so after every power cut, which must need no operator.
+
+`FormerMembersTest#aRollbackOfThreeBeyondACutLooksLikeTheirCrash` runs both stories. Each ends with an empty value that is `byAllHomes`, and with no loss on record.
+
+A fourth copy before the acknowledgement breaks step 1. A fourth copy after it could pass the marked test, which has no cut, but leaves this story as it is. A counter in hardware that no rollback touches would notice the loss, but not undo it. None of these was built.

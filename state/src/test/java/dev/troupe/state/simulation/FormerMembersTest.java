@@ -199,6 +199,33 @@ class FormerMembersTest {
     assertThat(simulation.nodes()).allMatch(it -> it.view().orElseThrow().loss().equals(Loss.NONE));
   }
 
+  /**
+   * D5 has no fix. A side of three must take the write, and afterwards nothing on any node differs
+   * from a mere crash of that side, after which a read must be sure.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRollbackOfThreeBeyondACutLooksLikeTheirCrash(boolean rollsBack) {
+    start();
+    List<Machine> homes = homes();
+    var cut = simulation.network().isolate(homes.toArray(Machine[]::new));
+    if (rollsBack) {
+      homes.forEach(Machine::backUpDisk);
+      await(rooms(homes.getFirst()).add("hall"));
+    }
+    homes.forEach(Machine::crash);
+    if (rollsBack) {
+      homes.forEach(Machine::restoreOldDisk);
+    }
+    simulation.runFor(ofSeconds(5));
+    cut.heal();
+    homes.forEach(Machine::start);
+    simulation.runFor(ofSeconds(60));
+
+    assertThat(read(others().getFirst())).isEqualTo(new Agreed<>(Set.of(), true));
+    assertThat(simulation.nodes()).allMatch(it -> it.view().orElseThrow().loss().equals(Loss.NONE));
+  }
+
   /** D604. Those who had heard of the newer folders have crashed too. */
   @Test
   void itIsRecordedAlsoAfterACrashOfAll() {
