@@ -606,3 +606,5 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S962](S962-merges-fill-a-slow-link.md). On slow links, requests fail while an added node merges (*open*)
 - [W1010](W1010-a-second-stay-without-an-end-passes-for-told.md). A second stay without an end passes for one that was told
 - [W1011](W1011-a-restart-gives-a-gap-for-mere-doubt.md). A restart of one node gives a client a gap for mere doubt
+- [T1020](T1020-history-shows-what-a-second-restore-brought-back.md). History shows messages from before a join, once a second restore has brought them back
+- [T1021](T1021-keys-that-are-read-back-have-no-bound.md). Keys that are read back have no bound

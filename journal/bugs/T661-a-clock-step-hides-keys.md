@@ -12,4 +12,4 @@
 
 **Test.** `RecordsStoriesTest#keysAreFoundBehindAnyNumberOfStepsOfAllClocks` has 20 steps, with and without a move at each, and failed before. Also `RecentKeysTest` and `RetryKeysTest#aNewOwnerFindsAKeyBehindAStepInTheTimeOfDay`.
 
-**Cost.** A stamp may be 1 ms ahead. Half of the stamps of earlier releases are odd by chance, so about twice as many of their keys are read. A silence that ends within 75 s of a node's start or of a step does not count, so the keys before it are read back too.
+**Cost.** A stamp may be 1 ms ahead. Half of the stamps of earlier releases are odd by chance, so about twice as many of their keys are read. A silence that ends within 75 s of a node's start or of a step does not count, so the keys before it are read back too. [T1021](T1021-keys-that-are-read-back-have-no-bound.md) bounds the heap that they take.

@@ -10,4 +10,4 @@
 
 **Test.** `TopicLogTest#keysThatWereReadBackTakeNoRoomFromNewOnes`.
 
-**Cost.** For 75 s they take heap beside the budget. See [T683](T683-expired-keys-are-read-back.md).
+**Cost.** For 75 s they take heap beside the budget. See [T683](T683-expired-keys-are-read-back.md), and [T1021](T1021-keys-that-are-read-back-have-no-bound.md) for their bound.

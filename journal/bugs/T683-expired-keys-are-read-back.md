@@ -10,4 +10,4 @@
 
 **Test.** `RecordsStoriesTest#keysBeforeASilenceAreNotReadBack` failed before.
 
-**Cost.** As there. The keys of the 75 s before a log's newest record are read back however old that is, as at `3cbd999b`, since nobody can retry while a topic has no owner.
+**Cost.** As there. The keys of the 75 s before a log's newest record are read back however old that is, as at `3cbd999b`, since nobody can retry while a topic has no owner. [T1021](T1021-keys-that-are-read-back-have-no-bound.md) bounds the heap that they take.

@@ -1,13 +1,26 @@
 # T897. A limit from a lost epoch withholds a replay
 
-**Open.** The loss is signalled, and history has the messages.
+**Open.** A subscriber is told of the loss. With `FROM_ONE`, `history` with that limit leaves the same messages out, and does not say so. History without a limit has them.
 
 **Found by** a model's test of the fixes of [T645](T645-an-unknown-position-is-not-replayed-from-before-a-restore.md) and [T767](T767-a-second-restore-sends-a-subscriber-back.md), on real nodes.
 
 **How it showed.** A subscriber's `notBefore` was from an epoch that began after a backup. That backup was restored, and later a newer one. The subscriber resumed among the messages from between the two restores, and got a `Gap` in place of the rest of them.
 
-**Cause.** `Cursor` reads an ended epoch only if the topic's list of epochs shows that it is not before the limit's. A lost epoch is in no list, and epochs are random numbers.
+**Cause.** `Cursor` reads an ended epoch only if the topic's list of epochs shows that it is not before the limit's. A lost epoch is in no list, nor is one of an abandoned log or from over 16 epochs ago, and epochs are random numbers.
 
-**Fix.** None has been tried. To replay regardless could show messages from before the limit. It needs epochs that can be ordered without the list.
+**No fix without clocks.** Take two stories that begin with a backup of the empty topic.
+
+1. The reader joins in epoch L. The backup is restored, and `b` and `c` are published in epoch E. That is backed up and restored.
+2. `b` and `c` are published in epoch E, and that is backed up. The empty backup is restored, and the reader joins in epoch L. The newer backup is restored.
+
+Both leave the same disks, with no trace of L, and the same request. In the first, `c` is owed. In the second it is from before the join, and `notBefore` forbids it. Whatever answers the first rightly answers the second wrongly, so the product withholds. `RestoredTopicTest#suchALimitWithholdsWhatWasPublishedBeforeItAndRestoredAfterIt` is the second story.
+
+| Considered | Why it lost |
+| --- | --- |
+| Compare the offsets | `history` did that, and gave `c` in the second story ([T1020](T1020-history-shows-what-a-second-restore-brought-back.md)) |
+| Put the time of day into an epoch's id | `notBefore` needs no clocks. A wrong one at a restore would turn this gap into messages that the reader may not see. Not built |
+| Note in the log each unknown epoch that a reader names | It helps only if that reader came before the second backup, and makes a read write. Not built |
+
+With `FROM_TIME_OF_DAY`, `history` does go by the offsets, and so by the clocks. It is right in both stories unless they were behind when L began.
 
 **Test.** `RestoredTopicTest#aLimitFromAnEpochThatARestoreLostWithholdsNothingOfLaterOnes`, marked as known.

@@ -15,7 +15,8 @@ public interface EntityTopic<M, E> extends Subscribable<E> {
    * Sends the entity a request to publish, unless this node has too many under way. Unlike {@code
    * ask}, this needs no pid and no timer. Exactly one receipt follows, within about 3 s.
    *
-   * @param key if not null, a retry is published once within 15 s, and while the first is retained
+   * @param key if not null, a retry is published once within 15 s, and while the first is retained.
+   *     In a durable topic, within a minute
    * @param request makes the entity's message. The entity passes the ticket in it to its {@link
    *     Publisher}.
    * @param replyTo a process of this node

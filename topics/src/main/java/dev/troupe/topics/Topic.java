@@ -15,7 +15,7 @@ public interface Topic<E> extends Subscribable<E> {
 
   /**
    * The same, unless a message with this key is retained or was in the last 15 s. So it is safe to
-   * try again.
+   * try again. A durable topic remembers a key for a minute.
    */
   CompletableFuture<Receipt> publish(Key key, E message);
 }

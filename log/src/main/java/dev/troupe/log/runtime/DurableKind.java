@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /**
  * One kind of process whose logs have records. Reads work on any node. Their futures complete on
@@ -82,12 +83,16 @@ public final class DurableKind<S> {
    * The records whose keys may be needed, oldest first and without payloads. It stops reading once
    * it has {@code enough}. Their offsets count back from the tip's without a leap; see {@link
    * Tip#earlierBy}.
+   *
+   * @param hasRoom is told how many keys each page adds, and may end the reading
    */
-  public CompletableFuture<List<LogRecord>> recentKeys(String id, Tip tip, int enough) {
+  public CompletableFuture<List<LogRecord>> recentKeys(
+      String id, Tip tip, int enough, IntPredicate hasRoom) {
     return new RecentKeys(
             (after, through) -> keysBetween(id, tip, after, through, new ArrayList<>()),
             keyMillis,
-            enough)
+            enough,
+            hasRoom)
         .readBackFrom(tip.end.offset())
         .thenApply(all -> all.stream().map(it -> it.shiftedBy(tip.epoch.shift())).toList());
   }

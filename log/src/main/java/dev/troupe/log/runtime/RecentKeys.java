@@ -3,6 +3,7 @@ package dev.troupe.log.runtime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,14 +24,16 @@ final class RecentKeys {
   private final Pages pages;
   private final long spanMillis;
   private final int enough;
+  private final IntPredicate hasRoom;
   private final List<LogRecord> newestFirst = new ArrayList<>();
   private @Nullable LogRecord later;
   private long ageMillis;
 
-  RecentKeys(Pages pages, long spanMillis, int enough) {
+  RecentKeys(Pages pages, long spanMillis, int enough, IntPredicate hasRoom) {
     this.spanMillis = spanMillis;
     this.pages = pages;
     this.enough = enough;
+    this.hasRoom = hasRoom;
   }
 
   /** Oldest first. */
@@ -51,18 +54,21 @@ final class RecentKeys {
 
   /** Returns whether older keys may be needed too. */
   private boolean take(List<LogRecord> page) {
+    int before = newestFirst.size();
     for (LogRecord record : page.reversed()) {
       if (later != null) {
         ageMillis += Stamps.millisBetween(record.timeMillis(), later.timeMillis());
       }
       if (ageMillis > spanMillis) {
-        return false;
+        break;
       }
       later = record;
       if (record.key() != 0) {
         newestFirst.add(record);
       }
     }
-    return newestFirst.size() < enough;
+    return hasRoom.test(newestFirst.size() - before)
+        && ageMillis <= spanMillis
+        && newestFirst.size() < enough;
   }
 }

@@ -35,7 +35,8 @@ class RecentKeysTest {
     return new RecentKeys(
             (after, through) -> completedFuture(log.subList((int) after, (int) through)),
             NEEDED_MILLIS,
-            Integer.MAX_VALUE)
+            Integer.MAX_VALUE,
+            _ -> true)
         .readBackFrom(POSTS)
         .join();
   }

@@ -44,7 +44,7 @@ class RecordsStoriesTest extends RecordsStories {
     assertThat(tip.epoch()).isEqualTo(first.tip().epoch());
     assertThat(tip.keySeed()).isEqualTo(first.tip().keySeed());
     assertThat(read(cluster.machine(2), tip)).isEqualTo(numbers(1, 33_003));
-    assertThat(cluster.await(kind(cluster.machine(1)).recentKeys(ID, tip, 100_000)))
+    assertThat(cluster.await(kind(cluster.machine(1)).recentKeys(ID, tip, 100_000, _ -> true)))
         .allMatch(it -> it.offset() == START + it.key() && it.payload().length() == 0)
         .map(LogRecord::key)
         .isEqualTo(numbers(4, 33_003));
@@ -67,7 +67,7 @@ class RecordsStoriesTest extends RecordsStories {
       log = moves ? open(cluster.machine(step % 3), ID) : log;
     }
 
-    assertThat(cluster.await(kind(cluster.machine(1)).recentKeys(ID, log.tip(), 100)))
+    assertThat(cluster.await(kind(cluster.machine(1)).recentKeys(ID, log.tip(), 100, _ -> true)))
         .map(LogRecord::key)
         .isEqualTo(numbers(1, 20));
   }
@@ -87,7 +87,7 @@ class RecordsStoriesTest extends RecordsStories {
     Tip tip = open(cluster.machine(1), ID).tip();
 
     assertThat(read(cluster.machine(2), tip)).isEqualTo(numbers(1, 20_003));
-    assertThat(cluster.await(kind(cluster.machine(1)).recentKeys(ID, tip, 100_000)))
+    assertThat(cluster.await(kind(cluster.machine(1)).recentKeys(ID, tip, 100_000, _ -> true)))
         .allMatch(it -> it.offset() == START + it.key() && it.payload().length() == 0)
         .map(LogRecord::key)
         .isEqualTo(numbers(4, 20_003));

@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The heap that the keys of a node's topics may take. Keys that a move hands over count, but are
- * taken in any case. Those read back from disk do not count. Thread-safe.
+ * taken in any case. Those read back from disk have a budget of their own. Thread-safe.
  */
 public final class KeyBudget {
   /** About a hundred keys. */
@@ -22,8 +22,19 @@ public final class KeyBudget {
     used.addAndGet(bytes);
   }
 
-  /** Whether a table may grow by half. The last quarter is kept for the quiet topics. */
+  /** Whether a table may grow by half. */
   boolean letsGrow(int tableBytes) {
-    return used.get() + tableBytes / 2 < (tableBytes <= SMALL_TABLE_BYTES ? most : most / 4 * 3);
+    return used.get() + tableBytes / 2 < limitFor(tableBytes);
+  }
+
+  /** Counts so many more bytes, if they fit. Their table then has {@code tableBytes}. */
+  boolean tryTake(long bytes, long tableBytes) {
+    long highest = limitFor(tableBytes) - bytes;
+    return used.getAndUpdate(it -> it <= highest ? it + bytes : it) <= highest;
+  }
+
+  /** The last quarter is kept for the quiet topics. */
+  private long limitFor(long tableBytes) {
+    return tableBytes <= SMALL_TABLE_BYTES ? most : most / 4 * 3;
   }
 }

@@ -25,6 +25,7 @@ final class KeyTable {
   private static final int OFFSET = 1;
   private static final int TIME = 2;
   private static final int COLUMNS = 3;
+  static final int ROW_BYTES = COLUMNS * Long.BYTES;
 
   /** So few keys are quicker to scan than to hash. */
   private static final int FEW = 16;
@@ -55,7 +56,7 @@ final class KeyTable {
 
   /** What its arrays take on the heap. */
   int bytes() {
-    return capacity * COLUMNS * Long.BYTES + (byHash == null ? 0 : cells() * Integer.BYTES);
+    return capacity * ROW_BYTES + (byHash == null ? 0 : cells() * Integer.BYTES);
   }
 
   /** Whether the next key makes it tidy up, or grow. */

@@ -45,6 +45,7 @@ public final class LogStore {
 
   private final Clock clock;
   private final KeyBudget keys;
+  private final KeyBudget keysReadBack;
   private final long budget;
   private final long age;
   private final int segmentBytes;
@@ -58,9 +59,10 @@ public final class LogStore {
     this(retention, clock, Runtime.getRuntime().maxMemory() / 5);
   }
 
-  /** The topics' keys may take {@code keyBytes} of the heap. */
+  /** The topics' keys may take {@code keyBytes} of the heap, and those read back as much. */
   LogStore(Retention retention, Clock clock, long keyBytes) {
     keys = new KeyBudget(keyBytes);
+    keysReadBack = new KeyBudget(keyBytes);
     this.clock = clock;
     budget = retention.bytes();
     age = retention.age().toNanos();
@@ -81,6 +83,10 @@ public final class LogStore {
 
   public KeyBudget keyBudget() {
     return keys;
+  }
+
+  public ReadBackShare newReadBackShare() {
+    return new ReadBackShare(keysReadBack);
   }
 
   long now() {

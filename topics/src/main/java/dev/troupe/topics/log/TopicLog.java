@@ -133,6 +133,15 @@ public final class TopicLog {
     dropEvicted(now);
   }
 
+  /**
+   * For a durable topic that had no room to read its keys back. It waits until none is promised.
+   */
+  public static TopicLog withoutItsKeys(LogStore store, Position head, long keySeed) {
+    var log = new TopicLog(store, head, keySeed, TopicTiming.DURABLE_KEY_LASTS);
+    log.forgotAt += TopicTiming.DURABLE_KEYS_NEEDED.toNanos();
+    return log;
+  }
+
   public Position head() {
     return new Position(epoch, head);
   }
@@ -193,6 +202,10 @@ public final class TopicLog {
   public boolean hasKeys(long now) {
     forgetKeys(now);
     return keys.size() > 0;
+  }
+
+  public boolean hasKeysReadBack() {
+    return readBackBytes > 0;
   }
 
   /** What its keys take on the heap, but for those read back, which may be of any age. */

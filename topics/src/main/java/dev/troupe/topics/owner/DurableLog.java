@@ -13,12 +13,14 @@ import dev.troupe.topics.Position;
 import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.log.KeyHash;
 import dev.troupe.topics.log.LogHeader;
+import dev.troupe.topics.log.ReadBackShare;
 import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.time.TopicTiming;
 import dev.troupe.topics.wire.Frame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,11 @@ final class DurableLog implements HeldLog.Listener {
   private @Nullable Intake completions;
 
   private @Nullable InFlight inFlight;
+
+  /** Null once the keys that were read back are forgotten. */
+  private @Nullable ReadBackShare readBack;
+
+  private volatile boolean hasReadKeys;
   private OwnedTopic topic;
   private HeldLog held;
   private long epoch;
@@ -69,6 +76,7 @@ final class DurableLog implements HeldLog.Listener {
     this.ownership = ownership;
     this.exports = exports;
     this.steps = steps;
+    readBack = parts.store().newReadBackShare();
   }
 
   /** Runs tasks on workers, in order and many at a time. */
@@ -174,7 +182,18 @@ final class DurableLog implements HeldLog.Listener {
             .whenCompleteAsync((slice, _) -> then.accept(slice), parts.engine());
   }
 
+  /** Its log has no keys that were read back: not yet, or no more. */
+  void onNoKeysReadBack() {
+    if (hasReadKeys && readBack != null) {
+      readBack.close();
+      readBack = null;
+    }
+  }
+
   void close(Release release) {
+    if (readBack != null) {
+      readBack.close();
+    }
     held.onReleased(release);
     if (inFlight instanceof InFlight rest) {
       inFlight = null;
@@ -219,12 +238,17 @@ final class DurableLog implements HeldLog.Listener {
       return;
     }
     exports.onNews(topic);
+    ReadBackShare share = Objects.requireNonNull(readBack);
     var _ =
-        kind.recentKeys(ownership.id(), tip, MOST_KEYS_READ_BACK)
+        kind.recentKeys(ownership.id(), tip, MOST_KEYS_READ_BACK, share::take)
             .whenCompleteAsync(
                 (keyed, failure) -> {
                   if (failure == null) {
-                    topic.open(logOf(head, tip.keySeed(), keyed));
+                    topic.open(
+                        share.isClosed()
+                            ? TopicLog.withoutItsKeys(parts.store(), head, keySeed)
+                            : logOf(head, keySeed, keyed));
+                    hasReadKeys = true;
                   } else {
                     ownership.giveUp();
                   }

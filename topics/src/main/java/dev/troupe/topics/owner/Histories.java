@@ -2,8 +2,10 @@ package dev.troupe.topics.owner;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.topics.History;
+import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.wire.TopicAnswer;
+import dev.troupe.topics.wire.TopicMessage;
 import dev.troupe.topics.wire.TopicQuestion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,11 @@ final class Histories {
   private static final int MOST_OPEN = 256;
 
   private final AtomicInteger open = new AtomicInteger();
+  private final Numbering numbering;
+
+  Histories(Numbering numbering) {
+    this.numbering = numbering;
+  }
 
   void answer(OwnedTopic topic, TopicQuestion.Earlier question, Consumer<TopicAnswer> reply) {
     if (open.get() >= MOST_OPEN || !(topic.span() instanceof OwnedTopic.Span span)) {
@@ -27,10 +34,7 @@ final class Histories {
     if (question.before() instanceof Position before) {
       through = Math.clamp(before.offset() - 1, 0, span.endOf(before.epoch()));
     }
-    long withheld = 0;
-    if (question.limit() instanceof Position limit) {
-      withheld = Math.min(limit.offset(), span.endOf(limit.epoch()));
-    }
+    long withheld = question.limit() instanceof Position limit ? withheldBy(limit, span) : 0;
     open.incrementAndGet();
     var _ =
         new Search(topic, span, Math.min(withheld, through))
@@ -40,6 +44,19 @@ final class Histories {
                   open.decrementAndGet();
                   reply.accept(failure == null ? answer : new TopicAnswer.Unknown());
                 });
+  }
+
+  /**
+   * An epoch that the log does not know may be later than all that have ended. Its offsets tell
+   * otherwise only if they rise from one epoch to the next.
+   */
+  private long withheldBy(Position limit, OwnedTopic.Span span) {
+    boolean isComparable =
+        numbering == Numbering.FROM_TIME_OF_DAY
+            || limit.epoch() == TopicMessage.Attach.NO_EPOCH
+            || limit.epoch() == span.head().epoch()
+            || span.epochs().stream().anyMatch(it -> it.epoch() == limit.epoch());
+    return isComparable ? Math.min(limit.offset(), span.endOf(limit.epoch())) : span.after();
   }
 
   /**

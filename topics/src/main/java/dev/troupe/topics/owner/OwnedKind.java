@@ -68,7 +68,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
   private final Map<String, OwnedTopic> byId = new ConcurrentHashMap<>();
   private final SealedLogs sealedLogs;
   private final NextOwners nextOwners;
-  private final Histories histories = new Histories();
+  private final Histories histories;
   private final Exports exports;
   private final @Nullable DurableKind<?> logs;
   private final List<Intake> deliverers;
@@ -81,6 +81,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
     deliverers = Stream.generate(() -> DurableLog.onWorkers(parts)).limit(DELIVERERS).toList();
     this.kind = kind;
     this.numbering = numbering;
+    histories = new Histories(numbering);
     this.parts = parts;
     sealedLogs = new SealedLogs(clock());
     nextOwners = new NextOwners(clock());

@@ -373,6 +373,9 @@ public final class OwnedTopic implements Resource, Outlet {
               if (log != null) {
                 log.trim();
                 countKeys();
+                if (durable != null && !log.hasKeysReadBack()) {
+                  durable.onNoKeysReadBack();
+                }
               }
               boolean due = !reportedUnused && !isSealed && !isInUse();
               reportedUnused |= due;

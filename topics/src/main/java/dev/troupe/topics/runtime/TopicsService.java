@@ -127,6 +127,11 @@ public final class TopicsService implements PubSub, AutoCloseable {
     names.onDrain(links::announceDrain);
   }
 
+  /** The memory of the topics that this node owns. */
+  public LogStore store() {
+    return parts.store();
+  }
+
   @Override
   public AdmissionControl admission() {
     return door;

@@ -182,6 +182,29 @@ class RestoredTopicTest {
     assertThat(heard(From.after(reached).notBefore(lost))).isEqualTo("c Gap d Live");
   }
 
+  /** T1020. It is T897's story in another order, and leaves the same log and positions. */
+  @Test
+  void suchALimitWithholdsWhatWasPublishedBeforeItAndRestoredAfterIt() {
+    cluster.simulation().machines().forEach(Machine::backUpDisk);
+    restartAs("second");
+    Position reached = publish("b", "c").getFirst();
+    swapDisksWithBackups("by-mistake");
+    Position lost = publish("a").getFirst();
+    swapDisksWithBackups("third");
+    publish("d");
+
+    assertThat(heard(From.after(reached).notBefore(lost))).isEqualTo("Gap Gap d Live");
+    assertThat(cluster.await(hall().history(null, 9, lost)).messages())
+        .map(Event.Published::message)
+        .containsExactly("d");
+  }
+
+  private void swapDisksWithBackups(String name) {
+    cluster.simulation().machines().forEach(Machine::kill);
+    cluster.simulation().machines().forEach(Machine::swapDiskWithBackup);
+    restartAs(name);
+  }
+
   private String heard(From from) {
     var heard = new ArrayList<String>();
     Pid<Event<String>> ada =

@@ -19,6 +19,8 @@ import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Retention;
 import dev.troupe.topics.Ticket;
+import dev.troupe.topics.log.LogStore;
+import dev.troupe.topics.log.ReadBackShare;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +64,51 @@ class RetryKeysTest {
     chatFor(55);
 
     assertThat(post(1, KEY, "rent")).isEqualTo(first);
+  }
+
+  @Test
+  void aKeyLastsWhileItsMessageIsRetainedAlsoThroughAMove() {
+    startInMemory(new Retention(1 << 20, ofSeconds(120)));
+    Position first = post(1, KEY, "rent");
+
+    chatFor(50);
+    moveTo(2);
+    chatFor(65);
+
+    assertThat(post(1, KEY, "rent")).isEqualTo(first);
+  }
+
+  /** T1021. */
+  @Test
+  void anOwnerWithNoRoomToReadKeysBackRefusesKeysUntilNoneIsPromised() {
+    startDurable(BRIEF, Durability.DEFAULT, Duration.ZERO);
+    post(1, KEY, "rent");
+    chatFor(2);
+    leaveRoomToReadBack(2, 2);
+
+    moveTo(2);
+    cluster.simulation().runFor(ofSeconds(55));
+
+    assertThat(cluster.await(halls.get(1).submit(KEY, it -> new Say("rent", 0, it))))
+        .isInstanceOf(Receipt.Overloaded.class);
+    cluster.simulation().runFor(ofSeconds(20));
+    assertThat(post(1, new Key("ada", "gas"), "gas").offset()).isEqualTo(4);
+  }
+
+  /** T1021. */
+  @Test
+  void thatRoomIsFreeAgainOnceTheTopicLeavesOrForgetsThoseKeys() {
+    startDurable(BRIEF, Durability.DEFAULT, Duration.ZERO);
+    Position first = post(1, KEY, "rent");
+    LogStore store = leaveRoomToReadBack(2, 1);
+
+    List.of(2, 0, 2).forEach(this::moveTo);
+
+    assertThat(post(1, KEY, "rent")).isEqualTo(first);
+    cluster.simulation().runFor(ofSeconds(55));
+    assertThat(store.newReadBackShare().take(1)).isFalse();
+    cluster.simulation().runFor(ofSeconds(55));
+    assertThat(store.newReadBackShare().take(1)).isTrue();
   }
 
   /** T661. */
@@ -171,6 +218,18 @@ class RetryKeysTest {
         topic.publish(say.text(), say.ticket());
       }
     };
+  }
+
+  /** Other topics take all but the room for so many keys. */
+  private LogStore leaveRoomToReadBack(int machine, int keys) {
+    LogStore store = TopicsNode.of(cluster.machine(machine).node()).service.store();
+    ReadBackShare spared = store.newReadBackShare();
+    assertThat(spared.take(keys)).isTrue();
+    for (int each = 1 << 20; each > 0; ) {
+      each = store.newReadBackShare().take(each) ? each : each / 2;
+    }
+    spared.close();
+    return store;
   }
 
   private void moveTo(int machine) {
