@@ -110,3 +110,7 @@ All had two cores.
 | `log-smaller-group-counted` in the simulator, at `9ef7ab0e` | **Missed** in its 1,000 seeds |
 | `durable-delivered-early` and `durable-keys-forgotten`, made again | Caught at seed 1, which passes without them |
 | `overtaken-name`, made again | Caught at seed 1 |
+
+## `log-smaller-group-counted`, settled later
+
+Since a seat is dismissed before it is dropped, a group of five shrinks with commits on the dropped seat only by `down`. The new scenario `shrinking` brings that about beside a second lost disk, and the patch names it in place of `logs`, which is unchanged. It caught the bug at seed 3, by a lost commit. Without the patch, its first form failed seed 139 of 160, where it destroyed a founder before there was a cluster. It now spares those.

@@ -47,7 +47,8 @@ final class GivenUpSeats {
   }
 
   private void giveUp(Machine dead, List<Machine> slow) {
-    if (!healed && membership.mayLoseDisk(dead)) {
+    boolean isFounded = membership.history().newest().isPresent();
+    if (!healed && isFounded && membership.mayLoseDisk(dead)) {
       membership.destroy(dead);
       for (Machine machine : slow) {
         if (machine.isRunning()) {
