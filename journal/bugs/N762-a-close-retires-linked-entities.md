@@ -6,10 +6,14 @@
 
 **Cause.** Only the node's own request to stop counted as a displacement.
 
-**Fix.** On a closing node every end does, unless the entity chose it at a message or a timer, in a handler that cannot have heard of another's end: no call failed in it, it received no signal, and it made no future of a call or an end. A first fix went by the reason alone, and a second attempt to break it found a plain `stop()` in `onExit`, and a stop after a failed call. A review found `receiveSignal`, futures and `NO_PROCESS`.
+**Fix.** On a closing node every end does, unless the entity chose it at a message or a timer, and had not heard of the close.
+A process has heard of it for good once, after the close has begun, a call of its has failed, a message has come back, or it has learned of an end that was no normal one: by a signal, `whenDown` or `isAlive`.
+So has one that the close stops. Each passes that on to the local pids that it sends to, and to those who watch it.
 
-**Cost.** An entity that ends in a callback, or in such a handler, while its node closes without a drain runs once more, as at `3cbd999b`.
+**What failed on the way.** A first fix went by the reason alone, and missed a plain `stop()` in `onExit`. A second marked only the running handler. It missed a future that was kept in a field, and an end that was passed on in a message.
 
-**Test.** `StoppingBesideOthersTest#anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain`.
+**Test.** `StoppingBesideOthersTest#anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain`, in twelve ways.
 
-**Still open.** A third attempt to break it kept the future of a neighbour's end in a field, or passed the end on in a message, and stopped in a later handler. `soDoesOneThatStopsInALaterHandler` is marked. A mark on the process, for any end that it hears of after the close has begun, has not been tried.
+**Limits.** A message by name, through a topic, from a plain thread or from another node is an ordinary request. An entity that stops at it stays stopped, as it would on a node that is not closing.
+
+**Cost.** An entity that ends in a callback, or after it has heard of the close, while its node closes without a drain runs once more, as at `3cbd999b`. A process has one more flag, which each send reads. Speed was not measured.

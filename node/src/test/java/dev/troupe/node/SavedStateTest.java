@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.Saved;
 import dev.troupe.log.SavedStateException;
 import dev.troupe.names.KeepAlive;
@@ -101,20 +100,33 @@ class SavedStateTest {
     }
   }
 
+  /** S673. */
   @Test
-  @KnownBug("S673")
-  void aHandlerMayWaitForAllOfItsSaves() {
+  void aHandlerThatWaitsForAllOfItsSavesIsEndedAndSavesNothing() {
     try (Node node = start()) {
       Kept<Run> ada = declare(node, Long.class, 0L).get("ada");
       Task<Long> waiting =
           saved ->
               CompletableFuture.completedFuture(
-                  CompletableFuture.allOf(saved.save(1L))
-                      .thenApply(_ -> "saved")
-                      .completeOnTimeout("still waiting", 2, TimeUnit.SECONDS)
-                      .join());
+                  CompletableFuture.allOf(saved.save(1L)).handle((_, _) -> "went on").join());
 
-      assertThat(run(ada, waiting)).isEqualTo("saved");
+      assertThatThrownBy(() -> run(ada, waiting)).hasMessageContaining("allOf");
+      assertThat(read(ada)).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void oneThatWaitsAsLongForSomethingElseGoesOn() {
+    try (Node node = start()) {
+      Kept<Run> ada = declare(node, Long.class, 0L).get("ada");
+      Task<Long> waiting =
+          saved -> {
+            var stage = saved.save(1L).thenApply(it -> it + 1);
+            new CompletableFuture<>().completeOnTimeout("", 7, TimeUnit.SECONDS).join();
+            return stage;
+          };
+
+      assertThat(run(ada, waiting)).isEqualTo("2");
     }
   }
 

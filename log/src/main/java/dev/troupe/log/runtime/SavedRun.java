@@ -1,5 +1,6 @@
 package dev.troupe.log.runtime;
 
+import dev.troupe.process.spi.StagedFuture;
 import dev.troupe.log.Saved;
 import dev.troupe.log.wire.Reminder;
 import dev.troupe.process.Bytes;
@@ -17,9 +18,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** The saved state as one run of a process sees it. Only that process changes it. */
@@ -206,7 +205,7 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   }
 
   private CompletableFuture<S> confirmation() {
-    var future = new Confirmation<S>();
+    CompletableFuture<S> future = StagedFuture.of(this::takeNow);
     Objects.requireNonNull(staged).saves.add(new Save<>(future, value.state()));
     return future;
   }
@@ -231,38 +230,5 @@ final class SavedRun<S> extends Pause implements Saved<S> {
         kind.problem(
             id(), "may or may not have been replaced: its process has crashed or died", null);
     batch.saves.forEach(save -> save.future().completeExceptionally(failure));
-  }
-
-  /** A handler that waited for the end of its own turn would wait for ever. */
-  private final class Confirmation<T> extends CompletableFuture<T> {
-    @Override
-    public <U> CompletableFuture<U> newIncompleteFuture() {
-      return new Confirmation<>();
-    }
-
-    @Override
-    public T join() {
-      saveNow();
-      return super.join();
-    }
-
-    @Override
-    public T get() throws InterruptedException, ExecutionException {
-      saveNow();
-      return super.get();
-    }
-
-    @Override
-    public T get(long timeout, TimeUnit unit)
-        throws InterruptedException, ExecutionException, TimeoutException {
-      saveNow();
-      return super.get(timeout, unit);
-    }
-
-    private void saveNow() {
-      if (!isDone()) {
-        takeNow();
-      }
-    }
   }
 }

@@ -52,7 +52,6 @@ final class NamesClient {
   final Transit transit;
 
   private final Set<Request<?>> open = ConcurrentHashMap.newKeySet();
-  private volatile boolean closing;
   private volatile boolean closed;
 
   NamesClient(HostingEngine engine, NamesProtocol protocol, Transit transit) {
@@ -95,11 +94,11 @@ final class NamesClient {
 
   /** Once the node is closing, it starts and restarts nothing. */
   boolean isClosing() {
-    return closing || engine.isClosed();
+    return engine.isClosing();
   }
 
   void beginClosing() {
-    closing = true;
+    engine.beginClosing();
   }
 
   boolean isClosed() {

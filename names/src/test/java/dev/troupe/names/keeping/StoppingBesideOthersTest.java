@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -36,10 +35,15 @@ class StoppingBesideOthersTest {
     AT_A_FAILED_FUTURE,
     AT_A_JOINED_END,
     AT_A_CALL_TO_THE_DEAD,
-    IN_A_LATER_HANDLER
+    IN_A_LATER_HANDLER,
+    AT_ITS_OWN_MESSAGE,
+    AT_A_HELPERS_MESSAGE,
+    AT_THE_OTHERS_LAST_WORD,
+    ONCE_THE_OTHER_IS_NOT_ALIVE
   }
 
   private Way way = Way.WITH_THE_EXITS_REASON;
+  private Runnable lastWord = () -> {};
 
   private final SimulatedCluster cluster =
       SimulatedCluster.start(1, 3, node -> node.names().keepAlive("room", _ -> new Follower()));
@@ -71,7 +75,7 @@ class StoppingBesideOthersTest {
 
   /** N762. */
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "IN_A_LATER_HANDLER")
+  @EnumSource
   void anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain(Way chosen) {
     way = chosen;
     Pid<?> first = cluster.await(room("first").start(Placement.on("n0")));
@@ -85,12 +89,6 @@ class StoppingBesideOthersTest {
     assertThat(cluster.await(cluster.node(1).kept("room", "second").whereIs())).isPresent();
   }
 
-  @Test
-  @KnownBug("N762")
-  void soDoesOneThatStopsInALaterHandler() {
-    anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain(Way.IN_A_LATER_HANDLER);
-  }
-
   private Kept<Pid<?>> room(String id) {
     return cluster.node(0).kept("room", id);
   }
@@ -98,12 +96,15 @@ class StoppingBesideOthersTest {
   /** It is busy from its first message on, and ends with the process that this names. */
   private final class Follower implements Behavior<Pid<?>> {
     private CompletableFuture<Reason> end = new CompletableFuture<>();
+    private boolean isBusy;
 
     @Override
     public void onMessage(Context<Pid<?>> self, Pid<?> other) {
       if (other.equals(self.pid())) {
         if (way == Way.IN_A_LATER_HANDLER) {
           stopAfter(self, end);
+        } else if (isBusy) {
+          self.stop();
         }
         return;
       }
@@ -122,16 +123,38 @@ class StoppingBesideOthersTest {
             end = self.processes().whenDown(other);
             self.pid().send(self.pid());
           }
+          case AT_A_HELPERS_MESSAGE -> {
+            Pid<Pid<?>> entity = self.pid();
+            Script<String> helper =
+                own -> {
+                  own.monitor(other);
+                  own.receiveSignal(_ -> true, ofSeconds(10)).ifPresent(_ -> entity.send(entity));
+                };
+            self.processes().spawn(helper);
+          }
+          case AT_THE_OTHERS_LAST_WORD -> {
+            Pid<Pid<?>> entity = self.pid();
+            lastWord = () -> entity.send(entity);
+          }
+          case ONCE_THE_OTHER_IS_NOT_ALIVE -> {
+            while (self.processes().isAlive(other)) {
+              self.processes().sleep(ofMillis(10));
+            }
+            self.stop();
+          }
           default -> {}
         }
       } catch (CallFailedException failure) {
         self.stop(way == Way.AT_A_FAILED_CALL ? failure.reason() : Reason.NORMAL);
       }
       self.trapExits(true);
-      self.link(other);
+      if (way != Way.AT_A_HELPERS_MESSAGE && way != Way.AT_THE_OTHERS_LAST_WORD) {
+        self.link(other);
+      }
       if (way == Way.AT_A_RECEIVED_SIGNAL) {
         self.receiveSignal(_ -> true, ofSeconds(10)).ifPresent(_ -> self.stop());
       }
+      isBusy = true;
       self.onComplete(new CompletableFuture<String>(), _ -> {});
     }
 
@@ -144,7 +167,16 @@ class StoppingBesideOthersTest {
 
     @Override
     public void onExit(Context<Pid<?>> self, Exit exit) {
-      self.stop(way == Way.NORMALLY_AT_AN_EXIT ? Reason.NORMAL : exit.reason());
+      if (way == Way.AT_ITS_OWN_MESSAGE) {
+        self.pid().send(self.pid());
+      } else {
+        self.stop(way == Way.NORMALLY_AT_AN_EXIT ? Reason.NORMAL : exit.reason());
+      }
+    }
+
+    @Override
+    public void onStop(Context<Pid<?>> self, Reason reason) {
+      lastWord.run();
     }
   }
 }

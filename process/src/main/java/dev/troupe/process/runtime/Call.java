@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import java.util.function.UnaryOperator;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
@@ -50,7 +51,7 @@ final class Call<R> extends PseudoPid<R> {
   }
 
   private final Destination<?> target;
-  private final @Nullable Process<?> caller = Turn.ofCaller().process;
+  final @Nullable Process<?> caller = Turn.ofCaller().process;
   private final boolean endsWithCaller;
   private final boolean inOrder;
   private final boolean isBlocking;
@@ -58,6 +59,7 @@ final class Call<R> extends PseudoPid<R> {
   private final AtomicReference<@Nullable Outcome<R>> outcome = new AtomicReference<>();
   private volatile @Nullable Alarm timeout;
   private volatile boolean tied;
+  private volatile @Nullable UnaryOperator<Object> conversion;
 
   private final Tie watch =
       new Tie() {
@@ -123,7 +125,6 @@ final class Call<R> extends PseudoPid<R> {
 
   static <M, R> CompletableFuture<R> withFuture(
       Destination<M> target, Function<Pid<R>, ? extends M> request, Duration timeout) {
-    Turn.ofCaller().mayHearOfAnEnd();
     var future = new CompletableFuture<R>();
     // The stages of the future are application code, which must not run inside the replier's send.
     Consumer<Outcome<R>> complete =
@@ -176,9 +177,24 @@ final class Call<R> extends PseudoPid<R> {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // What was wrapped is an R.
+  public boolean convertReply(UnaryOperator<Object> conversion) {
+    this.conversion = conversion;
+    return true;
+  }
+
+  @Override
   public void deliver(R reply, int bytes) {
-    settle(new Outcome.Replied<>((R) Traced.unwrap(reply)));
+    settle(outcomeOf(Traced.unwrap(reply)));
+  }
+
+  @SuppressWarnings("unchecked") // What was sent to this pid is an R, or is converted to one.
+  private Outcome<R> outcomeOf(Object reply) {
+    UnaryOperator<Object> convert = conversion;
+    try {
+      return new Outcome.Replied<>((R) (convert == null ? reply : convert.apply(reply)));
+    } catch (RuntimeException unfit) {
+      return new Outcome.Failed<>(new Reason.Failed("its reply is unreadable: " + unfit.getMessage()));
+    }
   }
 
   @Override
@@ -272,6 +288,9 @@ final class Call<R> extends PseudoPid<R> {
     if (earlier != null) {
       return earlier;
     }
+    if (caller != null && proposed instanceof Outcome.Failed) {
+      caller.hearOfAnEnd();
+    }
     listener.accept(proposed);
     if (!isBlocking) {
       forgetOutcome();
@@ -305,7 +324,6 @@ final class Call<R> extends PseudoPid<R> {
   }
 
   private static CallFailedException failure(Destination<?> target, Reason reason) {
-    Turn.ofCaller().mayHearOfAnEnd();
     return new CallFailedException("The call to " + target, reason);
   }
 }

@@ -191,14 +191,22 @@ public final class Engine extends EngineCore
 
   @Override
   public CompletableFuture<Reason> whenDown(Recipient<?> target) {
-    Turn.ofCaller().mayHearOfAnEnd();
     return new FutureWatch(this, Destination.of(target).bind()).start();
   }
 
   @Override
   public boolean isAlive(Pid<?> local) {
     Process<?> process = process(local);
-    return process != null && process.isAlive();
+    boolean isAlive = process != null && process.isAlive();
+    if (!isAlive && Turn.ofCaller().process instanceof Process<?> asker) {
+      asker.hearOfAnEnd();
+    }
+    return isAlive;
+  }
+
+  @Override
+  public void beginClosing() {
+    closing = true;
   }
 
   @Override

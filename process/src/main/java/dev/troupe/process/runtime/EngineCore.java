@@ -34,6 +34,7 @@ abstract class EngineCore implements RemotingEngine, AutoCloseable {
   final MailboxBudget budget;
   final Overdrafts overdrafts;
   final SenderOutboxes outboxes = new SenderOutboxes(this);
+  volatile boolean closing;
   private volatile boolean closed;
   private @Nullable Observer observer;
 
@@ -143,6 +144,11 @@ abstract class EngineCore implements RemotingEngine, AutoCloseable {
   @Override
   public final boolean isClosed() {
     return closed;
+  }
+
+  /** Whether its node has begun to close. */
+  public final boolean isClosing() {
+    return closing || closed;
   }
 
   /** The process behind a pid of this node, or null if that is long dead. */

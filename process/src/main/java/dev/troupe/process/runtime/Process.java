@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.Pid;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
@@ -40,6 +41,9 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
 
   /** The callbacks of {@code ask} and {@code onComplete} that have yet to run. */
   int pendingCallbacks;
+
+  /** Whether it may know of an end that its node's close has caused, if only by hearsay. */
+  volatile boolean hasHeardOfTheClose;
 
   private Behavior<M> behavior;
 
@@ -111,7 +115,6 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
     endTurn();
     mine.process = null;
     mine.handling = null;
-    mine.heardOfAnEndIn = null;
     mine.discardStaged();
     if (end != null) {
       finish(end);
@@ -218,13 +221,36 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
 
   /** The running handler or hook wants the process to stop. */
   void stopItself(Reason reason, Turn mine, @Nullable Runnable farewell) {
-    if (mine.handling instanceof MailboxEntry entry && entry != mine.heardOfAnEndIn) {
+    if (mine.handling instanceof MailboxEntry entry && !hasHeardOfTheClose) {
       stoppedUnprompted |=
           entry.isMessage()
               ? !(entry.content instanceof CountedNotice)
               : entry.content instanceof ProcessTimer;
     }
     pendingActions().stop(Objects.requireNonNull(reason, "reason"), farewell);
+  }
+
+  /** From any thread, before it can learn that some process has ended. */
+  void hearOfAnEnd() {
+    if (engine.isClosing()) {
+      hasHeardOfTheClose = true;
+    }
+  }
+
+  /** The same, unless that process has merely finished its work. */
+  void hearOfAnEnd(Pid<?> ended, Reason reason) {
+    if (reason != Reason.NORMAL || (ended instanceof Process<?> it && it.hasHeardOfTheClose)) {
+      hearOfAnEnd();
+    }
+  }
+
+  private void hear(@Nullable Object notice) {
+    switch (notice) {
+      case Down down -> hearOfAnEnd(down.pid(), down.reason());
+      case Exit exit -> hearOfAnEnd(exit.pid(), exit.reason());
+      case Undelivered _ -> hearOfAnEnd();
+      case null, default -> {}
+    }
   }
 
   @Override
@@ -239,6 +265,7 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
   /** A blocking receive has taken this mailbox entry. */
   void onReceived(MailboxEntry entry) {
     Rank.exchange(entry.rank);
+    hear(entry.signal());
     onActivity();
     if (pendingActions instanceof PendingActions held) {
       held.onHandled(entry);
@@ -450,7 +477,10 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
       onActivity();
       if (!(entry.content instanceof CountedNotice(Object notice))) {
         onMessage(entry, self);
-      } else if (notice instanceof Exit exit) {
+        return;
+      }
+      hear(notice);
+      if (notice instanceof Exit exit) {
         behavior.onExit(self, exit);
       } else {
         behavior.onUndelivered(self, (Undelivered) notice);
@@ -461,11 +491,13 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
       case Down down -> {
         if (ProcessMonitor.stillWanted(down)) {
           onActivity();
+          hear(down);
           behavior.onDown(self, down);
         }
       }
       case Exit exit -> {
         onActivity();
+        hear(exit);
         behavior.onExit(self, exit);
       }
       case ProcessTimer timer -> {
@@ -516,6 +548,7 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
   /** Runs the stop hook, and returns the final reason, or null if a pause comes first. */
   private @Nullable Reason stop(Turn mine, Reason reason) {
     mine.handling = null;
+    hearOfAnEnd(this, reason);
     stoppingInOrder = reason.isOrderly();
     inStopHook = true;
     onStopping();

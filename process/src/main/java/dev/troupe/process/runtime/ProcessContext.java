@@ -228,11 +228,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
         select(
             candidate -> candidate.signal() instanceof Signal signal && matches.test(signal),
             timeout);
-    if (entry == null) {
-      return Optional.empty();
-    }
-    turn().mayHearOfAnEnd();
-    return Optional.ofNullable(entry.signal());
+    return Optional.ofNullable(entry == null ? null : entry.signal());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.spi.StagedFuture;
 import dev.troupe.process.KilledError;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Timer;
@@ -49,9 +50,6 @@ final class Turn extends Caller {
   /** The mailbox entry whose handler is running. */
   @Nullable MailboxEntry handling;
 
-  /** The latest entry whose handler {@linkplain #mayHearOfAnEnd may have heard of an end}. */
-  @Nullable MailboxEntry heardOfAnEndIn;
-
   /** Whether the process is in a receive, and so waits for mail as an idle one does. */
   boolean receiving;
 
@@ -70,6 +68,8 @@ final class Turn extends Caller {
   private int nextLookAtClock;
   private long overtimeSince;
 
+  private @Nullable DeadlockWatch deadlockWatch;
+
   private volatile boolean acting;
   private int depth;
   private volatile @Nullable Wait waitingAt;
@@ -83,10 +83,17 @@ final class Turn extends Caller {
     return worker == null ? OUTSIDE : of(worker);
   }
 
-  /** The running handler has, or can wait for, a failed call or a signal. */
-  void mayHearOfAnEnd() {
-    if (process != null) {
-      heardOfAnEndIn = handling;
+  boolean hasHeardOfTheClose() {
+    return process != null && process.hasHeardOfTheClose;
+  }
+
+  /** What a process sends once it has heard of its node's close may tell of that. */
+  void passOnTheClose(Object receiver) {
+    if (hasHeardOfTheClose()) {
+      Object hearer = receiver instanceof Call<?> call ? call.caller : receiver;
+      if (hearer instanceof Process<?> local) {
+        local.hearOfAnEnd();
+      }
     }
   }
 
@@ -228,6 +235,23 @@ final class Turn extends Caller {
     staging = effects;
   }
 
+  @Override
+  protected void onStaged(StagedFuture<?> future) {
+    if (process != null) {
+      if (deadlockWatch == null) {
+        deadlockWatch = new DeadlockWatch(process);
+      }
+      deadlockWatch.add(future);
+    }
+  }
+
+  private void closeDeadlockWatch() {
+    if (deadlockWatch != null) {
+      deadlockWatch.close();
+      deadlockWatch = null;
+    }
+  }
+
   /** Whether {@link #flush} has anything to do. */
   boolean hasUnwritten() {
     return staging != null || (process != null && process.pause() != null);
@@ -254,6 +278,7 @@ final class Turn extends Caller {
 
   /** Between {@link #enter} and {@link #leave}. */
   private void releaseInAnEffect() {
+    closeDeadlockWatch();
     if (staging instanceof StagedEffects staged) {
       staging = null;
       staged.release();
@@ -261,6 +286,7 @@ final class Turn extends Caller {
   }
 
   void discardStaged() {
+    closeDeadlockWatch();
     if (staging instanceof StagedEffects staged) {
       staging = null;
       staged.discard();
@@ -300,6 +326,7 @@ final class Turn extends Caller {
   /** Sends a message that has been admitted, unless it would have to wait after all. */
   <M> boolean offer(Destination<M> target, M message, int bytes) {
     target.awaitRoom();
+    passOnTheClose(target);
     boolean isSent = attempt(() -> target.deliverOffered(message, bytes));
     target.pace();
     return isSent;
@@ -307,6 +334,7 @@ final class Turn extends Caller {
 
   private <M> void deliver(
       Destination<M> target, M message, int bytes, @Nullable SenderOutbox outbox) {
+    passOnTheClose(target);
     enter();
     try {
       if (outbox == null) {

@@ -1,5 +1,6 @@
 package dev.troupe.process.spi;
 
+import java.util.function.UnaryOperator;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.util.List;
@@ -111,6 +112,15 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
    */
   public void onLinksTurn(Runnable task) {
     engine().execute(task);
+  }
+
+  /**
+   * Has the reply to a local call pass through a function, which fails the call if it throws.
+   *
+   * @return false if this is any other pid
+   */
+  public boolean convertReply(UnaryOperator<Object> conversion) {
+    return false;
   }
 
   /** Throws now what a delivery of this message would throw. */

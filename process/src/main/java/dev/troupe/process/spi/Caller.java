@@ -96,6 +96,9 @@ public abstract class Caller {
   /** See {@link StagedEffects#flush}. */
   protected abstract void flush();
 
+  /** The running handler has been given the future of what it has staged. */
+  protected abstract void onStaged(StagedFuture<?> future);
+
   /** See {@link TrackedMessage#deliverIn}. */
   protected abstract Timer deliverIn(Duration delay, TrackedMessage message);
 }

@@ -61,6 +61,12 @@ public interface HostingEngine extends MessagingEngine, Processes {
   /** The weight of the messages that wait in all outboxes of this node. */
   long outboxBytes();
 
+  /** The node is about to stop its processes, so from now on any end may be due to that. */
+  void beginClosing();
+
+  /** Whether that has begun. */
+  boolean isClosing();
+
   /** Where supervisors note their restarts. */
   RestartTally restarts();
 }

@@ -1,5 +1,6 @@
 package dev.troupe.topics.owner;
 
+import dev.troupe.process.spi.StagedFuture;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.process.message.Trace;
 import dev.troupe.process.schedule.Wait;
@@ -18,9 +19,6 @@ import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.wire.Frame;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +86,7 @@ final class EntityPublisher<E> implements Publisher<E> {
     if (topic.durable() == null) {
       return CompletableFuture.completedFuture(act(topic::lastPublished));
     }
-    return whenDurable(outlet, outlet == topic ? new CompletableFuture<>() : new Flushing<>());
+    return whenDurable(outlet, outlet == topic ? new CompletableFuture<>() : StagedFuture.of(StagedEffects::flush));
   }
 
   /** A rejection waits too, since it may rest on what is staged or pending. */
@@ -184,38 +182,5 @@ final class EntityPublisher<E> implements Publisher<E> {
   /** Like a send, this is refused to an entity that has been killed or has lost its lease. */
   private static <T> T act(Supplier<T> effect) {
     return Caller.act(effect);
-  }
-
-  /** A handler that waited for what it has staged would wait for ever. */
-  private static final class Flushing<T> extends CompletableFuture<T> {
-    @Override
-    public <U> CompletableFuture<U> newIncompleteFuture() {
-      return new Flushing<>();
-    }
-
-    @Override
-    public T join() {
-      flush();
-      return super.join();
-    }
-
-    @Override
-    public T get() throws InterruptedException, ExecutionException {
-      flush();
-      return super.get();
-    }
-
-    @Override
-    public T get(long timeout, TimeUnit unit)
-        throws InterruptedException, ExecutionException, TimeoutException {
-      flush();
-      return super.get(timeout, unit);
-    }
-
-    private void flush() {
-      if (!isDone()) {
-        StagedEffects.flush();
-      }
-    }
   }
 }
