@@ -6,8 +6,10 @@
 
 **Cause.** `ReadBack` let a value pass if no two copies of it were equal, to spare classes with a codec and no `equals`.
 
-**Fix.** Such a value is refused if its copy has other bytes. It still passes if it holds a class whose codec gives other bytes each time, since nothing can then be compared.
+**The first fix** refused such a value if its copy had other bytes. It still passed one that held, anywhere, a class whose codec gives other bytes each time, as by encrypting.
 
-**Test.** `StoredValuesTest#soIsWhatWouldBeReadAsAnotherValueEachTime`.
+**Fix.** The value is compared part by part: by `equals`, or by its bytes where a class has none. A part with neither an `equals` nor steady bytes cannot be compared, and is refused.
 
-**Cost.** Two more encodings for each stored value that has no `equals`.
+**Test.** `StoredValuesTest#soIsWhatWouldBeReadAsAnotherValueEachTime` and `CodedTypesTest#aCodecWhoseBytesVaryHidesNoOtherPartFromTheReadBack`.
+
+**Cost.** Two more encodings for each stored part that has no `equals`. A class whose codec varies its bytes needs an `equals` to be stored, even if that codec is right.

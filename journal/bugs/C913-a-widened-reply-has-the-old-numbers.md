@@ -6,12 +6,18 @@
 
 **Cause.** A reply is a whole message, and is read with no type in mind. The request was readable whatever its pid's type argument.
 
-**Fix.** A field whose pid takes whole numbers has a mark of their widths (`ValueClassMarks`). So has one that takes other scalars within a generic type, such as `Pid<Set<String>>`. A request with another mark is unreadable, so the call fails. A reply that is a record can be widened as before.
+**The first fix** marked a field with the built-in types that its pid takes, and a request with another mark was unreadable. So a reply could no longer be widened, and records and enums went unnoticed.
 
-**What is open.** Nothing checks a bare collection that is sent to a name, or to a pid whose type is a variable, since no class file has its type. The manual allows changes only to fields.
-A pid has no mark for the records and enums in its collections, so a change from `Pid<Set<String>>` to `Pid<Set<User>>` goes unnoticed. Their names may change, so one byte cannot stand for them. No fix was tried for either.
-In each case the receiver gets elements of the sender's type.
+**Fix.** When a call's pid leaves its node in a field, the call learns that field's type (`PidTypes`). It converts the numbers of its reply, and fails at an element of another type.
+Any other pid has the mark, which is now a hash of the names of all types within what it takes, records too. So has a call that another node passes on, or whose reply is a generic record.
 
-**Test.** `TypeArgumentsTest#aRequestForAReplyOfAnotherWidthIsUnreadable` and `soIsOneForOtherBuiltInElements`. `soIsOneForRecordsInTheirPlace` and `BareCollectionsTest` show what is open.
+**What is open.** Nothing checks a bare collection that is sent to a name, or to a pid whose type is a variable. The receiver gets elements of the sender's type.
 
-**Cost.** Five bytes for each such field.
+| Option | Why it fails |
+| --- | --- |
+| Convert or check at the receiver | It has no type to go by. A lambda that is a `Behavior<Set<Long>>` can compile to the same bytes as one that is a `Behavior<Set<Integer>>`, and the same message is right for one and wrong for the other |
+| Refuse every such message between nodes | That breaks programs with only one version, whose messages the manual allows. It was not built |
+
+**Test.** `BareCollectionsTest` has the calls, and `TypeArgumentsTest` the marks. `BareCollectionsTest#aHolderNeverGetsElementsOfAnotherType` is marked, and shows what is open.
+
+**Cost.** Twenty bytes for a field with a mark. A call takes one more reference, and walks through a reply that is a collection. An interface within a marked pid's type needs a `@TypeName` to be renamed.

@@ -165,7 +165,7 @@ public final class Codec {
 
   /** What the bytes of a {@linkplain #encodeKey(Object) key} leave out. */
   public OmittedFields omittedFrom(Object value) {
-    return OmittedFields.in(ValueTree.parse(encodeKey(value, false)));
+    return OmittedFields.in(ValueTree.parse(encodeKey(value, false)), registry);
   }
 
   /** Whether {@link #spelledOut} can change a key of any registered class. */
@@ -277,12 +277,14 @@ public final class Codec {
   }
 
   /**
-   * Tells apart the values that this version reads as one. It is empty for a value without unknown
-   * fields, and equal for two values only if they agree in those.
+   * Tells apart the stored keys that this version reads as one. It is equal for two of them only if
+   * they agree in their unknown fields, written or left out.
    */
-  public Bytes unknownIdentity(byte[] bytes) {
-    ValueTree value = parseWithoutDefaults(Bytes.copyOf(bytes));
-    return unknownParts.isKnown(value) ? Bytes.EMPTY : value.encode();
+  public List<Bytes> unknownIdentity(byte[] key, OmittedFields omitted) {
+    ValueTree value = parseWithoutDefaults(Bytes.copyOf(key));
+    return List.of(
+        unknownParts.isKnown(value) ? Bytes.EMPTY : value.encode(),
+        omitted.tellingApart(value, registry).encoded());
   }
 
   /**

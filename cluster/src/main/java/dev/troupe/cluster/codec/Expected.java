@@ -1,9 +1,6 @@
 package dev.troupe.cluster.codec;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.process.Pid;
-import dev.troupe.process.message.Scalar;
-import dev.troupe.process.message.Shape;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -15,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,24 +117,6 @@ record Expected(Class<?> type, List<Expected> arguments, String field, int varia
 
   boolean isWhole() {
     return type == Long.class || type == Integer.class || type == Short.class || type == Byte.class;
-  }
-
-  /**
-   * The scalars within what the pids in this type take, in order. One that is the whole message
-   * counts only if it is a whole number: no other can pass for another type.
-   */
-  Stream<Scalar> scalarsSentToPids() {
-    return Pid.class.isAssignableFrom(type)
-        ? arguments.stream()
-            .filter(it -> it.isWhole() || !it.arguments.isEmpty())
-            .flatMap(Expected::scalars)
-        : arguments.stream().flatMap(Expected::scalarsSentToPids);
-  }
-
-  private Stream<Scalar> scalars() {
-    return Shape.of(type) instanceof Scalar scalar
-        ? Stream.of(scalar)
-        : arguments.stream().flatMap(Expected::scalars);
   }
 
   boolean hasVariable() {

@@ -13,14 +13,47 @@ import java.util.stream.Stream;
  * The fields that the {@linkplain Codec#encodeBriefly(Object) brief form} of a value leaves out,
  * each with the kind of its default. Kept beside the value, they tell a zero from an empty text.
  *
+ * <p>An {@linkplain RecordFormat#ambiguousTags ambiguous} field is listed once more, under the
+ * complement of its record's id. A version that lacks the field could not know that otherwise.
+ *
  * @param encoded for each field, in rising order: its record's id, its tag and that kind
  */
 public record OmittedFields(Bytes encoded) {
   /** Those of a value in which no field holds its default. */
   public static final OmittedFields NONE = new OmittedFields(Bytes.EMPTY);
 
-  static OmittedFields in(ValueTree value) {
-    return of(fieldsIn(value));
+  static OmittedFields in(ValueTree value, Registry registry) {
+    return of(
+        fieldsIn(value)
+            .flatMap(
+                field ->
+                    registry.find(typeOf(field)) instanceof RecordFormat format
+                            && format.isAmbiguous(tagOf(field))
+                        ? LongStream.of(field, asAmbiguous(field))
+                        : LongStream.of(field)));
+  }
+
+  /**
+   * Those that this version lacks in a key's records, and that may make it another key to their
+   * writer. Formats before 8 have no marks and list nothing as ambiguous, so there any field may.
+   */
+  OmittedFields tellingApart(ValueTree key, Registry registry) {
+    ValueTree whole = restoreIn(key);
+    return of(
+        fields()
+            .filter(
+                field ->
+                    !ValueClassMarks.isMark(tagOf(field))
+                        && registry.find(typeOf(field)) instanceof RecordFormat format
+                        && !format.has(tagOf(field))
+                        && !format.hasRemoved(tagOf(field))
+                        && tagsIn(whole, typeOf(field)).findAny().isPresent()
+                        && mayBeAmbiguous(field)));
+  }
+
+  private boolean mayBeAmbiguous(long field) {
+    return fields().anyMatch(it -> it == asAmbiguous(field))
+        || fields().noneMatch(it -> ValueClassMarks.isMark(tagOf(it)));
   }
 
   /** Whether there are none. */
@@ -49,15 +82,15 @@ public record OmittedFields(Bytes encoded) {
     fields()
         .forEach(
             field -> {
-              if (registry.find((int) (field >> Integer.SIZE)) instanceof RecordFormat format) {
-                format.checkDefault((int) field >>> Byte.SIZE, (int) field & 0xFF);
-                if ((int) field >>> Byte.SIZE == ValueClassMarks.OF_JAVA
+              if (registry.find(typeOf(field)) instanceof RecordFormat format) {
+                format.checkDefault(tagOf(field), (int) field & 0xFF);
+                if (tagOf(field) == ValueClassMarks.OF_JAVA
                     && format.marks.hasValueClass()) {
                   keys.get().stream()
                       .flatMap(
                           key ->
                               tagsIn(
-                                  restoreIn(ValueTree.parse(key)), (int) (field >> Integer.SIZE)))
+                                  restoreIn(ValueTree.parse(key)), typeOf(field)))
                       .forEach(format.marks::checkFieldOfJava);
                 }
               }
@@ -85,11 +118,11 @@ public record OmittedFields(Bytes encoded) {
         var all = new TreeMap<>(written);
         all.replaceAll((_, field) -> restoreIn(field));
         fields()
-            .filter(field -> (int) (field >> Integer.SIZE) == type)
+            .filter(field -> typeOf(field) == type)
             .forEach(
                 field ->
                     all.putIfAbsent(
-                        (int) field >>> Byte.SIZE, new ValueTree.Default((int) field & 0xFF)));
+                        tagOf(field), new ValueTree.Default((int) field & 0xFF)));
         yield new ValueTree.Fields(type, all);
       }
       case ValueTree.Items(int kind, var items) ->
@@ -127,6 +160,18 @@ public record OmittedFields(Bytes encoded) {
           LongStream.concat(fieldsIn(key), fieldsIn(held));
       case ValueTree.Leaf _, ValueTree.Default _, ValueTree.Constant _ -> LongStream.empty();
     };
+  }
+
+  private static int typeOf(long field) {
+    return (int) (field >> Integer.SIZE);
+  }
+
+  private static int tagOf(long field) {
+    return (int) field >>> Byte.SIZE;
+  }
+
+  private static long asAmbiguous(long field) {
+    return pack(~typeOf(field), tagOf(field), 0);
   }
 
   private static long pack(int type, long tag, int kind) {

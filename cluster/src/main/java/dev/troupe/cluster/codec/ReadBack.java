@@ -1,5 +1,8 @@
 package dev.troupe.cluster.codec;
 
+import java.util.Optional;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.message.Component;
 import dev.troupe.process.message.Flaw;
@@ -24,33 +27,73 @@ final class ReadBack {
   static void check(Codec codec, Object value, Supplier<Object> read) {
     try {
       Object copy = read.get();
-      // A class with a codec may lack an equals. Then no two copies are equal, and only bytes tell.
-      if (!copy.equals(value) && (copy.equals(read.get()) || hasOtherBytes(codec, value, copy))) {
-        throw difference(value, copy).in(value);
+      if (!copy.equals(value)) {
+        compare(codec, value, copy, read.get());
       }
+    } catch (Flaw flaw) {
+      throw flaw.in(value);
     } catch (DecodeException unreadable) {
       throw new Flaw("could never be read again: " + unreadable.getMessage()).in(value);
     }
   }
 
-  /** The bytes of a codec that varies them, as by encrypting, tell nothing. */
-  private static boolean hasOtherBytes(Codec codec, Object value, Object copy) {
-    byte[] bytes = codec.encode(value);
-    return !Arrays.equals(bytes, codec.encode(copy)) && Arrays.equals(bytes, codec.encode(value));
-  }
-
-  private static Flaw difference(@Nullable Object value, @Nullable Object copy) {
-    if (value != null
-        && value.getClass().isInstance(copy)
-        && Shape.of(value.getClass()) instanceof Shape.Composite(_, List<Component> fields)) {
-      for (Component field : fields) {
-        Object written = field.of(value);
-        Object read = field.of(Objects.requireNonNull(copy));
-        if (!Objects.equals(written, read)) {
-          return difference(written, read).under("." + field.name());
+  /**
+   * Throws at the innermost part that differs. A class with a codec may lack an {@code equals}. Then
+   * no two copies are equal, and only its bytes tell.
+   */
+  private static void compare(
+      Codec codec, @Nullable Object value, @Nullable Object copy, @Nullable Object again) {
+    if (Objects.equals(copy, value)) {
+      return;
+    } else if (value == null || copy == null || again == null) {
+      throw changed();
+    }
+    Map<?, ?> parts = partsOf(value);
+    Map<?, ?> copies = partsOf(copy);
+    Map<?, ?> others = partsOf(again);
+    boolean arePaired = !parts.isEmpty() && parts.keySet().equals(copies.keySet());
+    if (arePaired) {
+      for (Object step : parts.keySet()) {
+        try {
+          compare(codec, parts.get(step), copies.get(step), others.get(step));
+        } catch (Flaw flaw) {
+          throw flaw.under(step instanceof Component field ? "." + field.name() : "[" + step + "]");
         }
       }
     }
+    if (copy.equals(again)) {
+      throw changed();
+    } else if (!arePaired) {
+      compareBytes(codec, value, copy);
+    }
+  }
+
+  private static void compareBytes(Codec codec, Object value, Object copy) {
+    byte[] bytes = codec.encode(value);
+    if (!Arrays.equals(bytes, codec.encode(copy))) {
+      throw Arrays.equals(bytes, codec.encode(value))
+          ? changed()
+          : new Flaw(
+              "cannot be compared with what would be read; a class whose codec varies its bytes needs an equals");
+    }
+  }
+
+  private static Map<?, ?> partsOf(Object value) {
+    if (value instanceof Map<?, ?> map) {
+      return map;
+    }
+    var parts = new LinkedHashMap<Object, @Nullable Object>();
+    if (value instanceof List<?> list) {
+      list.forEach(item -> parts.put(parts.size(), item));
+    } else if (value instanceof Optional<?> optional) {
+      optional.ifPresent(item -> parts.put(0, item));
+    } else if (Shape.of(value.getClass()) instanceof Shape.Composite(_, List<Component> fields)) {
+      fields.forEach(field -> parts.put(field, field.of(value)));
+    }
+    return parts;
+  }
+
+  private static Flaw changed() {
     return new Flaw(
         "would be read as another value; a constructor or codec must leave a stored value as it is");
   }

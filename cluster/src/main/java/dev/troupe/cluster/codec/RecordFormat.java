@@ -74,7 +74,7 @@ final class RecordFormat extends NamedFormat {
     if (out.isBrief) {
       out.writeByte(ValueKind.END);
     } else {
-      marks.writeRest(out);
+      marks.writeRest(out, value);
     }
   }
 
@@ -139,7 +139,11 @@ final class RecordFormat extends NamedFormat {
 
   /** The fields that may read otherwise if the writer lacked them than if a key left them out. */
   IntStream ambiguousTags() {
-    return tags().filter(tag -> hasDefaultArguments || typeOf(tag) == Collection.class);
+    return tags().filter(this::isAmbiguous);
+  }
+
+  boolean isAmbiguous(int tag) {
+    return has(tag) && (hasDefaultArguments || typeOf(tag) == Collection.class);
   }
 
   IntStream tags() {

@@ -1,11 +1,18 @@
 package dev.troupe.cluster.codec;
 
+import java.util.stream.Collectors;
+import java.util.function.UnaryOperator;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.message.Component;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.message.KotlinValueClasses;
 import dev.troupe.process.message.Shape;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -20,8 +27,8 @@ import java.util.TreeMap;
  * with neither, as those of format 7 and before, is not checked.
  *
  * <p>A pid's bytes do not show its type either, and a message to it is read with no type in mind.
- * So a field with a pid that takes whole numbers, or scalars within a generic type, has a mark of
- * those, in either language.
+ * So a field has a mark of {@linkplain PidTypes#namesIn what its pids take}, in either language. A
+ * call that leaves its own node needs none, since it converts its reply.
  */
 final class ValueClassMarks {
   private static final int FIRST_TAG = 0x80_0000;
@@ -31,8 +38,7 @@ final class ValueClassMarks {
 
   private static final String CHANGED = " has changed its type to, from or between value classes";
 
-  /** With this many, each scalar has a code of its own. */
-  private static final int SCALAR_CODES = 254;
+  private record Reply(Component field, UnaryOperator<Object> conversion) {}
 
   private record Mark(int content, String property, boolean isOfPid) {}
 
@@ -44,52 +50,85 @@ final class ValueClassMarks {
   private final boolean isKotlins;
   private final SortedMap<Integer, Mark> written;
   private final Bytes encoded;
+  private final List<Reply> replies = new ArrayList<>();
+  private final Bytes withoutReplies;
 
   ValueClassMarks(Shape.Composite shape) {
     Map<Integer, Class<?>> classes =
         shape.isKotlins() ? KotlinValueClasses.in(shape.type()) : Map.of();
+    var ofReplies = new HashSet<Integer>();
     for (int index = 0; index < shape.components().size(); index++) {
-      String name = shape.components().get(index).name();
-      // The first byte is zero only for a property without one, which needs no further mark.
-      int id =
-          classes.get(index) instanceof Class<?> type
-              ? ValueKind.hash(TypeNames.of(type).getFirst()) | 1
-              : 0;
+      Component field = shape.components().get(index);
+      String property = shape.type().getSimpleName() + "." + field.name();
+      int id = classes.get(index) instanceof Class<?> type ? idOf(TypeNames.of(type).getFirst()) : 0;
       if (id != 0) {
-        wrapped.put(ValueKind.tag(name), shape.type().getSimpleName() + "." + name);
+        wrapped.put(ValueKind.tag(field.name()), property);
       }
-      for (int part = 0; part < (id == 0 ? 1 : Integer.BYTES); part++) {
-        byTag.merge(
-            FIRST_TAG | ValueKind.tag(name + " " + part) >> 1,
-            new Mark(
-                id >>> part * Byte.SIZE & 0xFF, shape.type().getSimpleName() + "." + name, false),
-            (_, _) -> null);
-      }
-      OptionalInt taken =
-          Expected.of(shape.components().get(index).genericType(), name)
-              .scalarsSentToPids()
-              .mapToInt(scalar -> Math.floorMod(scalar.name().hashCode(), SCALAR_CODES))
-              .reduce((all, next) -> all * 23 + next);
-      if (taken.isPresent()) {
-        byTag.merge(
-            FIRST_TAG | ValueKind.tag(name + " takes") >> 1,
-            new Mark(taken.getAsInt() & 0xFF, shape.type().getSimpleName() + "." + name, true),
-            (_, _) -> null);
+      add(field.name(), id, property, false);
+      Expected declared = Expected.of(field.genericType(), property);
+      String taken = PidTypes.namesIn(declared).collect(Collectors.joining(" "));
+      if (!taken.isEmpty()) {
+        List<Integer> tags = add(field.name() + " takes", idOf(taken), property, true);
+        PidTypes.conversionFor(declared)
+            .ifPresent(
+                conversion -> {
+                  replies.add(new Reply(field, conversion));
+                  ofReplies.addAll(tags);
+                });
       }
     }
     isKotlins = shape.isKotlins();
     written = new TreeMap<>(byTag);
     written.values().removeIf(mark -> !isKotlins && !mark.isOfPid);
-    var out = new Output();
-    written.forEach(
-        (tag, mark) -> out.writeInt(tag << Byte.SIZE | ValueKind.DEFAULT).writeByte(mark.content));
-    encoded = Bytes.copyOf(out.toArray());
+    encoded = encodeWithout(Set.of());
+    withoutReplies = encodeWithout(ofReplies);
   }
 
-  /** Writes what follows the fields of a value. */
-  void writeRest(Output out) {
+  /** The first byte is zero only for a property without a value class. */
+  private static int idOf(String name) {
+    return ValueKind.hash(name) | 1;
+  }
+
+  /** Spreads an id over marks, and returns their tags. Zero needs only one. */
+  private List<Integer> add(String name, int id, String property, boolean isOfPid) {
+    var tags = new ArrayList<Integer>();
+    for (int part = 0; part < (id == 0 ? 1 : Integer.BYTES); part++) {
+      tags.add(FIRST_TAG | ValueKind.tag(name + " " + part) >> 1);
+      byTag.merge(
+          tags.getLast(), new Mark(id >>> part * Byte.SIZE & 0xFF, property, isOfPid), (_, _) -> null);
+    }
+    return tags;
+  }
+
+  private Bytes encodeWithout(Set<Integer> tags) {
+    var out = new Output();
+    written.forEach(
+        (tag, mark) -> {
+          if (!tags.contains(tag)) {
+            out.writeInt(tag << Byte.SIZE | ValueKind.DEFAULT).writeByte(mark.content);
+          }
+        });
+    return Bytes.copyOf(out.toArray());
+  }
+
+  static boolean isMark(int tag) {
+    return tag >= FIRST_TAG;
+  }
+
+  /** Has the calls in a record convert their replies. False if such a field holds anything else. */
+  private boolean convertReplies(Object record) {
+    for (Reply reply : replies) {
+      if (!(reply.field.of(record) instanceof AnyPid<?> pid && pid.convertReply(reply.conversion))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Writes what follows the fields of a record. */
+  void writeRest(Output out, Object record) {
     if (encoded.length() > 0) {
-      out.write(encoded);
+      out.write(!out.isKey && convertReplies(record) ? withoutReplies : encoded);
     }
     out.writeByte(isKotlins ? ValueKind.END : ValueKind.END_OF_JAVA);
   }

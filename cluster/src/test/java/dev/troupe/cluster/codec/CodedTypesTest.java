@@ -1,5 +1,11 @@
 package dev.troupe.cluster.codec;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.time.Year;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -66,6 +72,70 @@ class CodedTypesTest {
   @TypeName("test.Fragile")
   record FragileAsItWas(int size) {}
 
+  /** It has no {@code equals}. */
+  static final class Secret {}
+
+  /** Its bytes vary, as if it encrypted. */
+  abstract static class Varying<T> implements MessageCodec<T> {
+    private final AtomicInteger nonce = new AtomicInteger();
+
+    @Override
+    public Bytes encode(T value) {
+      return Bytes.copyOf(("" + nonce.incrementAndGet()).getBytes(UTF_8));
+    }
+  }
+
+  public static final class SecretCodec extends Varying<Secret> {
+    @Override
+    public Class<Secret> type() {
+      return Secret.class;
+    }
+
+    @Override
+    public Secret decode(Bytes bytes) {
+      return new Secret();
+    }
+  }
+
+  public static final class YearCodec extends Varying<Year> {
+    @Override
+    public Class<Year> type() {
+      return Year.class;
+    }
+
+    @Override
+    public Year decode(Bytes bytes) {
+      return Year.of(2000);
+    }
+  }
+
+  public static final class PatternCodec implements MessageCodec<Pattern> {
+    @Override
+    public Class<Pattern> type() {
+      return Pattern.class;
+    }
+
+    @Override
+    public Bytes encode(Pattern value) {
+      return Bytes.copyOf(value.pattern().getBytes(UTF_8));
+    }
+
+    @Override
+    public Pattern decode(Bytes bytes) {
+      return Pattern.compile(new String(bytes.toArray(), UTF_8));
+    }
+  }
+
+  record Login(Year since, String password) {
+    Login {
+      password += UUID.randomUUID();
+    }
+  }
+
+  record Vault(Secret secret) {}
+
+  record Rule(Year since, Pattern filter) {}
+
   static final class Contested {}
 
   abstract static class Failing<T> implements MessageCodec<T> {
@@ -119,6 +189,27 @@ class CodedTypesTest {
     assertThat(codec.decode(codec.encode(SITE), Site.class)).isEqualTo(SITE);
     assertThat(codec.decode(codec.encodeBriefly(SITE), Site.class)).isEqualTo(SITE);
     assertThat(codec.decode(codec.encode(ZoneOffset.MAX), ZoneId.class)).isEqualTo(ZoneOffset.MAX);
+  }
+
+  /** C910. */
+  @Test
+  void aCodecWhoseBytesVaryHidesNoOtherPartFromTheReadBack() {
+    codec.register(Login.class, Rule.class, Vault.class);
+
+    assertThatThrownBy(() -> codec.encodeStored(new Login(Year.of(2000), "a")))
+        .hasMessageContaining("Login.password would be read as another value");
+    assertThatThrownBy(() -> codec.encodeStored(new Rule(Year.of(1999), Pattern.compile("a"))))
+        .hasMessageContaining("Rule.since would be read as another value");
+    assertThatThrownBy(() -> codec.encodeStored(new Vault(new Secret())))
+        .hasMessageContaining("Vault.secret cannot be compared");
+  }
+
+  @Test
+  void eachPartMayBeComparedInItsOwnWay() {
+    var rule = new Rule(Year.of(2000), Pattern.compile("a"));
+    var value = List.of(Map.of("a", Optional.of(rule)), Set.of(Pattern.compile("b")));
+
+    assertThat(codec.register(Rule.class).encodeStored(value).length()).isPositive();
   }
 
   @Test

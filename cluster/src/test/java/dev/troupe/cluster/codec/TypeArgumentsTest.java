@@ -3,7 +3,6 @@ package dev.troupe.cluster.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Pid;
 import dev.troupe.process.TypeName;
 import java.util.Collection;
@@ -63,7 +62,6 @@ class TypeArgumentsTest {
   }
 
   @Test
-  @KnownBug("C913")
   void soIsOneForRecordsInTheirPlace() {
     assertThatThrownBy(() -> read(new AskText(null), AskRecords.class))
         .hasMessageContaining("AskRecords.reply");

@@ -205,12 +205,12 @@ final class Spellings {
   }
 
   /** Equal for two spellings of a place only if no version takes them for different places. */
-  List<Bytes> unknownIdentity(Bytes place, MirrorSubject stem) {
+  List<Bytes> unknownIdentity(Bytes place, OmittedFields omitted, MirrorSubject stem) {
     var segments = new ArrayList<Bytes>();
     for (int end = stem.scope().length();
         end < place.length();
         end = Places.childLength(place, end)) {
-      segments.add(codec.unknownIdentity(Places.segment(place, end)));
+      segments.addAll(codec.unknownIdentity(Places.segment(place, end), omitted));
     }
     return segments;
   }

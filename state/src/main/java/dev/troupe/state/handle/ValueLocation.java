@@ -236,7 +236,7 @@ record ValueLocation(
     var collection = new MirrorSubject(key, stem, null);
     return new SpellingSearch(
         (rows, scopes) -> spellings.toReplace(place, collection, rows, scopes),
-        spelling -> mayErase ? List.of() : spellings.unknownIdentity(spelling, collection),
+        (spelling, left) -> mayErase ? List.of() : spellings.unknownIdentity(spelling, left, collection),
         spelling ->
             codec.maySpellOut() && Places.segments(spelling).stream().anyMatch(codec::maySpellOut));
   }

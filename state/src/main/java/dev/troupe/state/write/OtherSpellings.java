@@ -53,23 +53,14 @@ record OtherSpellings(
     if (!seen.caughtUp()) {
       OmittedFields own = omittedBy(attempt.mutation);
       Predicate<Row> mayBeAnothers = row -> mayBeShared && !Omissions.of(row).equals(own);
-      then.accept(new Sightings(place, seen, attempt.noted, mayBeAnothers, search::mayBeShared));
+      passOn(search, new Sightings(place, seen, attempt.noted, mayBeAnothers, search::mayBeShared), then);
       return;
     }
     Consumer<SpellingSearch.Result> observeAll =
         found -> {
           var all =
               new Sightings(place, seen, attempt.noted, found.isAnothers(), search::mayBeShared);
-          observeEach(
-              found.places().iterator(),
-              all,
-              () -> {
-                if (!found.places().isEmpty() && search.areSeveral(inUse(all))) {
-                  declineAsSeveral();
-                } else {
-                  then.accept(all);
-                }
-              });
+          observeEach(found.places().iterator(), all, () -> passOn(search, all, then));
         };
     List<Row> values =
         mayBeShared && attempt.mutation instanceof Mutation.Replace
@@ -165,25 +156,30 @@ record OtherSpellings(
         });
   }
 
-  private List<Bytes> inUse(Sightings all) {
+  /** Goes on unless the write could mean several stored values. */
+  private void passOn(SpellingSearch search, Sightings all, Consumer<Sightings> then) {
     Map<Bytes, QueryAnswer> observed = all.byPlace();
     var removed = new Dots();
     for (QueryAnswer answer : observed.values()) {
       removed.addAll(Dots.decode(answer.removed()));
       answer.intents().forEach(intent -> removed.addAll(RemovalIntent.dots(intent)));
     }
-    return observed.entrySet().stream()
-        .filter(
-            at ->
-                Stream.concat(
-                        at.getValue().slice().rows().stream(),
-                        all.notedWithin(at.getKey()).stream())
-                    .anyMatch(
-                        row ->
-                            !removed.contains(row.writer(), row.counter())
-                                && !attempt.noted.removes(row)))
-        .map(Map.Entry::getKey)
-        .toList();
+    if (!(attempt.mutation instanceof Mutation.Remove rest && rest.from().length() > 0)) {
+      search.forgetWhatItMet();
+    }
+    observed.forEach(
+        (place, answer) ->
+            Stream.concat(answer.slice().rows().stream(), all.notedWithin(place).reversed().stream())
+                // The last noted row is the live one, which spares the others the costly look.
+                .filter(row -> !search.hasMetOneLike(place, row))
+                .filter(row -> !removed.contains(row.writer(), row.counter()))
+                .filter(row -> !attempt.noted.removes(row))
+                .forEach(row -> search.onMet(place, row)));
+    if (search.hasMetSeveral()) {
+      declineAsSeveral();
+    } else {
+      then.accept(all);
+    }
   }
 
   private void declineAsSeveral() {

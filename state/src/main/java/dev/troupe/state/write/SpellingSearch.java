@@ -1,10 +1,14 @@
 package dev.troupe.state.write;
 
+import java.util.HashSet;
+import java.util.Set;
+import dev.troupe.state.crdt.Omissions;
+import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.crdt.Row;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +33,11 @@ public final class SpellingSearch {
    */
   public record Result(List<Bytes> places, Predicate<Row> isAnothers) {}
 
+  private record Met(Bytes place, OmittedFields omitted) {}
+
+  private final Set<Met> met = new HashSet<>();
   private final Finder finder;
-  private final Function<Bytes, List<Bytes>> identity;
+  private final BiFunction<Bytes, OmittedFields, List<Bytes>> identity;
   private final Predicate<Bytes> mayBeShared;
   private @Nullable CompletableFuture<Result> places;
 
@@ -40,7 +47,7 @@ public final class SpellingSearch {
    * @param identity is equal for the places that the write may take for one
    */
   public SpellingSearch(
-      Finder finder, Function<Bytes, List<Bytes>> identity, Predicate<Bytes> mayBeShared) {
+      Finder finder, BiFunction<Bytes, OmittedFields, List<Bytes>> identity, Predicate<Bytes> mayBeShared) {
     this.finder = finder;
     this.identity = identity;
     this.mayBeShared = mayBeShared;
@@ -51,9 +58,27 @@ public final class SpellingSearch {
     return mayBeShared.test(place);
   }
 
-  /** Whether some of its places may be different elements or entries to another version. */
-  boolean areSeveral(List<Bytes> found) {
-    return found.stream().map(identity).distinct().count() > 1;
+  /** The write has found a live row within one of its places. */
+  void onMet(Bytes place, Row row) {
+    met.add(new Met(place, Omissions.of(row)));
+  }
+
+  /** The write begins anew. */
+  void forgetWhatItMet() {
+    met.clear();
+  }
+
+  boolean hasMetOneLike(Bytes place, Row row) {
+    return met.contains(new Met(place, Omissions.of(row)));
+  }
+
+  /**
+   * Whether those rows may be of different elements or entries to another version. The rows of a
+   * large removal's earlier parts count too.
+   */
+  boolean hasMetSeveral() {
+    return met.size() > 1
+        && met.stream().map(it -> identity.apply(it.place, it.omitted)).distinct().count() > 1;
   }
 
   /**

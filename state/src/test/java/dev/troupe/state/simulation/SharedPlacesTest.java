@@ -243,6 +243,52 @@ class SharedPlacesTest {
         .isEqualTo(Map.of(EMPTY, Set.of("Oslo"), NULL, Set.of("Oslo")));
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void anOldVersionThatReadsThemAsOneMayChangeNeither(boolean byAnEntity) {
+    await(set(Old.class).add(ADA));
+    await(set(New.class).add(NULL));
+    await(cities(Old.class).at(ADA).set("London"));
+    await(cities(New.class).at(NULL).set("Paris"));
+    await(counts(Old.class).at(ADA).add(5));
+    await(counts(New.class).at(NULL).add(1));
+    cluster.author = byAnEntity ? new User(1) : null;
+
+    for (Write write :
+        List.of(
+            set(Old.class).remove(ADA),
+            cities(Old.class).remove(ADA),
+            cities(Old.class).at(ADA).set("Rome"),
+            counts(Old.class).at(ADA).reset())) {
+      assertThat(await(write.outcome()))
+          .isInstanceOfSatisfying(
+              WriteOutcome.Refused.class,
+              it -> assertThat(it.why()).isEqualTo(WriteOutcome.Why.UNKNOWN_PARTS));
+    }
+
+    assertThat(await(set(New.class).readAgreed()).value()).containsOnly(EMPTY, NULL);
+    assertThat(await(cities(New.class).readAgreed()).value())
+        .isEqualTo(Map.of(EMPTY, Set.of("London"), NULL, Set.of("Paris")));
+    cluster.author = null;
+    await(set(New.class).remove(EMPTY));
+    await(set(Old.class).remove(ADA));
+    await(counts(New.class).remove(EMPTY));
+    await(counts(Old.class).remove(ADA));
+    assertThat(await(set(New.class).readAgreed()).value()).isEmpty();
+    assertThat(await(counts(New.class).readAgreed()).value()).isEmpty();
+  }
+
+  @Test
+  void butItRemovesWhatIsOneToEveryVersion() {
+    var ranked = state(New.class).set("members", Ranked.class);
+    await(set(Old.class).add(ADA));
+    await(ranked.add(new Ranked("ada", 0)));
+
+    await(set(Old.class).remove(ADA));
+
+    assertThat(await(ranked.readAgreed()).value()).isEmpty();
+  }
+
   @Test
   void anOldVersionsSetLeavesTheKeyAsItIs() {
     await(cities(New.class).at(NULL).set("Paris"));

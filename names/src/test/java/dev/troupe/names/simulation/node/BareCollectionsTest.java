@@ -1,5 +1,11 @@
 package dev.troupe.names.simulation.node;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.function.Function;
+import java.util.function.Consumer;
+import java.util.List;
+import java.util.Map;
+import dev.troupe.process.TypeName;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +19,43 @@ import org.junit.jupiter.api.Test;
 
 /** The sender's version has narrower elements than the holder's. */
 class BareCollectionsTest {
+  @TypeName("test.Ask")
+  record Narrow(Pid<Map<String, Set<Integer>>> reply) {}
+
+  @TypeName("test.Ask")
+  record Wide(Pid<Map<String, Set<Long>>> reply) {}
+
+  @TypeName("test.Ask")
+  record OfUsers(Pid<Map<String, Set<User>>> reply) {}
+
+  record User(String name) {}
+
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, _ -> {});
+
+  @Test
+  void aCallsReplyMayBeWidened() {
+    serve(Narrow.class, ask -> ask.reply.send(Map.of("a", Set.of(7))));
+
+    assertThat(call(Wide.class, Wide::new)).isEqualTo(Map.of("a", Set.of(7L)));
+  }
+
+  @Test
+  void anOldCallerGetsItIfItFits() {
+    var numbers = new ArrayList<>(List.of(7L, 1L << 40));
+    serve(Wide.class, ask -> ask.reply.send(Map.of("a", Set.of(numbers.removeFirst()))));
+
+    assertThat(call(Narrow.class, Narrow::new)).isEqualTo(Map.of("a", Set.of(7)));
+    assertThatThrownBy(() -> call(Narrow.class, Narrow::new))
+        .hasStackTraceContaining("found 1099511627776 in Narrow.reply");
+  }
+
+  @Test
+  void aReplyWithOtherElementsFailsTheCall() {
+    serve(Narrow.class, ask -> ask.reply.send(Map.of("a", Set.of(7))));
+
+    assertThatThrownBy(() -> call(OfUsers.class, OfUsers::new))
+        .hasStackTraceContaining("found a java.lang.Integer in OfUsers.reply");
+  }
 
   @Test
   @KnownBug("C913")
@@ -28,6 +70,17 @@ class BareCollectionsTest {
     cluster.simulation().runFor(ofSeconds(3));
 
     assertThat(received).isSubsetOf(7L);
+  }
+
+  private <M> void serve(Class<M> version, Consumer<M> answer) {
+    cluster.node(1).cluster().register(version);
+    Behavior<Object> server = (_, ask) -> answer.accept(version.cast(ask));
+    cluster.await(name(1, "server").register(cluster.node(1).processes().spawn(server)));
+  }
+
+  private <R> R call(Class<?> version, Function<Pid<R>, Object> request) {
+    cluster.node(0).cluster().register(version);
+    return cluster.await(name(0, "server").ask(request, ofSeconds(5)));
   }
 
   private Name<Object> name(int node, String id) {

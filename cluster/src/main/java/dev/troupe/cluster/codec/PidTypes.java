@@ -1,0 +1,104 @@
+package dev.troupe.cluster.codec;
+
+import dev.troupe.process.Pid;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a field's type says of the messages to its pids. A message is read with no type in mind, so
+ * nothing else keeps an {@code Integer} out of one that is a {@code Set<Long>}.
+ */
+final class PidTypes {
+  private static final Set<Class<?>> CONTAINERS =
+      Set.of(Optional.class, Collection.class, List.class, Set.class, Map.class);
+
+  private PidTypes() {}
+
+  /**
+   * The names of the types within what the pids take. That of a whole message counts only if it is a
+   * whole number: no other can pass for another type.
+   */
+  static Stream<String> namesIn(Expected field) {
+    if (!Pid.class.isAssignableFrom(field.type())) {
+      return field.arguments().stream().flatMap(PidTypes::namesIn);
+    }
+    Expected message = field.argument(0);
+    return message.isWhole() ? namesOf(message) : namesWithin(message);
+  }
+
+  private static Stream<String> namesOf(Expected part) {
+    return part.variable() >= 0
+        ? Stream.empty()
+        : Stream.concat(Stream.of(TypeNames.of(part.type()).getFirst()), namesWithin(part));
+  }
+
+  private static Stream<String> namesWithin(Expected part) {
+    return Pid.class.isAssignableFrom(part.type())
+        ? namesIn(part)
+        : part.arguments().stream().flatMap(PidTypes::namesOf);
+  }
+
+  /**
+   * What gives a reply the type that a field's pid takes, or throws a {@link DecodeException}. There
+   * is none for a generic record, as that would run its constructor.
+   */
+  static Optional<UnaryOperator<Object>> conversionFor(Expected field) {
+    Expected reply = field.argument(0);
+    return field.type() == Pid.class && isOfContainers(reply)
+        ? Optional.of(value -> convert(value, reply))
+        : Optional.empty();
+  }
+
+  private static boolean isOfContainers(Expected part) {
+    return part.arguments().isEmpty()
+        || (CONTAINERS.contains(part.type())
+            && part.arguments().stream().allMatch(PidTypes::isOfContainers));
+  }
+
+  private static Object convert(Object value, Expected to) {
+    if (fits(value, to)) {
+      return value;
+    }
+    Expected item = to.argument(0);
+    return to.check(
+        switch (value) {
+          case Byte _, Short _, Integer _, Long _ when to.isWhole() ->
+              to.whole(((Number) value).longValue());
+          case Optional<?> optional -> optional.map(it -> convert(it, item));
+          case List<?> list -> list.stream().map(it -> it == null ? null : convert(it, item)).toList();
+          case Set<?> set -> Set.copyOf(set.stream().map(it -> convert(it, item)).toList());
+          case Map<?, ?> map ->
+              map.entrySet().stream()
+                  .collect(
+                      Collectors.toUnmodifiableMap(
+                          it -> convert(it.getKey(), item),
+                          it -> convert(it.getValue(), to.argument(1))));
+          default -> value;
+        });
+  }
+
+  private static boolean fits(@Nullable Object value, Expected to) {
+    if (value == null || !to.type().isInstance(value)) {
+      return value == null;
+    }
+    return to.arguments().isEmpty()
+        || switch (value) {
+          case Optional<?> optional -> fits(optional.orElse(null), to.argument(0));
+          case Collection<?> items -> allFit(items, to.argument(0));
+          case Map<?, ?> map ->
+              allFit(map.keySet(), to.argument(0)) && allFit(map.values(), to.argument(1));
+          default -> true;
+        };
+  }
+
+  private static boolean allFit(Collection<?> items, Expected to) {
+    return items.stream().allMatch(item -> fits(item, to));
+  }
+}
