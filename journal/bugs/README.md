@@ -482,7 +482,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S670](S670-a-reminder-is-early.md). A reminder is early by under a millisecond
 - [S671](S671-a-reminder-publishes-twice.md). A reminder that joins `whenDurable()` publishes twice
 - [S672](S672-a-clock-that-is-set-back-delays-a-reminder.md). A clock that is set back delays a reminder (*open*)
-- [S673](S673-joining-all-of-a-save-waits-for-ever.md). Joining `allOf` of a save waits for ever (*open*)
+- [S673](S673-joining-all-of-a-save-waits-for-ever.md). Joining `allOf` of a save waits for ever
 - [T680](T680-large-handlers-wait-for-each-other.md). Two handlers that publish 300 KB wait for each other
 - [T681](T681-old-keys-refuse-new-ones.md). After a restart, old keys leave no room for new ones
 - [T682](T682-a-stamp-ahead-stops-the-size-limit.md). A key that was stamped ahead stops the size limit
@@ -535,7 +535,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D759](D759-spring-stops-beans-before-the-node.md). Spring stops the beans that `onStop` needs before the node
 - [D760](D760-a-command-asks-for-a-garbled-name.md). Without a UTF-8 locale, a command asks for a garbled name
 - [N761](N761-a-supervisor-waits-for-each-outbox-in-turn.md). Beside a cut, a supervisor waits 3.5 s for each child in turn
-- [N762](N762-a-close-retires-linked-entities.md). A closing node retires entities that pass its shutdown on (*open*)
+- [N762](N762-a-close-retires-linked-entities.md). A closing node retires entities that pass its shutdown on
 - [L763](L763-thirty-machines-counted-losses.md). Thirty machines collapsed, and their counted losses are not traced (*open*)
 - [W765](W765-an-unseen-removal-is-never-told.md). A client is told nothing of a room that its user was added to and removed from while it was away
 - [W766](W766-a-join-under-way-undoes-a-ban.md). A join that is under way undoes a ban

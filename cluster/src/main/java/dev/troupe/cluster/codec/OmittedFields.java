@@ -84,13 +84,9 @@ public record OmittedFields(Bytes encoded) {
             field -> {
               if (registry.find(typeOf(field)) instanceof RecordFormat format) {
                 format.checkDefault(tagOf(field), (int) field & 0xFF);
-                if (tagOf(field) == ValueClassMarks.OF_JAVA
-                    && format.marks.hasValueClass()) {
+                if (tagOf(field) == ValueClassMarks.OF_JAVA && format.marks.hasValueClass()) {
                   keys.get().stream()
-                      .flatMap(
-                          key ->
-                              tagsIn(
-                                  restoreIn(ValueTree.parse(key)), typeOf(field)))
+                      .flatMap(key -> tagsIn(restoreIn(ValueTree.parse(key)), typeOf(field)))
                       .forEach(format.marks::checkFieldOfJava);
                 }
               }
@@ -120,9 +116,7 @@ public record OmittedFields(Bytes encoded) {
         fields()
             .filter(field -> typeOf(field) == type)
             .forEach(
-                field ->
-                    all.putIfAbsent(
-                        tagOf(field), new ValueTree.Default((int) field & 0xFF)));
+                field -> all.putIfAbsent(tagOf(field), new ValueTree.Default((int) field & 0xFF)));
         yield new ValueTree.Fields(type, all);
       }
       case ValueTree.Items(int kind, var items) ->

@@ -22,8 +22,8 @@ final class PidTypes {
   private PidTypes() {}
 
   /**
-   * The names of the types within what the pids take. That of a whole message counts only if it is a
-   * whole number: no other can pass for another type.
+   * The names of the types within what the pids take. That of a whole message counts only if it is
+   * a whole number: no other can pass for another type.
    */
   static Stream<String> namesIn(Expected field) {
     if (!Pid.class.isAssignableFrom(field.type())) {
@@ -46,8 +46,8 @@ final class PidTypes {
   }
 
   /**
-   * What gives a reply the type that a field's pid takes, or throws a {@link DecodeException}. There
-   * is none for a generic record, as that would run its constructor.
+   * What gives a reply the type that a field's pid takes, or throws a {@link DecodeException}.
+   * There is none for a generic record, as that would run its constructor.
    */
   static Optional<UnaryOperator<Object>> conversionFor(Expected field) {
     Expected reply = field.argument(0);
@@ -72,7 +72,8 @@ final class PidTypes {
           case Byte _, Short _, Integer _, Long _ when to.isWhole() ->
               to.whole(((Number) value).longValue());
           case Optional<?> optional -> optional.map(it -> convert(it, item));
-          case List<?> list -> list.stream().map(it -> it == null ? null : convert(it, item)).toList();
+          case List<?> list ->
+              list.stream().map(it -> it == null ? null : convert(it, item)).toList();
           case Set<?> set -> Set.copyOf(set.stream().map(it -> convert(it, item)).toList());
           case Map<?, ?> map ->
               map.entrySet().stream()

@@ -1,15 +1,15 @@
 package dev.troupe.cluster.codec;
 
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.message.Component;
 import dev.troupe.process.message.Flaw;
 import dev.troupe.process.message.Shape;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +38,8 @@ final class ReadBack {
   }
 
   /**
-   * Throws at the innermost part that differs. A class with a codec may lack an {@code equals}. Then
-   * no two copies are equal, and only its bytes tell.
+   * Throws at the innermost part that differs. A class with a codec may lack an {@code equals}.
+   * Then no two copies are equal, and only its bytes tell.
    */
   private static void compare(
       Codec codec, @Nullable Object value, @Nullable Object copy, @Nullable Object again) {

@@ -1,20 +1,20 @@
 package dev.troupe.cluster.codec;
 
-import java.util.stream.Collectors;
-import java.util.function.UnaryOperator;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
-import dev.troupe.process.spi.AnyPid;
-import dev.troupe.process.message.Component;
 import dev.troupe.process.Bytes;
+import dev.troupe.process.message.Component;
 import dev.troupe.process.message.KotlinValueClasses;
 import dev.troupe.process.message.Shape;
+import dev.troupe.process.spi.AnyPid;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * Says of each property of a Kotlin class which value class it has, or that it has none. Its bytes
@@ -60,7 +60,8 @@ final class ValueClassMarks {
     for (int index = 0; index < shape.components().size(); index++) {
       Component field = shape.components().get(index);
       String property = shape.type().getSimpleName() + "." + field.name();
-      int id = classes.get(index) instanceof Class<?> type ? idOf(TypeNames.of(type).getFirst()) : 0;
+      int id =
+          classes.get(index) instanceof Class<?> type ? idOf(TypeNames.of(type).getFirst()) : 0;
       if (id != 0) {
         wrapped.put(ValueKind.tag(field.name()), property);
       }
@@ -95,7 +96,9 @@ final class ValueClassMarks {
     for (int part = 0; part < (id == 0 ? 1 : Integer.BYTES); part++) {
       tags.add(FIRST_TAG | ValueKind.tag(name + " " + part) >> 1);
       byTag.merge(
-          tags.getLast(), new Mark(id >>> part * Byte.SIZE & 0xFF, property, isOfPid), (_, _) -> null);
+          tags.getLast(),
+          new Mark(id >>> part * Byte.SIZE & 0xFF, property, isOfPid),
+          (_, _) -> null);
     }
     return tags;
   }
@@ -118,7 +121,8 @@ final class ValueClassMarks {
   /** Has the calls in a record convert their replies. False if such a field holds anything else. */
   private boolean convertReplies(Object record) {
     for (Reply reply : replies) {
-      if (!(reply.field.of(record) instanceof AnyPid<?> pid && pid.convertReply(reply.conversion))) {
+      if (!(reply.field.of(record) instanceof AnyPid<?> pid
+          && pid.convertReply(reply.conversion))) {
         return false;
       }
     }

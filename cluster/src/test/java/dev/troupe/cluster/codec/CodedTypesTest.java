@@ -1,11 +1,5 @@
 package dev.troupe.cluster.codec;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Pattern;
-import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
-import java.time.Year;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,11 +11,17 @@ import dev.troupe.process.TypeName;
 import dev.troupe.process.message.Messages;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Year;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** Classes that a {@link MessageCodec} of the application's makes into messages. */

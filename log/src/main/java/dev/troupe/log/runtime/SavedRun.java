@@ -1,6 +1,5 @@
 package dev.troupe.log.runtime;
 
-import dev.troupe.process.spi.StagedFuture;
 import dev.troupe.log.Saved;
 import dev.troupe.log.wire.Reminder;
 import dev.troupe.process.Bytes;
@@ -8,6 +7,7 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.spi.Caller;
 import dev.troupe.process.spi.Pause;
+import dev.troupe.process.spi.StagedFuture;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,6 +1,5 @@
 package dev.troupe.process.runtime;
 
-import java.util.function.UnaryOperator;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,7 +193,8 @@ final class Call<R> extends PseudoPid<R> {
     try {
       return new Outcome.Replied<>((R) (convert == null ? reply : convert.apply(reply)));
     } catch (RuntimeException unfit) {
-      return new Outcome.Failed<>(new Reason.Failed("its reply is unreadable: " + unfit.getMessage()));
+      return new Outcome.Failed<>(
+          new Reason.Failed("its reply is unreadable: " + unfit.getMessage()));
     }
   }
 

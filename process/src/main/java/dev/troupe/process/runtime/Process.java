@@ -1,12 +1,12 @@
 package dev.troupe.process.runtime;
 
-import dev.troupe.process.Pid;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
 import dev.troupe.process.Exit;
 import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
 import dev.troupe.process.Undelivered;

@@ -1,6 +1,5 @@
 package dev.troupe.process.runtime;
 
-import dev.troupe.process.spi.StagedFuture;
 import dev.troupe.process.KilledError;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Timer;
@@ -17,6 +16,7 @@ import dev.troupe.process.spi.Observed;
 import dev.troupe.process.spi.Pause;
 import dev.troupe.process.spi.SenderOutbox;
 import dev.troupe.process.spi.StagedEffects;
+import dev.troupe.process.spi.StagedFuture;
 import dev.troupe.process.spi.TrackedMessage;
 import dev.troupe.process.time.Clock;
 import java.lang.invoke.MethodHandles;

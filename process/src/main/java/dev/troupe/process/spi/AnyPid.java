@@ -1,9 +1,9 @@
 package dev.troupe.process.spi;
 
-import java.util.function.UnaryOperator;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * A process on this node or on another. The runtime calls these methods on a remote pid, and the

@@ -236,7 +236,8 @@ record ValueLocation(
     var collection = new MirrorSubject(key, stem, null);
     return new SpellingSearch(
         (rows, scopes) -> spellings.toReplace(place, collection, rows, scopes),
-        (spelling, left) -> mayErase ? List.of() : spellings.unknownIdentity(spelling, left, collection),
+        (spelling, left) ->
+            mayErase ? List.of() : spellings.unknownIdentity(spelling, left, collection),
         spelling ->
             codec.maySpellOut() && Places.segments(spelling).stream().anyMatch(codec::maySpellOut));
   }

@@ -53,7 +53,10 @@ record OtherSpellings(
     if (!seen.caughtUp()) {
       OmittedFields own = omittedBy(attempt.mutation);
       Predicate<Row> mayBeAnothers = row -> mayBeShared && !Omissions.of(row).equals(own);
-      passOn(search, new Sightings(place, seen, attempt.noted, mayBeAnothers, search::mayBeShared), then);
+      passOn(
+          search,
+          new Sightings(place, seen, attempt.noted, mayBeAnothers, search::mayBeShared),
+          then);
       return;
     }
     Consumer<SpellingSearch.Result> observeAll =
@@ -169,7 +172,8 @@ record OtherSpellings(
     }
     observed.forEach(
         (place, answer) ->
-            Stream.concat(answer.slice().rows().stream(), all.notedWithin(place).reversed().stream())
+            Stream.concat(
+                    answer.slice().rows().stream(), all.notedWithin(place).reversed().stream())
                 // The last noted row is the live one, which spares the others the costly look.
                 .filter(row -> !search.hasMetOneLike(place, row))
                 .filter(row -> !removed.contains(row.writer(), row.counter()))

@@ -1,12 +1,12 @@
 package dev.troupe.state.write;
 
-import java.util.HashSet;
-import java.util.Set;
-import dev.troupe.state.crdt.Omissions;
 import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.process.Bytes;
+import dev.troupe.state.crdt.Omissions;
 import dev.troupe.state.crdt.Row;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -47,7 +47,9 @@ public final class SpellingSearch {
    * @param identity is equal for the places that the write may take for one
    */
   public SpellingSearch(
-      Finder finder, BiFunction<Bytes, OmittedFields, List<Bytes>> identity, Predicate<Bytes> mayBeShared) {
+      Finder finder,
+      BiFunction<Bytes, OmittedFields, List<Bytes>> identity,
+      Predicate<Bytes> mayBeShared) {
     this.finder = finder;
     this.identity = identity;
     this.mayBeShared = mayBeShared;

@@ -1,6 +1,5 @@
 package dev.troupe.topics.owner;
 
-import dev.troupe.process.spi.StagedFuture;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.process.message.Trace;
 import dev.troupe.process.schedule.Wait;
@@ -8,6 +7,7 @@ import dev.troupe.process.spi.Caller;
 import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.process.spi.Observer;
 import dev.troupe.process.spi.StagedEffects;
+import dev.troupe.process.spi.StagedFuture;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
@@ -86,7 +86,9 @@ final class EntityPublisher<E> implements Publisher<E> {
     if (topic.durable() == null) {
       return CompletableFuture.completedFuture(act(topic::lastPublished));
     }
-    return whenDurable(outlet, outlet == topic ? new CompletableFuture<>() : StagedFuture.of(StagedEffects::flush));
+    return whenDurable(
+        outlet,
+        outlet == topic ? new CompletableFuture<>() : StagedFuture.of(StagedEffects::flush));
   }
 
   /** A rejection waits too, since it may rest on what is staged or pending. */

@@ -1,20 +1,20 @@
 package dev.troupe.names.simulation.node;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.function.Function;
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.Map;
-import dev.troupe.process.TypeName;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Pid;
+import dev.troupe.process.TypeName;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** The sender's version has narrower elements than the holder's. */
