@@ -7,7 +7,6 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.spi.Caller;
 import dev.troupe.process.spi.Pause;
-import dev.troupe.process.spi.StagedFuture;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,18 +1,17 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Reason;
-import dev.troupe.process.spi.StagedFuture;
+import dev.troupe.process.schedule.Joins;
+import dev.troupe.process.spi.StagedResult;
 import dev.troupe.process.time.Alarm;
 import java.time.Duration;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a process whose handler seems to wait for its own end: it has {@linkplain
- * StagedFuture#isCombined combined} the future of a write that has not begun, and stays in one join
+ * StagedResult#isCombined combined} the future of a write that has not begun, and stays in one join
  * that has no timeout. The JDK does not say which future is joined.
  *
  * <p>Invariant: a wrong guess does no more than any kill. To begin the write could commit half a
@@ -29,7 +28,7 @@ final class DeadlockWatch {
 
   private final Process<?> process;
   private final Thread handler = Thread.currentThread();
-  private final Queue<StagedFuture<?>> futures = new ConcurrentLinkedQueue<>();
+  private final Queue<StagedResult> futures = new ConcurrentLinkedQueue<>();
   private volatile @Nullable Alarm alarm;
   private volatile boolean isClosed;
 
@@ -38,7 +37,7 @@ final class DeadlockWatch {
     lookLater(null, 0);
   }
 
-  void add(StagedFuture<?> future) {
+  void add(StagedResult future) {
     futures.add(future);
   }
 
@@ -56,12 +55,9 @@ final class DeadlockWatch {
   }
 
   private void look(@Nullable Object lastJoin, int looks) {
-    Object join = LockSupport.getBlocker(handler);
+    Object join = Joins.of(handler);
     boolean isStillJoining =
-        join == lastJoin
-            && join instanceof CompletableFuture.AsynchronousCompletionTask
-            && handler.getState() == Thread.State.WAITING
-            && futures.stream().anyMatch(StagedFuture::isCombined);
+        join != null && join == lastJoin && futures.stream().anyMatch(StagedResult::isCombined);
     if (isClosed) {
       return;
     }

@@ -16,7 +16,7 @@ import dev.troupe.process.spi.Observed;
 import dev.troupe.process.spi.Pause;
 import dev.troupe.process.spi.SenderOutbox;
 import dev.troupe.process.spi.StagedEffects;
-import dev.troupe.process.spi.StagedFuture;
+import dev.troupe.process.spi.StagedResult;
 import dev.troupe.process.spi.TrackedMessage;
 import dev.troupe.process.time.Clock;
 import java.lang.invoke.MethodHandles;
@@ -236,7 +236,7 @@ final class Turn extends Caller {
   }
 
   @Override
-  protected void onStaged(StagedFuture<?> future) {
+  protected void onStaged(StagedResult future) {
     if (process != null) {
       if (deadlockWatch == null) {
         deadlockWatch = new DeadlockWatch(process);

@@ -97,7 +97,7 @@ public abstract class Caller {
   protected abstract void flush();
 
   /** The running handler has been given the future of what it has staged. */
-  protected abstract void onStaged(StagedFuture<?> future);
+  protected abstract void onStaged(StagedResult future);
 
   /** See {@link TrackedMessage#deliverIn}. */
   protected abstract Timer deliverIn(Duration delay, TrackedMessage message);

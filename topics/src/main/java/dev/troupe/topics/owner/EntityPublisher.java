@@ -1,13 +1,13 @@
 package dev.troupe.topics.owner;
 
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.log.runtime.StagedFuture;
 import dev.troupe.process.message.Trace;
 import dev.troupe.process.schedule.Wait;
 import dev.troupe.process.spi.Caller;
 import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.process.spi.Observer;
 import dev.troupe.process.spi.StagedEffects;
-import dev.troupe.process.spi.StagedFuture;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;

@@ -1,5 +1,6 @@
-package dev.troupe.process.spi;
+package dev.troupe.log.runtime;
 
+import dev.troupe.process.spi.StagedResult;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -11,7 +12,7 @@ import java.util.concurrent.TimeoutException;
  * The future of a write that begins when the running handler returns. A handler that joins it, or
  * one of its stages, has the write begun at once.
  */
-public final class StagedFuture<T> extends CompletableFuture<T> {
+public final class StagedFuture<T> extends CompletableFuture<T> implements StagedResult {
   private final Runnable writeNow;
   private final Queue<StagedFuture<?>> stages = new ConcurrentLinkedQueue<>();
 
@@ -22,13 +23,11 @@ public final class StagedFuture<T> extends CompletableFuture<T> {
   /** One for the running handler. {@code writeNow} is called by whoever joins it. */
   public static <T> CompletableFuture<T> of(Runnable writeNow) {
     var future = new StagedFuture<T>(writeNow);
-    if (Caller.current() instanceof Caller caller) {
-      caller.onStaged(future);
-    }
+    StagedResult.watch(future);
     return future;
   }
 
-  /** Whether a future that does not tell of a join, such as {@code allOf}, depends on it. */
+  @Override
   public boolean isCombined() {
     return getNumberOfDependents() > stages.size()
         || stages.stream().anyMatch(StagedFuture::isCombined);
