@@ -27,6 +27,7 @@ public final class StatePeers {
   private final Member self;
   private final Map<String, Member> inReach = new TreeMap<>();
   private final Set<NodeId> late = new HashSet<>();
+  private final Patience patience = new Patience(this);
   private List<Member> membersInReach = List.of();
 
   /** By shard, as far as they have been asked for since they may have changed. */
@@ -197,6 +198,11 @@ public final class StatePeers {
   private int distance(Member home) {
     int near = home.name().equals(self.name()) ? 0 : home.zone().equals(self.zone()) ? 1 : 2;
     return isLate(home.id()) ? near + 3 : near;
+  }
+
+  /** When a node is to be called {@linkplain #isLate late}. */
+  public Patience patience() {
+    return patience;
   }
 
   /** Whether a node has kept a request waiting, or failed one, and has not answered since. */

@@ -18,7 +18,7 @@ abstract sealed class Fetch permits HomeRead, Observation, HoldersRead {
   final StatePeers peers;
   final Query query;
   final Consumer<QueryAnswer> done;
-  private final long made;
+  final long made;
   final List<NodeId> awaited = new ArrayList<>(1);
   private final List<NodeId> asked = new ArrayList<>(1);
   long askedAt;

@@ -13,7 +13,6 @@ import dev.troupe.state.peer.Holders;
 import dev.troupe.state.peer.OnDemandTimer;
 import dev.troupe.state.peer.StatePeers;
 import dev.troupe.state.peer.TimeoutCheck;
-import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -165,7 +164,7 @@ public final class ReadCoordinator {
       for (NodeId node : fetch.awaited) {
         long quiet =
             Math.min(now - fetch.askedAt, now - lastAnswer.getOrDefault(node, fetch.askedAt));
-        if (quiet > StateTiming.HEDGE.toNanos()) {
+        if (quiet > peers.patience().nanos(fetch.made, now)) {
           peers.setLate(node, true);
         }
       }

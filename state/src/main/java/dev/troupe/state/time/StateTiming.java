@@ -14,6 +14,9 @@ public final class StateTiming {
   /** How long a node that is silent like all the others, or busy but answering, is waited for. */
   public static final Duration SLOW_HEDGE = Duration.ofSeconds(1);
 
+  /** For so long after most nodes have been slow, the wait for one lies between those two. */
+  public static final Duration SILENCE_REMEMBERED = Duration.ofSeconds(5);
+
   /**
    * How long a write looks for the rows that it replaces. It must have time left to be delivered.
    */

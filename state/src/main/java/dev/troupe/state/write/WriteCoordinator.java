@@ -223,7 +223,9 @@ public final class WriteCoordinator {
     if (answered == null) {
       return List.of();
     }
-    link.quietSince = host.nanoTime();
+    long now = host.nanoTime();
+    peers.patience().onAnswer(from, now - link.quietSince, now);
+    link.quietSince = now;
     return answered;
   }
 
@@ -399,7 +401,8 @@ public final class WriteCoordinator {
     if (copy.status != Status.AWAITED || link == null) {
       return;
     }
-    boolean silent = now - link.quietSince > StateTiming.HEDGE.toNanos();
+    long madeAt = copy.delivery.deadline - StateTiming.WRITE_ENDS_WITHIN.toNanos();
+    boolean silent = now - link.quietSince > peers.patience().nanos(madeAt, now);
     boolean overdue = now - copy.sentAt > StateTiming.SLOW_HEDGE.toNanos();
     if (copy.delivery.onDisks() > 0 ? silent || overdue : silent && overdue) {
       copy.status = Status.SLOW;

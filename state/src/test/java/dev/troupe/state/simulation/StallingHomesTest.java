@@ -5,7 +5,6 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.simulation.TimedCluster.Costs;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,7 +35,6 @@ class StallingHomesTest {
 
   /** So it is on starved cores. A backup by the guide waits for such a moment. */
   @Test
-  @KnownBug("S413")
   void thereIsAMomentWithoutHintsAlthoughOneNodeAfterAnotherStalls() {
     cluster.start(5);
     simulation.machines().forEach(machine -> setSync(machine.name(), 40));
