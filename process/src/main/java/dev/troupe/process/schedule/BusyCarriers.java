@@ -115,6 +115,7 @@ final class BusyCarriers {
 
   private boolean isSplit;
   private int held;
+  private int sizeAtListing;
   private long lastCrowded = System.nanoTime();
   private long lastLook = lastCrowded;
   private long lastListing = lastCrowded;
@@ -268,8 +269,11 @@ final class BusyCarriers {
 
   private void sort(boolean allTaken) {
     long now = System.nanoTime();
-    if (now - lastListing > LISTING_NANOS && pool.getPoolSize() != carriers.size()) {
+    // Other threads have a carrier's name too, such as the pool's timer, so more may be known.
+    int size = pool.getPoolSize();
+    if (now - lastListing > LISTING_NANOS && (size != sizeAtListing || size > carriers.size())) {
       lastListing = now;
+      sizeAtListing = size;
       listThreads();
     }
     long due = Math.ceilDiv(busy.size() * Math.min(now - lastLook, ROUND_NANOS), ROUND_NANOS);

@@ -1,5 +1,6 @@
 package dev.troupe.process.schedule;
 
+import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -31,10 +32,15 @@ final class Watchdog {
   private static final int STEPS_OF_A_SLOW_TICK = 20;
 
   /**
-   * A busy worker then mostly waits for the core, and so seems stuck. More looks would only take
-   * more of that core from it.
+   * For so long after a worker has lacked a core, only a find makes it hurry. More looks would take
+   * more of the cores from the workers.
    */
-  private static final boolean HAS_ONE_CORE = Runtime.getRuntime().availableProcessors() == 1;
+  private static final int LOOKS_SHORT_OF_CORES = 50;
+
+  /** Meanwhile all workers crawl, so the kernel is not asked about them at each look. */
+  private static final int LOOKS_BETWEEN_QUESTIONS = 4;
+
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   private final Scheduler scheduler;
   private final Thread thread;
@@ -80,29 +86,37 @@ final class Watchdog {
   }
 
   private void watch(Carriers carriers) {
-    long[] steps = new long[scheduler.slotCount()];
-    int[] stuckTicks = new int[steps.length];
+    var slots = new SlotWatch[scheduler.slotCount()];
+    Arrays.setAll(slots, _ -> new SlotWatch());
+    int looksUntilEnoughCores = 0;
     int quietTicks = 0;
     int looksUntilCalm = 0;
-    while (!scheduler.isClosed()) {
+    for (long look = 0; !scheduler.isClosed(); look++) {
       int ticks = looksUntilCalm > 0 ? 1 : TICKS_BETWEEN_CALM_LOOKS;
       LockSupport.parkNanos(this, ticks * TICK_NANOS);
       refillSlots();
       boolean worked = scheduler.awake() > 0;
       boolean heldUp = false;
       boolean amiss = false;
-      for (int slot = 0; slot < steps.length; slot++) {
+      // Among handlers that take the cores themselves, the next such one lacks a core too.
+      boolean amongCrowd = scheduler.unaccounted() > CORES;
+      boolean shortOfCores = CORES == 1 || (looksUntilEnoughCores > 0 && !amongCrowd);
+      boolean mayAsk = !shortOfCores || ticks == 1 || look % LOOKS_BETWEEN_QUESTIONS == 0;
+      looksUntilEnoughCores = Math.max(0, looksUntilEnoughCores - 1);
+      for (int slot = 0; slot < slots.length; slot++) {
         Worker worker = scheduler.workerAt(slot);
         long step = worker.step();
-        worked |= step != steps[slot];
-        stuckTicks[slot] = step == steps[slot] && step % 2 == 1 ? stuckTicks[slot] + 1 : 0;
-        boolean crawls = step - steps[slot] <= (long) ticks * STEPS_OF_A_SLOW_TICK;
-        steps[slot] = step;
-        heldUp |= stuckTicks[slot] > 0 && worker.queue.size() > 0;
+        SlotWatch seen = slots[slot];
+        worked |= seen.stepsUntil(step) != 0;
+        boolean crawls = seen.stepsUntil(step) <= (long) ticks * STEPS_OF_A_SLOW_TICK;
+        seen.look(step, () -> amongCrowd ? 0 : worker.cpuNanos());
+        heldUp |= seen.stuckLooks() > 0 && worker.queue.size() > 0;
         boolean isAwaited = worker.queue.size() > 0 || scheduler.hasUnclaimedLiveTasks();
-        amiss |= stuckTicks[slot] > 0 || (crawls && step % 2 == 1 && isAwaited);
-        if (inspect(worker, step, stuckTicks[slot], crawls, carriers)) {
-          steps[slot] = 0;
+        amiss |= seen.stuckLooks() > 0 || (crawls && step % 2 == 1 && isAwaited);
+        if (inspect(worker, step, seen.stuckLooks(), crawls, mayAsk, carriers)) {
+          seen.startAt(0);
+        } else if (seen.lacksCore()) {
+          looksUntilEnoughCores = LOOKS_SHORT_OF_CORES;
         }
       }
       if (heldUp != scheduler.heldUp) {
@@ -122,7 +136,7 @@ final class Watchdog {
       int seated = scheduler.awake() + scheduler.loops.keptCarriers();
       boolean starved = carriers.adjust(scheduler.progress(), scheduler.unaccounted(), seated);
       quietTicks = worked || starved ? 0 : quietTicks + ticks;
-      boolean hurries = HAS_ONE_CORE ? hasFoundOneBlocked : amiss || starved || hasUnusualWork();
+      boolean hurries = shortOfCores ? hasFoundOneBlocked : amiss || starved || hasUnusualWork();
       hasFoundOneBlocked = false;
       looksUntilCalm = hurries ? LOOKS_UNTIL_CALM : Math.max(0, looksUntilCalm - 1);
       if (quietTicks >= QUIET_TICKS_BEFORE_REST) {
@@ -150,13 +164,13 @@ final class Watchdog {
 
   /** Returns whether the worker was found stuck. */
   private boolean inspect(
-      Worker worker, long step, int stuckTicks, boolean crawls, Carriers carriers) {
+      Worker worker, long step, int stuckTicks, boolean crawls, boolean mayAsk, Carriers carriers) {
     if (worker.isInRound()) {
       if (stuckTicks >= TICKS_TO_CALL_IT_SPINNING) {
         worker.detachFromRound(step);
         return true;
       }
-    } else if (detachIfStuck(worker, step, stuckTicks, crawls, carriers)) {
+    } else if (detachIfStuck(worker, step, stuckTicks, crawls, mayAsk, carriers)) {
       return true;
     }
     if (worker.queue.size() > 0) {
@@ -166,9 +180,9 @@ final class Watchdog {
   }
 
   private boolean detachIfStuck(
-      Worker worker, long step, int stuckTicks, boolean crawls, Carriers carriers) {
+      Worker worker, long step, int stuckTicks, boolean crawls, boolean mayAsk, Carriers carriers) {
     boolean blocked =
-        step % 2 == 1 && (worker.isParked() || (crawls && worker.waitsInNativeCode()));
+        step % 2 == 1 && (worker.isParked() || (crawls && mayAsk && worker.waitsInNativeCode()));
     hasFoundOneBlocked |= blocked;
     if (blocked || stuckTicks >= TICKS_TO_CALL_IT_SPINNING) {
       if (worker.taskAt(step) instanceof Task slow) {

@@ -218,6 +218,12 @@ public final class Worker extends TaskThread {
     return id != 0 && !LinuxThreads.isRunnable(id) && thread.getState() == Thread.State.RUNNABLE;
   }
 
+  /** The CPU time of its carrier, or 0 if it has none or that cannot be known. */
+  long cpuNanos() {
+    int id = carrier;
+    return id != 0 && thread.getState() == Thread.State.RUNNABLE ? LinuxThreads.cpuNanosOf(id) : 0;
+  }
+
   boolean hasEnded() {
     return !thread.isAlive();
   }
@@ -362,7 +368,7 @@ public final class Worker extends TaskThread {
       if (next == null) {
         sleep();
         shares.startOver(System.nanoTime());
-        carrier = 0;
+        noteCarrier();
       } else if (next.isSlow() || scheduler.suspects.take(next)) {
         scheduler.slowTasks.add(next);
       } else {
