@@ -604,6 +604,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S960](S960-an-added-node-never-catches-up-on-slow-links.md). On slow links an added node never catches up
 - [D961](D961-a-protocol-without-memory-does-not-end-the-jvm.md). A node whose protocol runs out of memory does not exit at once
 - [S962](S962-merges-fill-a-slow-link.md). On slow links, requests fail while an added node merges (*open*)
+- [R1000](R1000-a-worker-without-a-core-is-taken-for-stuck.md). A worker that waits for a core is taken for stuck
+- [W1001](W1001-a-quiet-moment-shrinks-the-heap.md). A quiet moment shrinks the heap, and a busy node then collects without a break
 - [W1010](W1010-a-second-stay-without-an-end-passes-for-told.md). A second stay without an end passes for one that was told
 - [W1011](W1011-a-restart-gives-a-gap-for-mere-doubt.md). A restart of one node gives a client a gap for mere doubt
 - [T1020](T1020-history-shows-what-a-second-restore-brought-back.md). History shows messages from before a join, once a second restore has brought them back

@@ -15,11 +15,28 @@ At 40 ms a sync that is about eight shards a second, so the next stall came firs
 **Test.** `StallingHomesTest#theHintsOfOneStallHaveGoneBeforeTheNext` had 266 shards left without the fix, and has none.
 On 8 cores, starved for 93% of the time, seed 51206 was then whole after 36, 62 and 3 s. It failed further on, by [S431](S431-a-slow-disk-keeps-a-node-from-becoming-ready.md).
 
-**What is left.** While some node stalls every second or two, as cold JVMs on starved cores do, some node has hints.
-Seed 63104 with five nodes on four cores, starved for 92% of the time, was not whole within 120 s: the node that it named had 90 shards to hand over, and none short of copies. No answer was wrong, but no post came for 15 s, which was not traced. `StallingHomesTest#thereIsAMomentWithoutHintsAlthoughOneNodeAfterAnotherStalls` is marked.
+**What was left.** While some node stalled every second or two, as cold JVMs on starved cores do, some node had hints.
+Seed 63104 with five nodes on four cores, starved for 92% of the time, was not whole within 120 s: the node that it named had 90 shards to hand over, and none short of copies. No answer was wrong, but no post came for 15 s, which was not traced.
 
-**Tried: fewer hints.** For 3 s after a stall that passed by itself, a write waited a second for a silent home in place of 150 ms. The marked test then passed, but only because it has nothing but adds and short stalls.
+**Tried: fewer hints.** For 3 s after a stall that passed by itself, a write waited a second for a silent home in place of 150 ms. The test of stalls in turn then passed, but only because it has nothing but adds and short stalls.
 With stalls of 1.2 s at least 446 shards always had hints. With one `set` among seven adds 125 had, since a late answer to its observation marks the home as late too. It would also slow writes beside a sick disk, so it was not kept.
+
+**Second fix.** When all nodes are slow, a stand-in is no quicker than the home, and its copy and hand-over make all slower. So `Patience` waits three times as long as the longest silence that a majority of the members has shown in the last 5 s: at least 150 ms, and at most a second. That holds for observations and reads too, but only in a request's first second. One sick disk is no majority, and is passed over after 150 ms as before.
+
+`StallingHomesTest#thereIsAMomentWithoutHintsAlthoughOneNodeAfterAnotherStalls` was marked, and now passes. These runs have the seed and load of `FaultRunTest`, and those with the fix also have [R1000](R1000-a-worker-without-a-core-is-taken-for-stuck.md)'s. On fewer than 8 cores the nodes kept the optimising compiler, to imitate a slow host.
+
+| Code | Cores | First whole after | After each storm | Verdict |
+| --- | --- | --- | --- | --- |
+| `3cbd999b`, profiled | 8 | 41 s | 2 s | Stopped early |
+| Before, profiled | 8 | 47 s | 3 s | Stopped early |
+| Before | 6 | 97 s | 20 and 63 s | Two signals after 5.3 s, and no post for 9 s after the start |
+| After | 8 | 23 s | 2 and 20 s | Passed |
+| After | 7 | 40 s | 4 and 24 s | Passed |
+| After, profiled | 6 | 17 s | 38 s | Passed |
+
+**Cost.** For 5 s after most nodes have been slow, or this one has stalled, a request can wait up to a second for a home that has just died.
+
+**What is left.** Stalls of over a second, or of a few nodes only, still leave hints. `StallingHomesTest#soThereIsIfEachStallsForOverASecond` is marked.
 
 **What would do.** While homes stall, hints are what keeps writes within their deadline. A backup needs no moment without any, only that those from before its start are home.
 `status` could tell the age of the oldest hint. That changes what the fault runs call whole, and was not built.

@@ -14,4 +14,6 @@ With one core a node instead of its two, that workload had 4 and 6 failed posts 
 
 **Fix,** in part. A node that sheds load refuses a post that has waited for half a second, instead of a whole one. Before that, one more run had a signal after 5.37 s, for a post that took 3.6 s to be answered.
 
+[W1001](W1001-a-quiet-moment-shrinks-the-heap.md), [R1000](R1000-a-worker-without-a-core-is-taken-for-stuck.md) and [S413](S413-hints-never-end-under-load.md) took more work off those cores. In three runs without their fixes, one of them profiled, the slowest signal came 3.6, 3.7 and 4.6 s after its post, and 144 to 528 posts failed. In three with them it came after 3.2, 3.4 and 3.7 s, and 5 to 257 failed. Noticing the cut takes 3.15 s of that.
+
 **Test.** `LateRoomsTest#anOverloadedNodeRefusesAPostThatHasWaitedHalfASecond`. None shows what is open.

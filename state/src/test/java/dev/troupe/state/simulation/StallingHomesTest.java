@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.simulation.TimedCluster.Costs;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,19 +37,28 @@ class StallingHomesTest {
   /** So it is on starved cores. A backup by the guide waits for such a moment. */
   @Test
   void thereIsAMomentWithoutHintsAlthoughOneNodeAfterAnotherStalls() {
+    assertThat(fewestHintsAmongStallsOf(400)).isZero();
+  }
+
+  @Test
+  @KnownBug("S413")
+  void soThereIsIfEachStallsForOverASecond() {
+    assertThat(fewestHintsAmongStallsOf(1_500)).isZero();
+  }
+
+  private int fewestHintsAmongStallsOf(int millis) {
     cluster.start(5);
     simulation.machines().forEach(machine -> setSync(machine.name(), 40));
     int fewest = Integer.MAX_VALUE;
 
     for (int stall = 0; stall < 8; stall++) {
-      setSync("n" + stall % 5, 400);
-      writeFor(500);
+      setSync("n" + stall % 5, millis);
+      writeFor(millis + 100);
       setSync("n" + stall % 5, 40);
       writeFor(500);
       fewest = stall < 3 ? fewest : Math.min(fewest, shardsToHandOver());
     }
-
-    assertThat(fewest).isZero();
+    return fewest;
   }
 
   /** S430. It took only 2,048 rows a sync, and its readers waited behind the rest. */
