@@ -610,3 +610,5 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1011](W1011-a-restart-gives-a-gap-for-mere-doubt.md). A restart of one node gives a client a gap for mere doubt
 - [T1020](T1020-history-shows-what-a-second-restore-brought-back.md). History shows messages from before a join, once a second restore has brought them back
 - [T1021](T1021-keys-that-are-read-back-have-no-bound.md). Keys that are read back have no bound
+- [S1022](S1022-lost-blocks-are-given-up-in-silence.md). Blocks that no seat has are given up in silence
+- [S1023](S1023-a-slow-backup-lacks-old-data.md). A slow backup of stopped nodes lacks old data (*open*)

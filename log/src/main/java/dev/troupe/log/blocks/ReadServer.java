@@ -3,6 +3,7 @@ package dev.troupe.log.blocks;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.log.seat.LogSeats;
+import dev.troupe.log.seat.LossMark;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.Chain;
@@ -37,6 +38,7 @@ public final class ReadServer {
   private final LogSeats seats;
   private final StorePipeline store;
   private final Repairs repairs;
+  private final LossMark lossMark;
   private final Supplier<Cutoff> cutoff;
 
   public ReadServer(
@@ -44,21 +46,28 @@ public final class ReadServer {
       LogSeats seats,
       StorePipeline store,
       Repairs repairs,
+      LossMark lossMark,
       Supplier<Cutoff> cutoff) {
     this.host = host;
     this.seats = seats;
     this.store = store;
     this.repairs = repairs;
+    this.lossMark = lossMark;
     this.cutoff = cutoff;
   }
 
   public void onAsked(NodeId from, Asked asked) {
     int shard = asked.shard();
     boolean serves = seats.serves(shard, asked.roster());
+    boolean hasForgotten = lossMark.isSet();
     Cutoff now = cutoff.get();
     switch (asked.question()) {
       case LogQuestion.Fetch fetch when hasRoomFor(from) ->
-          answer(from, asked, entries -> entries.blocks().read(shard, fetch, now, serves));
+          answer(
+              from,
+              asked,
+              entries ->
+                  entries.blocks().read(shard, fetch, now, serves).havingForgotten(hasForgotten));
       case LogQuestion.Strays(LogQuestion.Fetch gap) when serves ->
           answer(
               from,

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /**
  * One attempt to bring one name's blocks home. A home fills its gaps from any seat. A spare offers
@@ -30,6 +31,8 @@ import java.util.function.Function;
  *
  * <p><b>Invariant:</b> a home gives a gap up only if another seat says that it is gone, or if no
  * seat has it. Those answers count under one roster, in which no spare drops what this home lacks.
+ * If the seats that have lost their stores may have had all its copies, the view records that
+ * first.
  *
  * <p>A backup may have a head from one folder, and from older folders not the blocks just below it.
  * The last block before that hole is then a stray, which nothing can vouch for any more. So after a
@@ -60,6 +63,10 @@ final class Repair {
   private final Done done;
   private final Roster roster;
   private final long era;
+
+  /** Takes the number of the roster under which blocks have proved lost. */
+  private final LongConsumer onLoss;
+
   private long wholeThrough = -1;
   private int steps;
   private Runnable ifUnsure = () -> {};
@@ -73,8 +80,10 @@ final class Repair {
       int shard,
       Bytes name,
       long era,
+      LongConsumer onLoss,
       Done done) {
     this.era = era;
+    this.onLoss = onLoss;
     this.host = host;
     this.seats = seats;
     this.store = store;
@@ -166,6 +175,9 @@ final class Repair {
         !found.isEmpty() ? 0 : haveAllReplied(replies) ? gap.through() : goneThrough(replies);
     if (found.isEmpty() && gone <= gap.after()) {
       giveUp();
+    } else if (found.isEmpty() && goneThrough(replies) < gone && isUnrecordedLoss(replies)) {
+      onLoss.accept(roster.number());
+      giveUp();
     } else if (found.isEmpty() && goneThrough(replies) <= gap.after() && isOfAnEarlierEra(gap)) {
       var goal =
           new QuorumRead.Goal<Fetched>(
@@ -176,6 +188,15 @@ final class Repair {
     } else {
       file(gap, found, gone);
     }
+  }
+
+  private boolean isUnrecordedLoss(Map<NodeId, Fetched> replies) {
+    List<Roster.Seat> emptied =
+        roster.seats().stream()
+            .filter(seat -> !(replies.get(seat.node()) instanceof Fetched it) || it.hasForgotten())
+            .toList();
+    return roster.mayBeAllCopies(emptied.size())
+        && emptied.stream().anyMatch(seat -> seat.since() > roster.lostIn());
   }
 
   private boolean isOfAnEarlierEra(Fetch gap) {

@@ -49,6 +49,7 @@ public final class Repairs {
   /** Those in which this start has compared what it has deleted with all other homes. */
   private final Set<Integer> compared = new HashSet<>();
 
+  private final Map<Integer, Long> lost = new TreeMap<>();
   private int running;
   private boolean isRoundDue;
   private volatile int shardsInRepair;
@@ -73,6 +74,12 @@ public final class Repairs {
   /** How many shards have blocks on their way home. Thread-safe. */
   public int shardsInRepair() {
     return shardsInRepair;
+  }
+
+  /** The shards that wait for a loss to be recorded, each with the number of its roster. */
+  public Map<Integer, Long> lost() {
+    lost.entrySet().removeIf(it -> seats.roster(it.getKey()).number() > it.getValue());
+    return Map.copyOf(lost);
   }
 
   public void onMerged(int number) {
@@ -217,6 +224,7 @@ public final class Repairs {
             shard.number,
             name,
             eraOf.applyAsLong(shard.number),
+            roster -> lost.merge(shard.number, roster, Math::max),
             done);
     if (shard.toCompare.remove(name) && seats.isHome(shard.number)) {
       repair.startByComparing(() -> shard.isUnsure = true);

@@ -43,6 +43,7 @@ import dev.troupe.state.disk.Storage;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -117,7 +118,7 @@ public final class LogProtocol implements Protocol<LogMessage> {
     repairs = new Repairs(host, seats, store, questions, this::eraOf, this::onProgress);
     seats.afterEachMerge(repairs::onMerged);
     retention = new RetentionTerms(host, registrar, wallMillis);
-    readServer = new ReadServer(host, seats, store, repairs, retention::cutoff);
+    readServer = new ReadServer(host, seats, store, repairs, lossMark, retention::cutoff);
     reads = new Reads(host, seats, questions);
     reminderScheduler = new ReminderScheduler(host, seats, store, questions, repairs, wallMillis);
     fullDisks = new FullDisks(host, seats);
@@ -266,12 +267,13 @@ public final class LogProtocol implements Protocol<LogMessage> {
   private void onProgress() {
     settledView = seats.settledView();
     condition = new Condition(merges.withoutVote(), seats.fetching(), merges.awaited());
-    Map<Integer, Long> found = merges.lost();
+    var found = new TreeMap<>(repairs.lost());
+    found.putAll(merges.lost());
     if (!found.equals(lost)) {
       lost = found;
       registrar.get().recordLostLogs(found);
     }
-    if (condition.withoutVote() == 0) {
+    if (condition.withoutVote() == 0 && !seats.lacksBlocks()) {
       lossMark.set(false);
     }
     if (condition.withoutVote() == 0 || (merges.hasWaited() && merges.areAllWaiting())) {

@@ -92,6 +92,11 @@ public final class LogSeats {
     return (int) behind.stream().filter(shard -> votes(shard) && isHome(shard)).count();
   }
 
+  /** Whether any of its homes has yet to fetch the blocks below the heads that it has merged. */
+  public boolean lacksBlocks() {
+    return lacking.intersects(homes);
+  }
+
   void doubt(int shard) {
     doubted.set(shard);
   }

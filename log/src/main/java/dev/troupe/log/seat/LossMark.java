@@ -7,7 +7,8 @@ import java.time.Duration;
 
 /**
  * Whether this node's store is known to lack what its seats have agreed to. The mark stays, also
- * through restarts, until all of them have merged. It is a file outside the store.
+ * through restarts, until all of them have merged and have their blocks back. It is a file outside
+ * the store.
  *
  * <p>Safety does not rest on it. It only lets a loss beyond the promise be noticed.
  */
@@ -38,7 +39,7 @@ public final class LossMark {
     disk.write(FILE, new byte[isSet ? 1 : 0]);
   }
 
-  boolean isSet() {
+  public boolean isSet() {
     return isSet;
   }
 

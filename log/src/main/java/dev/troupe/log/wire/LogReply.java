@@ -12,8 +12,18 @@ public sealed interface LogReply {
    * @param goneThrough the records that were asked for, up to this offset, have expired or are on
    *     no seat
    * @param isOfRoster whether the seat served the asker's roster
+   * @param hasForgotten whether it has lost its store, and has yet to fetch all its blocks again
    */
-  record Fetched(List<Block> blocks, long goneThrough, boolean isOfRoster) implements LogReply {}
+  record Fetched(List<Block> blocks, long goneThrough, boolean isOfRoster, boolean hasForgotten)
+      implements LogReply {
+    public Fetched(List<Block> blocks, long goneThrough, boolean isOfRoster) {
+      this(blocks, goneThrough, isOfRoster, false);
+    }
+
+    public Fetched havingForgotten(boolean has) {
+      return new Fetched(blocks, goneThrough, isOfRoster, has);
+    }
+  }
 
   /** To an offer: the home needs no block up to this offset. */
   record Whole(long through) implements LogReply {}

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.view.View;
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.Listed;
@@ -14,6 +17,7 @@ import dev.troupe.log.runtime.Tip;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.KeptLimits;
+import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.process.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -283,6 +287,77 @@ class RecordsStoriesTest extends RecordsStories {
     assertThat(restored.tip().epoch()).isNotEqualTo(log.tip().epoch());
     assertThat(restored.tip().began()).isEqualTo(START + 3);
     assertThat(read(cluster.machine(2), restored.tip())).containsExactly(1L, 2L, 3L, 7L);
+  }
+
+  /** S1022. Each home votes again before the next loses its disk, but has no blocks back. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void blocksThatAreLostWithOneDiskAfterAnotherAreOnRecord(int disks) {
+    recordBytes = 100_000;
+    start(5);
+    HeldLog log = open(cluster.machine(0), ID);
+    post(log, 101, 1);
+    simulation.runFor(ofSeconds(10));
+    Machine spare = seats().getLast();
+
+    for (Machine home : seats().subList(0, disks)) {
+      home.kill();
+      home.emptyDisk();
+      home.start();
+      var protocol = home.node().part(LogProtocol.class);
+      var ready = protocol.whenReady();
+      var _ = ready.thenRun(() -> home.slowDisk(ofSeconds(60)));
+      cluster.await(ready);
+    }
+    simulation.runFor(ofSeconds(90));
+
+    View view = spare.node().view().orElseThrow();
+    assertThat(read(spare, log.tip()).size() < 101).as("lost").isEqualTo(disks == 3);
+    assertThat(view.logs().unaccepted().contains(view.shardOf("room/" + ID)))
+        .as("on record")
+        .isEqualTo(disks == 3);
+  }
+
+  @Test
+  @KnownBug("S1023")
+  void aBackupIsWholeThoughEachNodeIsRemovedWhileItIsCopied() {
+    backUpStoppedNodesAndRestore(ofSeconds(25));
+  }
+
+  @Test
+  void itIsWholeIfNoneIsRemoved() {
+    backUpStoppedNodesAndRestore(ofSeconds(2));
+  }
+
+  private void backUpStoppedNodesAndRestore(Duration copying) {
+    cluster = new SimulatedCluster(simulation, 64, ofSeconds(10), this::declare);
+    start(6);
+    List<String> ids = IntStream.range(0, 200).mapToObj(it -> "t" + it).toList();
+    ids.forEach(id -> post(open(cluster.machine(0), id), 2, 1));
+    for (Machine machine : simulation.machines()) {
+      simulation.runFor(ofSeconds(20));
+      machine.kill();
+      machine.backUpDisk();
+      if (machine != simulation.machines().getLast()) {
+        simulation.runFor(copying);
+        machine.start();
+      }
+    }
+
+    simulation.machines().stream().filter(Machine::isRunning).forEach(Machine::kill);
+    simulation.machines().forEach(Machine::restoreOldDisk);
+    clusterName = "second";
+    simulation.machines().forEach(Machine::start);
+    simulation.runFor(ofSeconds(40));
+
+    Machine reader = cluster.machine(0);
+    assertThat(ids)
+        .allMatch(
+            id -> {
+              Tip tip = open(reader, id).tip();
+              return cluster.await(kind(reader).read(id, tip, 0, tip.last(), 50_000)).all().size()
+                  == 2;
+            });
   }
 
   @Test
