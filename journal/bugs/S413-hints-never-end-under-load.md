@@ -32,6 +32,7 @@ With stalls of 1.2 s at least 446 shards always had hints. With one `set` among 
 | Before | 6 | 97 s | 20 and 63 s | Two signals after 5.3 s, and no post for 9 s after the start |
 | After | 8 | 23 s | 2 and 20 s | Passed |
 | After | 7 | 40 s | 4 and 24 s | Passed |
+| After | 6 | 48 s | 5 and 19 s | Passed |
 | After, profiled | 6 | 17 s | 38 s | Passed |
 
 **Cost.** For 5 s after most nodes have been slow, or this one has stalled, a request can wait up to a second for a home that has just died.
