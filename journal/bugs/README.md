@@ -612,3 +612,4 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T1021](T1021-keys-that-are-read-back-have-no-bound.md). Keys that are read back have no bound
 - [S1022](S1022-lost-blocks-are-given-up-in-silence.md). Blocks that no seat has are given up in silence
 - [S1023](S1023-a-slow-backup-lacks-old-data.md). A slow backup of stopped nodes lacks old data (*open*)
+- [S1030](S1030-a-callback-lets-messages-overtake-another.md). One callback of a save lets messages overtake another

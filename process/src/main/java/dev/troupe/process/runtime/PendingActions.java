@@ -3,7 +3,9 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.Reason;
 import dev.troupe.process.spi.MailboxTask;
 import dev.troupe.process.spi.Pause;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +43,11 @@ final class PendingActions {
   /** The callbacks that the end of a pause has set off so far. */
   private @Nullable List<MailboxEntry> ahead;
 
-  /** Those of pauses that have ended. They go ahead of what their handler has put first. */
-  private @Nullable List<MailboxEntry> dueCallbacks;
+  /** Those of pauses that have ended. They go ahead of what any handler has put first. */
+  private @Nullable Deque<MailboxEntry> dueCallbacks;
+
+  /** The one of those that is in the mailbox. The next follows when this has been handled. */
+  private @Nullable MailboxEntry nextCallback;
 
   private boolean idleArmed;
   private long idleDeadline;
@@ -133,6 +138,9 @@ final class PendingActions {
   }
 
   void afterHandler(MailboxEntry entry) {
+    if (entry == nextCallback) {
+      nextCallback = null;
+    }
     if (inIdleWork) {
       inIdleWork = false;
       checkIdleStop();
@@ -152,8 +160,11 @@ final class PendingActions {
       continuations.reversed().forEach(process::putFirst);
       continuations = null;
     }
-    if (dueCallbacks != null) {
-      dueCallbacks.reversed().forEach(process::putFirst);
+    if (dueCallbacks != null && nextCallback == null && !dueCallbacks.isEmpty()) {
+      nextCallback = dueCallbacks.removeFirst();
+      process.putFirst(nextCallback);
+    }
+    if (dueCallbacks != null && dueCallbacks.isEmpty()) {
       dueCallbacks = null;
     }
   }
@@ -171,7 +182,7 @@ final class PendingActions {
     } finally {
       ahead = outer;
       if (dueCallbacks == null) {
-        dueCallbacks = callbacks;
+        dueCallbacks = new ArrayDeque<>(callbacks);
       } else {
         dueCallbacks.addAll(callbacks);
       }

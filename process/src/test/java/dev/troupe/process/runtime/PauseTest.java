@@ -116,6 +116,16 @@ class PauseTest {
         .containsExactly("later", "save and become", "begin", "saved", "go on", "later");
   }
 
+  /** S1030. */
+  @Test
+  void andAheadOfWhatAnotherCallbackPutsFirst() {
+    send("save and branch");
+
+    finishSave();
+
+    assertThat(events).containsExactly("save and branch", "begin", "saved", "go on", "go on");
+  }
+
   private void send(String... messages) {
     List.of(messages).forEach(saver::send);
     testbed.settle();
@@ -135,7 +145,13 @@ class PauseTest {
       if (message.startsWith("save")) {
         saved = new CompletableFuture<>();
         request();
+        if (message.endsWith("branch")) {
+          self.onComplete(saved, _ -> self.continueWith("go on"));
+        }
         self.onComplete(saved, events::add);
+        if (message.endsWith("branch")) {
+          self.onComplete(saved, _ -> self.continueWith("go on"));
+        }
       }
       if (message.endsWith("throw")) {
         throw new IllegalStateException("on purpose");
