@@ -5,9 +5,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
 /**
- * A future that succeeds only once a certain process has ended, such as that of its own move. If
- * that process has a callback on it, a {@link StopRequest} does not wait for that callback, since
- * each would be waiting for the other. The same holds for the stages derived from it.
+ * A future that may well succeed only once a certain process has ended, such as that of its own
+ * move or subscription. If that process has a callback on it, a {@link StopRequest} does not wait
+ * for that callback, since each would be waiting for the other. The same holds for the stages
+ * derived from it.
  */
 public final class AfterOwnEnd<T> extends CompletableFuture<T> {
   private final Pid<?> process;

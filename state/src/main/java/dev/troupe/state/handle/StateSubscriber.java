@@ -3,6 +3,7 @@ package dev.troupe.state.handle;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.WorkClass;
+import dev.troupe.process.spi.AfterOwnEnd;
 import dev.troupe.state.StateUnavailableException;
 import dev.troupe.state.Subscription;
 import dev.troupe.state.WrongTypeException;
@@ -188,7 +189,7 @@ final class StateSubscriber<C, M>
 
   @Override
   public CompletableFuture<Subscription> ended() {
-    return future().copy();
+    return AfterOwnEnd.of(process, future().copy());
   }
 
   @Override
