@@ -599,6 +599,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S953](S953-a-script-in-an-entity-never-saves.md). A script that an entity runs never writes its saves
 - [N954](N954-a-stall-during-a-move-loses-messages.md). A stall of the next owner loses messages during a move
 - [N955](N955-a-move-takes-an-entity-on-its-way-for-stopped.md). `moveTo` takes an entity that is on its way for stopped
+- [N1052](N1052-a-move-waits-for-its-own-subscription.md). A move waits for the end of the entity's own subscription
 - [N956](N956-the-warning-of-an-end-comes-too-late.md). The warning of an end comes too late for a slow link
 - [W957](W957-a-stay-during-a-pause-is-not-told.md). A connected client is not told of a stay during its node's pause
 - [S960](S960-an-added-node-never-catches-up-on-slow-links.md). On slow links an added node never catches up
