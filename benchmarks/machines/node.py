@@ -161,7 +161,7 @@ def joins_at():
 
 
 options = sys.argv[4:]
-events = [] if "--read-back" in options else sorted(workload.get("events", []), key=lambda event: event["at_s"])
+events = [] if any(it.startswith(("--read-back", "--read-rooms")) for it in options) else sorted(workload.get("events", []), key=lambda event: event["at_s"])
 faults = {f"troupe{n}": event for n, event in enumerate(events)
           if event["kind"] in ("kill", "partition", "degrade", "pause", "reset", "drain")}
 command = os.path.join(os.path.dirname(__file__), "../../bin/tidewire")

@@ -2,6 +2,7 @@ package dev.troupe.tidewire.audit;
 
 import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.tidewire.ledger.Entry.SlowSignIn;
+import dev.troupe.tidewire.ledger.Entry.StoredPost;
 import dev.troupe.tidewire.ledger.Entry.Stretch;
 import dev.troupe.tidewire.ledger.LedgerReader;
 import dev.troupe.tidewire.ledger.LedgerWriter;
@@ -120,10 +121,11 @@ public final class Audit {
     }
     var members =
         new MembershipAudit(world, hosting, circumstances, explanations, findings, room, history);
-    var deliveries = new DeliveryAudit(skew, isDurable, posts, explanations, findings);
+    var stored = new StoredAudit(room, history, findings);
+    var deliveries = new DeliveryAudit(skew, isDurable, posts, stored, explanations, findings);
     var joins = new JoinAudit(skew, posts, explanations, findings);
     var signals = new SignalAudit(world, hosting, skew, posts, explanations, findings);
-    new PostAudit(impact, explanations, members, findings).check(history, posts);
+    new PostAudit(impact, explanations, members, stored, findings).check(history, posts);
     for (int user : members.users()) {
       Membership membership = members.membership(user);
       for (int device = 0; device < world.sessions(user) && members.hasFinished(user); device++) {
@@ -138,6 +140,20 @@ public final class Audit {
     history.lates.forEach(deliveries::check);
     signals.finish();
     members.check();
+    if (isDurable) {
+      stored.check(posts, this::mayBeUnentered);
+    }
+  }
+
+  /** Whether a post's entry may have gone with its poster's node. */
+  private boolean mayBeUnentered(StoredPost post) {
+    return !explanations.ledgersAreWhole()
+        || IntStream.range(0, hosting.moves().size())
+            .filter(move -> hosting.displaces(post.user(), move))
+            .anyMatch(
+                move ->
+                    hosting.moves().get(move).fault() instanceof Event.Kill kill
+                        && post.due() < kill.at() * 1e6 + History.KILLED_WITHIN);
   }
 
   /**

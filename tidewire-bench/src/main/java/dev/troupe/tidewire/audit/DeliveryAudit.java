@@ -16,7 +16,12 @@ import java.util.List;
  * told otherwise. If posts are durable, none may be missed at all.
  */
 record DeliveryAudit(
-    long skew, boolean isDurable, KnownPosts posts, Explanations explanations, Findings findings) {
+    long skew,
+    boolean isDurable,
+    KnownPosts posts,
+    StoredAudit stored,
+    Explanations explanations,
+    Findings findings) {
   static final String LATE_SIGNAL = "P2: a signal took more than 5 s";
 
   /** A post is owed to members who stay this long, and a loss is signalled within it. */
@@ -41,6 +46,7 @@ record DeliveryAudit(
             if (isDurable && verdict != Count.UNAUDITED) {
               findings.violation(
                   "A client missed a durable post" + why(timeline, post), List.of(post, timeline));
+              stored.traceMissed(post, timeline, verdict == Count.LOST);
             }
           }
         });
@@ -162,6 +168,11 @@ record DeliveryAudit(
           && earlier.after() < stretch.last()) {
         findings.add(Count.DUPLICATED, 1);
         findings.violation("P1: a client got posts again", List.of(earlier, stretch));
+        stored.traceRepeat(
+            stretch.user(),
+            stretch.epoch(),
+            Math.max(earlier.after(), stretch.after()) + 1,
+            Math.min(earlier.last(), stretch.last()));
         return;
       }
     }

@@ -80,6 +80,12 @@ public final class Findings {
   private final Map<Event, Map<Timing, Double>> timings = new HashMap<>();
   private final Map<String, Cases> violations = new LinkedHashMap<>();
   private final Map<Integer, Posts> bystandersPosts = new ConcurrentHashMap<>();
+  private final Traces traces = new Traces();
+
+  /** What is known of the losses, gaps and repeats of a durable run. */
+  public Traces traces() {
+    return traces;
+  }
 
   /** The bystanders' posts that fell due in one second. */
   public Posts bystandersPosts(int second) {

@@ -5,11 +5,13 @@ import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.tidewire.ledger.Entry.Answer;
 import dev.troupe.tidewire.ledger.Entry.Change;
 import dev.troupe.tidewire.ledger.Entry.Hold;
+import dev.troupe.tidewire.ledger.Entry.Jump;
 import dev.troupe.tidewire.ledger.Entry.Late;
 import dev.troupe.tidewire.ledger.Entry.Listing;
 import dev.troupe.tidewire.ledger.Entry.Post;
 import dev.troupe.tidewire.ledger.Entry.Probe;
 import dev.troupe.tidewire.ledger.Entry.SlowSignIn;
+import dev.troupe.tidewire.ledger.Entry.Stored;
 import dev.troupe.tidewire.ledger.Entry.Stray;
 import dev.troupe.tidewire.ledger.Entry.Stretch;
 import dev.troupe.tidewire.workload.Popularity;
@@ -25,11 +27,12 @@ import org.jspecify.annotations.Nullable;
 /** The entries of all nodes under one key. */
 final class History {
   /** A node is dead so many microseconds after its time, and no client can have come back yet. */
-  private static final long KILLED_WITHIN = 3_000_000;
+  static final long KILLED_WITHIN = 3_000_000;
 
   final List<Post> posts = new ArrayList<>();
   final List<Stretch> stretches = new ArrayList<>();
   final List<Late> lates = new ArrayList<>();
+  final List<Jump> jumps = new ArrayList<>();
   final List<SlowSignIn> slowSignIns = new ArrayList<>();
   final List<Listing> listings = new ArrayList<>();
   final List<Stray> strays = new ArrayList<>();
@@ -38,6 +41,9 @@ final class History {
   final Int2ObjectMap<List<Change>> changesByUser = new Int2ObjectOpenHashMap<>(0);
   private final Long2ObjectMap<List<Stretch>> stretchesByClient = new Long2ObjectOpenHashMap<>(0);
   private @Nullable List<Post> accepted;
+
+  /** Null unless the room was read back. */
+  @Nullable Stored stored;
 
   void add(Entry entry) {
     switch (entry) {
@@ -51,6 +57,8 @@ final class History {
             .add(stretch);
       }
       case Late late -> lates.add(late);
+      case Jump jump -> jumps.add(jump);
+      case Stored read -> stored = read;
       case SlowSignIn signIn -> slowSignIns.add(signIn);
       case Listing listing -> listings.add(listing);
       case Stray stray -> strays.add(stray);

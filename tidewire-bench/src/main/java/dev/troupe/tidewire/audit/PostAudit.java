@@ -14,7 +14,11 @@ import java.util.stream.Collectors;
 
 /** The hop from client to room: each post is taken once and in order, or its poster is told. */
 record PostAudit(
-    Impact impact, Explanations explanations, MembershipAudit members, Findings findings) {
+    Impact impact,
+    Explanations explanations,
+    MembershipAudit members,
+    StoredAudit stored,
+    Findings findings) {
   /** The longest that a poster waits for an answer. A fault in that time may spoil it. */
   private static final double ANSWERED_WITHIN = 4;
 
@@ -37,7 +41,7 @@ record PostAudit(
     }
     checkOrder(room.accepted());
     if (explanations.ledgersAreWhole()) {
-      checkEveryPositionHasAPost(room, known.onlySeen());
+      checkEveryPositionHasAPost(room, stored.withoutTheStored(known.onlySeen()));
     }
   }
 
@@ -134,6 +138,7 @@ record PostAudit(
   /**
    * A position that clients saw, and that no poster was told, must be that of an attempt in doubt.
    * Within one epoch a key is published once, so its post must not have been accepted there too.
+   * This only counts them. Those that were read back are judged one by one, by {@link StoredAudit}.
    */
   private void checkEveryPositionHasAPost(History room, List<Known> onlySeen) {
     Map<Long, Long> byEpoch =
@@ -147,6 +152,7 @@ record PostAudit(
                   .count();
           if (seen > possible) {
             findings.add(Count.DUPLICATED, seen - possible);
+            stored.suspect();
             findings.violation(
                 "P1: clients got more posts than were made",
                 "room %d, %s".formatted(room.stretches.getFirst().room(), onlySeen.getFirst()));

@@ -82,12 +82,39 @@ public record Bench(
       List<Jvm> clients =
           sockets.map(it -> it.startClients(cluster, workload, nodeMain, folder)).orElse(List.of());
       follow(cluster, clients, workload, setUp(cluster, clients, workload));
+      clients.forEach(Jvm::kill);
+      Report report = stopAndAudit(cluster);
+      if (report.roomsToRead().isEmpty()) {
+        return report;
+      }
+      readRooms(cluster, report);
+      return stopAndAudit(cluster);
     } finally {
       cluster.nodes().forEach(LocalNode::deleteDisks);
       deleteSavedClients();
     }
+  }
+
+  private Report stopAndAudit(LocalCluster cluster) throws IOException {
+    cluster.nodes().stream().filter(LocalNode::isAlive).forEach(LocalNode::kill);
     progress.accept("Auditing the ledgers ...");
     return Report.of(List.of(folder.resolve("results")), Duration.ZERO);
+  }
+
+  /** What is not read in time stays as the first audit has judged it. */
+  private void readRooms(LocalCluster cluster, Report report)
+      throws IOException, InterruptedException {
+    report.writeTo(folder);
+    progress.accept("Reading back %d rooms ...".formatted(report.roomsToRead().size()));
+    List<String> option = List.of("--read-rooms=" + folder.resolve(Report.ROOMS_TO_READ));
+    cluster.nodes().forEach(node -> node.start(upgraded(command(cluster, node, option))));
+    List<LocalNode> readers =
+        LoadedNode.readers(file.workload()).stream().map(cluster::node).toList();
+    // They wait for each other, so the first to exit has either failed or seen all of them finish.
+    Instant deadline = Instant.now().plus(SET_UP_PATIENCE);
+    while (readers.stream().allMatch(LocalNode::isAlive) && Instant.now().isBefore(deadline)) {
+      Thread.sleep(POLL);
+    }
   }
 
   private Instant setUp(LocalCluster cluster, List<Jvm> clients, Workload workload) {

@@ -3,6 +3,7 @@ package dev.troupe.tidewire.ledger;
 import dev.troupe.tidewire.ledger.Entry.Answer;
 import dev.troupe.tidewire.ledger.Entry.Change;
 import dev.troupe.tidewire.ledger.Entry.Hold;
+import dev.troupe.tidewire.ledger.Entry.Jump;
 import dev.troupe.tidewire.ledger.Entry.Late;
 import dev.troupe.tidewire.ledger.Entry.Listing;
 import dev.troupe.tidewire.ledger.Entry.Post;
@@ -10,6 +11,8 @@ import dev.troupe.tidewire.ledger.Entry.Probe;
 import dev.troupe.tidewire.ledger.Entry.Seat;
 import dev.troupe.tidewire.ledger.Entry.Setback;
 import dev.troupe.tidewire.ledger.Entry.SlowSignIn;
+import dev.troupe.tidewire.ledger.Entry.Stored;
+import dev.troupe.tidewire.ledger.Entry.StoredPost;
 import dev.troupe.tidewire.ledger.Entry.Stray;
 import dev.troupe.tidewire.ledger.Entry.Stretch;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
@@ -48,6 +51,14 @@ final class Encoding {
       }
       case Late(int room, int user, var seat, long epoch, long offset, long at) ->
           write(out, 'L', room, user, pack(seat), epoch, offset, at);
+      case Jump(int room, int user, long epoch, long after, long next, long at) ->
+          write(out, 'J', room, user, epoch, after, next, at);
+      case Stored(int room, var posts) -> {
+        write(out, 'R', room, posts.size());
+        for (StoredPost it : posts) {
+          write(out, it.epoch(), it.offset(), it.user(), it.due(), it.tag(), it.intact() ? 1 : 0);
+        }
+      }
       case SlowSignIn(int user, var seat, long from, long to) ->
           write(out, 'I', user, pack(seat), from, to);
       case Listing(
@@ -78,6 +89,8 @@ final class Encoding {
       case 'P' -> post(key, who, in);
       case 'S' -> stretch(key, who, in);
       case 'L' -> new Late(key, who, seat(number(in)), number(in), number(in), number(in));
+      case 'J' -> new Jump(key, who, number(in), number(in), number(in), number(in));
+      case 'R' -> stored(key, who, in);
       case 'I' -> new SlowSignIn(key, seat(who), number(in), number(in));
       case 'M' -> listing(key, who, in);
       case 'Y' -> new Stray(key, who, number(in));
@@ -115,6 +128,16 @@ final class Encoding {
       users.add((int) number(in));
     }
     return new Listing(room, user, asked, answered, total, complete, users);
+  }
+
+  private static Stored stored(int room, int count, InputStream in) throws IOException {
+    List<StoredPost> posts = new ArrayList<>();
+    while (posts.size() < count) {
+      posts.add(
+          new StoredPost(
+              number(in), number(in), (int) number(in), number(in), number(in), number(in) == 1));
+    }
+    return new Stored(room, posts);
   }
 
   private static Change change(int room, int user, InputStream in) throws IOException {

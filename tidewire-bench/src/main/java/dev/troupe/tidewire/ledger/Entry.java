@@ -113,6 +113,25 @@ public sealed interface Entry {
   /** A post reached a live client more than 5 s after it was due. */
   record Late(int room, int user, Seat seat, long epoch, long offset, long at) implements InRoom {}
 
+  /**
+   * A client that was at {@code after} went on with the post at {@code next}, which does not follow
+   * it, and was told of no gap.
+   *
+   * @param after {@link Stretch#NO_OFFSET} if it was in another epoch
+   */
+  record Jump(int room, int user, long epoch, long after, long next, long at) implements InRoom {}
+
+  /** A room's whole history, oldest first, as it was read back after the run. */
+  record Stored(int key, List<StoredPost> posts) implements Entry {}
+
+  /**
+   * One post of a history.
+   *
+   * @param tag tells it from its author's other posts, and is the same in every attempt
+   * @param intact whether the tag vouches for its room, author and text
+   */
+  record StoredPost(long epoch, long offset, int user, long due, long tag, boolean intact) {}
+
   /** A sign-in that took over a second, from the session's start until all its rooms were live. */
   record SlowSignIn(int user, Seat seat, long from, long to) implements Entry {
     @Override

@@ -11,6 +11,7 @@ import dev.troupe.tidewire.audit.Confirmed;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.gateway.Gateway;
+import dev.troupe.tidewire.ledger.LedgerWriter;
 import dev.troupe.tidewire.report.Result;
 import dev.troupe.tidewire.witness.Witness;
 import dev.troupe.tidewire.workload.Event;
@@ -55,13 +56,7 @@ public final class LoadedNode {
     this.workload = plan.file().workload();
     this.files = files;
     World world = new World(workload);
-    Workload.RestartLimit limit = workload.restartLimit();
-    Chat chat =
-        new Chat(
-            node,
-            new RestartLimit(limit.max(), duration(limit.within())),
-            workload.hasDurablePosts() ? Chat.KEEP_POSTS : Duration.ZERO,
-            Hooks.none());
+    Chat chat = startChat(node, workload);
     Witness witness =
         new Witness(world, plan.index(), !plan.oneClock(), clock::micros, files.ledger());
     // On separate machines each node has its own, so that merging their folders overwrites nothing.
@@ -130,6 +125,49 @@ public final class LoadedNode {
     barrier.pass("read back");
     part(founders());
     return isWhole;
+  }
+
+  /**
+   * Starts a node again after a durable run, with no clients, and saves the histories of its share
+   * of {@code rooms} for the audit. A node that did not survive the run has no share, but a cluster
+   * that restarts may wait for its disk.
+   */
+  public static void readRooms(NodePlan plan, List<Integer> rooms)
+      throws IOException, InterruptedException {
+    Workload workload = plan.file().workload();
+    if (!workload.hasDurablePosts()) {
+      throw new IllegalArgumentException("Only durable rooms can be read. Add --durable");
+    }
+    try (LedgerWriter file = ResultFiles.forHistories(plan.results(), Ids.node(plan.index()))) {
+      Node node = builder(plan).start().awaitReady(SET_UP_PATIENCE);
+      var world = new World(workload);
+      var clock = new RunClock();
+      var access = new Access.InProcess(node, startChat(node, workload), plan.results());
+      var witness = new Witness(world, plan.index(), false, clock::micros, file);
+      var stage = new Stage(world, plan.index(), access, clock, file, witness, new Crew());
+      Barrier barrier = Barrier.inState(stage, readers(workload), SET_UP_PATIENCE);
+      String reading = "reading " + rooms.hashCode(); // An earlier one's barriers are on disk.
+      barrier.tryPass(reading + " begins");
+      new RoomReader(stage).readShareOf(rooms, readers(workload));
+      barrier.tryPass(reading + " ends");
+      Thread.sleep(HEAD_START); // The others may need this node's replicas to learn the same.
+    }
+  }
+
+  /** The nodes that share the work of {@link #readRooms}: the survivors, or else all. */
+  public static List<Integer> readers(Workload workload) {
+    return workload.survivors().isEmpty()
+        ? IntStream.range(0, workload.nodes()).boxed().toList()
+        : List.copyOf(workload.survivors());
+  }
+
+  private static Chat startChat(Node node, Workload workload) {
+    Workload.RestartLimit limit = workload.restartLimit();
+    return new Chat(
+        node,
+        new RestartLimit(limit.max(), duration(limit.within())),
+        workload.hasDurablePosts() ? Chat.KEEP_POSTS : Duration.ZERO,
+        Hooks.none());
   }
 
   private static void degradeDisk(NodePlan plan, RunClock clock) {

@@ -25,7 +25,7 @@ final class ReadBack {
   private static final int MOST_LOGGED = 20;
 
   /** A node that is reading many more pages than this refuses the next. */
-  private static final int PAGES_AT_ONCE = 128;
+  static final int PAGES_AT_ONCE = 128;
 
   private final Stage stage;
   private final Score posts = new Score("posts");

@@ -39,6 +39,14 @@ final class ResultFiles implements Consumer<Result> {
         .orElseThrow(() -> new IllegalArgumentException(folder + " has no ledger of " + process));
   }
 
+  /** A new file for the histories that a node reads back. */
+  static LedgerWriter forHistories(Path folder, String node) throws IOException {
+    String name = node + "-" + System.currentTimeMillis() + Result.STORED_SUFFIX;
+    var writer = new LedgerWriter(Files.createDirectories(folder).resolve(name), 0);
+    writer.writeThrough();
+    return writer;
+  }
+
   LedgerWriter ledger() {
     return ledger;
   }

@@ -13,13 +13,8 @@ record NodeResults(Result.Started started, List<Result> lines, Path ledger) {
   /** All that lie anywhere under {@code folders}. */
   static List<NodeResults> under(List<Path> folders) throws IOException {
     List<NodeResults> found = new ArrayList<>();
-    for (Path folder : folders) {
-      try (Stream<Path> files = Files.walk(folder)) {
-        for (Path file :
-            files.filter(each -> each.toString().endsWith(Result.SUFFIX)).sorted().toList()) {
-          read(file).ifPresent(found::add);
-        }
-      }
+    for (Path file : filesUnder(folders, Result.SUFFIX)) {
+      read(file).ifPresent(found::add);
     }
     if (found.isEmpty()) {
       throw new IllegalArgumentException("There is no " + Result.SUFFIX + " file under " + folders);
@@ -27,6 +22,16 @@ record NodeResults(Result.Started started, List<Result> lines, Path ledger) {
     if (found.stream().map(each -> each.started.workload()).distinct().count() > 1) {
       throw new IllegalArgumentException(
           "The files under " + folders + " are of different workloads");
+    }
+    return found;
+  }
+
+  static List<Path> filesUnder(List<Path> folders, String suffix) throws IOException {
+    List<Path> found = new ArrayList<>();
+    for (Path folder : folders) {
+      try (Stream<Path> files = Files.walk(folder)) {
+        files.filter(each -> each.toString().endsWith(suffix)).sorted().forEach(found::add);
+      }
     }
     return found;
   }

@@ -2,6 +2,7 @@ package dev.troupe.tidewire.report;
 
 import dev.troupe.tidewire.audit.Findings.Count;
 import dev.troupe.tidewire.audit.Findings.Timing;
+import dev.troupe.tidewire.audit.Traces;
 import dev.troupe.tidewire.witness.Breaks;
 import dev.troupe.tidewire.witness.Latencies;
 import dev.troupe.tidewire.witness.Latencies.Series;
@@ -34,6 +35,9 @@ import tools.jackson.databind.node.ObjectNode;
  * benchmarks/README.md}.
  */
 public final class Report {
+  /** Beside the report: the numbers of the {@link #roomsToRead}, one to a line. */
+  public static final String ROOMS_TO_READ = "rooms-to-read.txt";
+
   private static final double SIGN_IN_P99_MILLIS = 100;
   private static final double LEAST_SHARE_OF_POSTS = 0.99;
 
@@ -45,6 +49,7 @@ public final class Report {
     this.run = run;
     addTraffic();
     addChecks();
+    addTraces();
     addLatency();
     addResources();
     addSockets();
@@ -105,14 +110,29 @@ public final class Report {
     return violations.isEmpty();
   }
 
+  /** The durable rooms whose history would tell what became of a loss, a gap or a repeat. */
+  public List<Integer> roomsToRead() {
+    return run.findings.traces().roomsToRead();
+  }
+
   /** The report's one JSON object. */
   public JsonNode json() {
     return json.deepCopy();
   }
 
-  /** Writes {@code report.json} and {@code report.html}, and returns the page. */
+  /**
+   * Writes {@code report.json}, {@code report.html} and what traces a failure, and returns the
+   * page.
+   */
   public Path writeTo(Path folder) throws IOException {
     Files.createDirectories(folder);
+    if (!roomsToRead().isEmpty()) {
+      Files.write(
+          folder.resolve(ROOMS_TO_READ), roomsToRead().stream().map(String::valueOf).toList());
+    }
+    if (run.findings.traces().roomsRead() > 0) {
+      Files.write(folder.resolve("traces.txt"), run.findings.traces().lines());
+    }
     Files.writeString(folder.resolve("report.json"), json.toPrettyString() + "\n");
     return Files.writeString(folder.resolve("report.html"), new Page(run, json).html());
   }
@@ -197,6 +217,19 @@ public final class Report {
     }
     if (!run.missingClients().isEmpty()) {
       violations.add("These client processes did not run to the end: " + run.missingClients());
+    }
+  }
+
+  private void addTraces() {
+    Traces traces = run.findings.traces();
+    if (traces.roomsRead() > 0 || !roomsToRead().isEmpty()) {
+      ObjectNode entry =
+          json.putObject("read_back")
+              .put("rooms", traces.roomsRead())
+              .put("rooms_unread", roomsToRead().size());
+      for (Traces.Kind kind : Traces.Kind.values()) {
+        entry.put(kind.label(), traces.count(kind));
+      }
     }
   }
 

@@ -24,6 +24,9 @@ public sealed interface Result {
   /** How the name of a ledger ends. */
   String LEDGER_SUFFIX = ".ledger";
 
+  /** How the name of a file of histories ends, which were read back after the run. */
+  String STORED_SUFFIX = ".stored";
+
   /**
    * The first line.
    *

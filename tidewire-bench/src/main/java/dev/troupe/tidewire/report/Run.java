@@ -10,6 +10,7 @@ import dev.troupe.tidewire.workload.World;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -63,7 +64,9 @@ final class Run {
             isAboveCapacityInCalm());
     World world = new World(workload);
     explanations = new Explanations(world, circumstances);
-    findings = Audit.of(world, circumstances, starts.stream().map(NodeResults::ledger).toList());
+    List<Path> ledgers = new ArrayList<>(NodeResults.filesUnder(folders, Result.STORED_SUFFIX));
+    starts.forEach(start -> ledgers.add(start.ledger()));
+    findings = Audit.of(world, circumstances, ledgers);
   }
 
   boolean hasSeparateClocks() {

@@ -298,16 +298,23 @@ public class Tally {
     if (last == NO_OFFSET || position.epoch() != Slots.epoch(slots, slot)) {
       if (last != NO_OFFSET) {
         witness.breaks().changedEpoch(this, room(slot));
+        enterJump(slot, position.epoch(), NO_OFFSET, offset + 1 - step);
         close(slot, Slots.began(slots, slot), witness.now());
       }
       Slots.place(slots, slot, position.epoch(), offset - step);
     } else if (offset > last + step) {
       witness.breaks().skipped(this, room(slot), last, offset + 1 - step);
+      enterJump(slot, position.epoch(), last, offset + 1 - step);
     } else if (offset < last + step) {
       witness.breaks().wentBack(this, room(slot), last, offset);
+      enterJump(slot, position.epoch(), last, offset + 1 - step);
       return;
     }
     Slots.advance(slots, slot, offset);
+  }
+
+  private void enterJump(int slot, long epoch, long after, long next) {
+    witness.enter(new Entry.Jump(room(slot), user, epoch, after, next, witness.now()));
   }
 
   private void changeAll(Cause cause, long time) {

@@ -143,7 +143,8 @@ public final class Witness {
     return backup;
   }
 
-  long due(long tag) {
+  /** When the post with this tag was due. */
+  public long due(long tag) {
     return Stamp.sinceStart(tag) - warmup;
   }
 

@@ -54,6 +54,10 @@ final class Story {
 
   final World world;
   final List<Entry> ledger = new ArrayList<>();
+
+  /** What room 0 has stored. */
+  final List<Posted> history = new ArrayList<>();
+
   Witness witness;
   Tally client;
 
@@ -182,13 +186,38 @@ final class Story {
         new Entry.Post(
             0, 0, client.seat(), 0, now, now, answer, setback, told.epoch(), told.offset()));
     String text = "text " + position;
-    return new Posted(position, text, witness.stamp(now, client, 0, "ada", text));
+    var post = new Posted(position, text, witness.stamp(now, client, 0, "ada", text));
+    if (answer == Answer.ACCEPTED) {
+      history.add(post);
+    }
+    return post;
   }
 
   /** The room publishes a post, and tells no poster of its position. */
   Posted publishUnconfirmed(Posted post) {
     head = new Position(head.epoch(), head.offset() + 1);
-    return new Posted(head, post.text, post.tag);
+    history.add(new Posted(head, post.text, post.tag));
+    return history.getLast();
+  }
+
+  /** The room's history is read back, as it is now. */
+  void readBack() {
+    List<Entry.StoredPost> posts = new ArrayList<>();
+    for (Posted it : history) {
+      long due = witness.due(it.tag);
+      boolean intact = witness.isStampOf(it.tag, due, 0, "ada", it.text);
+      posts.add(
+          new Entry.StoredPost(it.position.epoch(), it.position.offset(), 0, due, it.tag, intact));
+    }
+    ledger.add(new Entry.Stored(0, posts));
+  }
+
+  /** As in a run: the room is read back if the first audit asks for it. */
+  Verdict tracedVerdict(Path folder) throws IOException {
+    if (verdict(folder).findings().traces().roomsToRead().contains(0)) {
+      readBack();
+    }
+    return verdict(folder);
   }
 
   /** A join or a leave of room 0, which is answered a tenth of a second later, if ever. */

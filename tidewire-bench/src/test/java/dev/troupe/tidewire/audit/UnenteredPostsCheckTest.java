@@ -2,7 +2,6 @@ package dev.troupe.tidewire.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.tidewire.audit.Findings.Count;
 import dev.troupe.tidewire.audit.Story.Posted;
 import dev.troupe.tidewire.ledger.Cause;
@@ -22,6 +21,7 @@ class UnenteredPostsCheckTest {
 
   UnenteredPostsCheckTest(@TempDir Path folder) {
     this.folder = folder;
+    story.deliver(story.post()); // A run in which no post is accepted fails.
   }
 
   @ParameterizedTest
@@ -34,6 +34,7 @@ class UnenteredPostsCheckTest {
     returnWithoutAPosition();
 
     assertThat(repeats()).isEqualTo(100);
+    assertThat(tracedRepeats()).isEqualTo(100);
   }
 
   @Test
@@ -45,10 +46,10 @@ class UnenteredPostsCheckTest {
     storeTwice();
 
     assertThat(repeats()).isOne();
+    assertThat(tracedRepeats()).isOne();
   }
 
   @Test
-  @KnownBug("W812")
   void aPostWhoseEntryWentWithItsNodeIsNoRepeat() throws IOException {
     story.at(49.9);
     Posted post = story.post();
@@ -56,7 +57,36 @@ class UnenteredPostsCheckTest {
     story.deliver(post);
     returnWithoutAPosition();
 
-    assertThat(repeats()).isZero();
+    assertThat(repeats()).as("while the room is unread").isOne();
+    assertThat(tracedRepeats()).isZero();
+    assertThat(story.verdict(folder).complaints()).isEmpty();
+  }
+
+  @Test
+  void aPostWhoseEntryWentWithItsNodeIsARepeatIfItIsStoredTwice() throws IOException {
+    story.at(49.9);
+    storeTwice();
+    story.ledger.removeLast();
+    returnWithoutAPosition();
+
+    assertThat(tracedRepeats()).isOne();
+  }
+
+  @Test
+  void aKillExcusesNoLaterPostThatIsInNoLedger() throws IOException {
+    returnWithoutAPosition();
+    Posted post = story.post();
+    story.ledger.removeLast();
+    story.deliver(post);
+
+    assertThat(story.tracedVerdict(folder).complaints())
+        .singleElement()
+        .asString()
+        .contains("refused or never made");
+  }
+
+  private long tracedRepeats() throws IOException {
+    return story.tracedVerdict(folder).findings().count(Count.DUPLICATED);
   }
 
   private void storeTwice() {

@@ -7,6 +7,7 @@ import dev.troupe.tidewire.load.LoadedNode;
 import dev.troupe.tidewire.load.NodePlan;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -91,6 +92,14 @@ final class NodeCommand implements Callable<Integer> {
               + " membership that this node's ledger has as confirmed.")
   boolean readBack;
 
+  @Option(
+      names = "--read-rooms",
+      paramLabel = "FILE",
+      description =
+          "After a durable run that failed: save the history of the rooms in merge's"
+              + " rooms-to-read.txt, for the next merge.")
+  @Nullable Path roomsToRead;
+
   /** These three are for 'bench --sockets'. */
   @Option(names = "--listen", hidden = true)
   @Nullable String listen;
@@ -117,7 +126,10 @@ final class NodeCommand implements Callable<Integer> {
             collect,
             gateway());
     int status = 0;
-    if (!readBack) {
+    if (roomsToRead != null) {
+      LoadedNode.readRooms(
+          plan, Files.readAllLines(roomsToRead).stream().map(Integer::valueOf).toList());
+    } else if (!readBack) {
       LoadedNode.run(plan, System.out);
     } else if (!LoadedNode.readBack(plan, System.out)) {
       status = 1;

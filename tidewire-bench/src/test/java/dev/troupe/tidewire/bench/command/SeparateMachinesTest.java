@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -114,6 +115,36 @@ class SeparateMachinesTest {
       assertThat(check.number("/memberships/wrong")).isOne();
       assertThat(check.number("/listed/wrong")).isOne();
     }
+  }
+
+  /** L763. */
+  @Test
+  void theHistoriesThatANodeReadsBackAreSetAgainstItsLedger(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+    Path workload = Files.writeString(folder.resolve("workload.json"), POWER_CUT);
+    Path rooms = folder.resolve("rooms");
+    Files.write(rooms, IntStream.range(0, 25).mapToObj(String::valueOf).toList());
+    assertThat(Invocation.of("certificates", folder.resolve("tls")).status()).isZero();
+    Path results = folder.resolve("out0");
+    try (LocalCluster cluster = LocalCluster.open(folder)) {
+      LocalNode node = cluster.add();
+      node.start(command(workload, folder, List.of(node), node));
+      var _ = awaitStartOfRun(node);
+      await().atMost(PATIENCE).until(() -> accepted(ledgerIn(results)).size() >= 100);
+      node.kill();
+      node.start(command(workload, folder, List.of(node), node, "--read-rooms=" + rooms));
+      assertThat(node.jvm().awaitExit(PATIENCE)).isZero();
+    }
+
+    Invocation merge = Invocation.of("merge", results);
+    assertThat(merge.number("/read_back/rooms")).isEqualTo(25);
+    assertThat(merge.number("/read_back/posts_gone")).isZero();
+    assertThat(merge.number("/read_back/posts_stored_again")).isZero();
+    assertThat(merge.err()).doesNotContain("not what was posted");
+
+    claimTwoPostsAndALeaveThatNeverWere(ledgerIn(results));
+    assertThat(Invocation.of("merge", results).number("/read_back/posts_gone")).isEqualTo(2);
+    assertThat(results.resolve("traces.txt")).content().contains("offset=1000000");
   }
 
   /** One post has the position of another, and one lies beyond its room's last. */
