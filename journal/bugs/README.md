@@ -614,3 +614,4 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S1022](S1022-lost-blocks-are-given-up-in-silence.md). Blocks that no seat has are given up in silence
 - [S1023](S1023-a-slow-backup-lacks-old-data.md). A slow backup of stopped nodes lacks old data (*open*)
 - [S1030](S1030-a-callback-lets-messages-overtake-another.md). One callback of a save lets messages overtake another
+- [W1040](W1040-an-imported-stay-with-no-post-gets-a-gap.md). An imported stay in a room with no post gets a gap (*open*)

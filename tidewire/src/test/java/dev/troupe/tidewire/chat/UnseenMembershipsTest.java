@@ -4,6 +4,7 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.SharedSet;
@@ -75,6 +76,19 @@ class UnseenMembershipsTest {
 
     assertThat(laptop.hearUpTo(older.getLast())).isEqualTo(older);
     assertThat(laptop.hearUpTo("first")).containsExactly("first");
+    assertThat(laptop.events).isEmpty();
+  }
+
+  @Test
+  @KnownBug("W1040")
+  void anImportedStayInARoomThatNeverHadAPostHasNoGap() {
+    chat.enroll("ada", ROOM).join();
+    phone.insist(List.of(ROOM), Request.Leave::new);
+    spansAreRead.complete(true);
+
+    laptop.signIn(chat);
+    laptop.next(Notice.Left.class);
+
     assertThat(laptop.events).isEmpty();
   }
 
