@@ -558,7 +558,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D792](D792-a-rollback-founds-a-cluster.md). A rollback to the first revision runs `troupe found` again
 - [S810](S810-openings-that-expire-keep-each-other-down.md). After a burst of saves, most entities stay down for good
 - [T811](T811-an-imported-member-is-told-of-a-new-epoch.md). An imported member is told of a new epoch that never was
-- [W812](W812-the-audit-counts-what-a-killed-node-forgot-as-repeats.md). The audit counts what a killed node had not saved as repeats (*open*)
+- [W812](W812-the-audit-counts-what-a-killed-node-forgot-as-repeats.md). The audit counts what a killed node had not saved as repeats
 - [W813](W813-a-gap-comes-before-an-imported-members-left.md). A `new_epoch` gap comes just before an imported member's `left`
 - [W820](W820-a-leave-in-a-later-epoch-gives-a-gap.md). A leave in a later epoch gives a gap in place of that epoch's posts
 - [S830](S830-an-absent-nodes-retention-can-still-be-forgotten.md). An absent node's longer retention can still be forgotten
