@@ -18,7 +18,7 @@
 No post was gone from a room that was read. The killed nodes' disks took part in the reading.
 
 - **The lost deliveries** were on the stopped node. Its clients stayed live for over 5 s with no post and no signal, and then signed in again to rooms that never came back. That is a late signal, and still fails the run. The thirty machines had late signals too, and lost a zone during a repair.
-- **The skipped one** was the audit's. The client had joined again, and got eight posts just before it was told `live`, whose positions it did not record. It does now.
+- **The skipped one** was the audit's. The client had joined again, and got eight posts just before it was told `live`, whose positions it did not record ([W1050](W1050-the-audit-drops-a-rooms-first-posts.md)).
 - **The last gap is not traced.** A client signed in after an unconfirmed leave, and its user joined again. It got an `EVICTED` gap to the position that it had, and then `left`, and missed no post. By reading, `Remainders` was not sure that it knew all of the user's stays.
 
 | Option for reading | Why it lost |
