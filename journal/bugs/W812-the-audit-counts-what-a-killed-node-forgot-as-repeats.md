@@ -17,6 +17,6 @@ By the ledgers, which have only positions, the second kind cannot be told from a
 | Excuse such posts until the clients return | Built and taken back. A review showed that it passed 100 posts stored twice 45 s before the kill. It also passed one 37 s after the return, since an attempt in doubt whose post had been excused was left over to explain it |
 | Excuse only those since the killed node's last entry | It is blind around the kill, which is when posts are sent again and are likeliest to be stored twice |
 
-**Test.** `ReturningClientCheckTest` has the first kind. `UnenteredPostsCheckTest` has posts stored twice before, at and after a kill, and `#aPostWhoseEntryWentWithItsNodeIsNoRepeat`. A run with a node stopped 3 s before its kill counted 18 repeats by the ledgers. Its histories had 27 posts that no ledger had, and none twice.
+**Test.** `ReturningClientCheckTest` has the first kind. `UnenteredPostsCheckTest` has posts stored twice before, at and after a kill, and `#aPostWhoseEntryWentWithItsNodeIsNoRepeat`. A run with a node stopped 3 s before its kill counted 18 repeats by the ledgers. Its histories had 27 posts that no ledger had, and none twice. With clients changed to use a new key in each attempt, such a run failed, and named 3 second copies beside 15 posts that no ledger had.
 
 **Cost.** Such a run starts its nodes once more. The repeats of thirty machines, and those after clients leave a slow node, are not traced.
