@@ -8,6 +8,6 @@
 
 **Fix.** A post begins a room, as `docs/protocol.md` says. Such posts are still not timed. The client also brings `since`, or one that had lost its positions would get old stays again, which the audit now sees.
 
-**Test.** `JoinCheckTest#postsThatComeBeforeANewRoomIsLiveAreNotMissed`, `#aHoleAmongThemIsALoss` and `#andNoneOfThemMayBeFromBeforeTheJoin`. All failed without the fix. `FaultCheckTest#aPostForANonMemberIsCaught` now gets four more complaints for its post, so it no longer demands that there is only one.
+**Test.** `JoinCheckTest#postsThatComeBeforeANewRoomIsLiveAreNotMissed`, `#aHoleAmongThemIsALoss` and `#andNoneOfThemMayBeFromBeforeTheJoin`. All failed without the fix. `FaultCheckTest#aPostForANonMemberIsCaught` now demands five complaints for its post, in place of one.
 
 **Cost.** Eight bytes for each of the benchmark's clients.

@@ -32,6 +32,9 @@ public final class Audit {
   private static final long LONGEST_SIGN_IN_MICROS = 5_000_000;
   private static final int BUFFER_BYTES = 1 << 16;
 
+  /** A post is tried for 10 s, and its node may stall before it is killed. */
+  private static final long ENTERED_WITHIN_MICROS = 30_000_000;
+
   private final World world;
   private final Circumstances circumstances;
   private final Hosting hosting;
@@ -153,6 +156,7 @@ public final class Audit {
             .anyMatch(
                 move ->
                     hosting.moves().get(move).fault() instanceof Event.Kill kill
+                        && post.due() > kill.at() * 1e6 - ENTERED_WITHIN_MICROS
                         && post.due() < kill.at() * 1e6 + History.KILLED_WITHIN);
   }
 

@@ -94,6 +94,12 @@ final class MembershipAudit {
     return !isSurelyInside(post.user(), post.due(), post.answered());
   }
 
+  /** Whether the poster was outside the room until it had its answer. */
+  boolean isSurelyAStrangers(Post post) {
+    return hasAllChanges(post.user())
+        && membership(post.user()).isSurelyOutside(post.due(), post.answered());
+  }
+
   private boolean isSurelyInside(int user, long from, long to) {
     return hasAllChanges(user) && membership(user).isSurelyInside(from, to);
   }

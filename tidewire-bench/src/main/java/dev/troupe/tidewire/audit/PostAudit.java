@@ -53,7 +53,7 @@ record PostAudit(
     Membership poster = members.membership(post.user());
     if (post.answer() == Answer.NONE && post.setback().first() == Answer.NONE) {
       // A client that changes nodes takes its open posts along, but not the refusals they have had.
-      return poster.isSurelyOutside(post.due(), post.answered());
+      return members.isSurelyAStrangers(post);
     }
     // A user's other clients hear of a join a moment after the one that asked for it.
     long until = post.answer() == Answer.ACCEPTED ? post.answered() : post.due();
@@ -80,8 +80,7 @@ record PostAudit(
 
   /** A post whose author was outside the room all along must not be accepted. */
   private boolean hasFailed(Post post) {
-    return post.answer() != Answer.ACCEPTED
-        && !members.membership(post.user()).isSurelyOutside(post.due(), post.answered());
+    return post.answer() != Answer.ACCEPTED && !members.isSurelyAStrangers(post);
   }
 
   private boolean isABystanders(Post post) {

@@ -179,7 +179,9 @@ class FaultCheckTest {
     Story story = served("");
     story.client.said(
         1, new Position(1, 7), "ada", "", story.witness.stamp(0, story.client, 1, "ada", ""));
-    assertThat(story.verdict(folder).complaints()).anyMatch(it -> it.contains("never in its room"));
+    assertThat(story.verdict(folder).complaints())
+        .hasSize(5)
+        .anyMatch(it -> it.contains("never in its room"));
   }
 
   @ParameterizedTest

@@ -50,9 +50,9 @@ class RollingRestartTest {
     System.out.println(run.err() + run.out());
 
     assertThat(run.status()).as("%s", run).isZero();
-    assertThat(run.number("/missed")).isZero();
-    assertThat(run.number("/gaps")).isZero();
-    assertThat(run.number("/failed")).isZero();
+    assertThat(run.number("/missed")).as("missed").isZero();
+    assertThat(run.number("/gaps")).as("gaps").isZero();
+    assertThat(run.number("/failed")).as("failed").isZero();
     assertThat(run.number("/replayed")).isPositive();
     assertThat(run.number("/bystander_p99_ms")).isPositive();
     assertThat(run.number("/deliveries")).isGreaterThan(50_000);
