@@ -6,8 +6,6 @@ import dev.troupe.state.SharedSet;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.topics.Position;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * and before it writes that. So a span never reaches past a removal that was answered.
  */
 record PastMemberships(Chat chat, Duration keepPosts) {
-  /** Of its own leaves, and as many removals. */
-  private static final int MOST_OF_A_USER = 200;
-
   private static final Duration TO_FIND_THE_END = Duration.ofSeconds(1);
 
   /**
@@ -54,6 +49,14 @@ record PastMemberships(Chat chat, Duration keepPosts) {
 
     Span in(String other) {
       return new Span(other, from, until, leftAtMillis, isRemoval, mayBeLonger);
+    }
+
+    Span asARemoval() {
+      return new Span(room, from, until, leftAtMillis, true, mayBeLonger);
+    }
+
+    boolean mayHavePosts() {
+      return mayBeLonger || !until.equals(from);
     }
 
     boolean mayFollow(Span other) {
@@ -95,7 +98,7 @@ record PastMemberships(Chat chat, Duration keepPosts) {
   }
 
   CompletableFuture<WriteOutcome> add(String user, Span span) {
-    var _ = setOf(user).read().thenAccept(all -> prune(user, all, span.isRemoval()));
+    var _ = setOf(user).read().thenAccept(all -> prune(user, all));
     return setOf(user).add(span).outcome();
   }
 
@@ -104,17 +107,25 @@ record PastMemberships(Chat chat, Duration keepPosts) {
   }
 
   /** A span is worth more than its posts, since it spares a client that has them all a gap. */
-  private void prune(String user, Set<Span> all, boolean removals) {
+  private void prune(String user, Set<Span> all) {
     long expired =
         System.currentTimeMillis() - Math.max(keepPosts.toMillis(), Chat.KEEP_POSTS.toMillis());
-    List<Span> newestFirst =
-        all.stream()
-            .filter(it -> it.isRemoval() == removals)
-            .sorted(Comparator.comparingLong(Span::leftAtMillis).reversed())
-            .toList();
-    for (int i = 0; i < newestFirst.size(); i++) {
-      if (i >= MOST_OF_A_USER || newestFirst.get(i).leftAtMillis() < expired) {
-        var _ = setOf(user).remove(newestFirst.get(i));
+    var pruning = Pruning.of(all, expired);
+    for (Span span : pruning.overdue()) {
+      Span mark = pruning.marks().get(span.room());
+      if (mark != null && !all.contains(mark)) {
+        var _ =
+            setOf(user)
+                .add(mark)
+                .outcome()
+                .thenAccept(
+                    outcome -> {
+                      if (outcome instanceof WriteOutcome.Acknowledged) {
+                        var _ = setOf(user).remove(span);
+                      }
+                    });
+      } else if (!span.equals(mark)) {
+        var _ = setOf(user).remove(span);
       }
     }
   }

@@ -233,7 +233,7 @@ final class UnseenMemberships {
   private boolean isUnseen(Span span, Set<Span> all) {
     return !seen.contains(span.room())
         && span.leftAtMillis() >= since
-        && (span.mayBeLonger() || !span.until().equals(span.from()))
+        && span.mayHavePosts()
         && !isTold(span, all);
   }
 

@@ -111,6 +111,26 @@ class UnseenMembershipsTest {
     assertThat(laptop.hearUpTo("next")).containsExactly("Gap", "next");
   }
 
+  /** W1012. */
+  @Test
+  void soDoesOneWhoseSpanHasBeenPruned() {
+    Position join = ((Notice.Accepted) host.say(ROOM, "before")).position();
+    Position end = ((Notice.Accepted) host.say(ROOM, "first")).position();
+    var old = new Span(ROOM, join, end, 1, false, false);
+    spansAreRead.complete(true);
+    chat.pastMemberships().add("ada", old).join();
+    chat.pastMemberships().add("ada", Span.endingNow("hall", join, join, false)).join();
+    await()
+        .atMost(PATIENCE)
+        .until(() -> !chat.pastMemberships().of("ada").join().value().contains(old));
+    join();
+    host.say(ROOM, "next");
+
+    laptop.signIn(chat);
+
+    assertThat(laptop.hearUpTo("next")).containsExactly("Gap", "next");
+  }
+
   /** W704. */
   @Test
   void aJoinDuringTheSearchHidesNoEarlierStay() {

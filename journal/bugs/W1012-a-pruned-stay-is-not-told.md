@@ -1,0 +1,15 @@
+# W1012. An unseen stay whose span has been pruned is not told (partly open)
+
+**Found by** a model's test of returning clients on real nodes.
+
+**How it showed.** While a laptop was away, its user stayed in two rooms, made 210 further leaves, and joined one of the two again. The laptop got no post of those stays, no gap and no `left`.
+
+**Cause.** A span was pruned after 200 later leaves, or once its posts had expired, and left no trace. The search took that for no stay.
+
+**Fix.** Of each room, the last pruned span that may have had posts stays as a mark (`Pruning`). It is stored like a removal, so a client that has not come that far gets a gap. It is on disk before the span goes.
+
+**Test.** `UnseenMembershipsTest#soDoesOneWhoseSpanHasBeenPruned` and `PruningTest`.
+
+**Cost.** A user has up to 1,000 spans in place of 400, and each search and each leave reads them. Marks do not expire.
+
+**What is open.** A user has marks of only 600 rooms, so an unseen stay is still not told once its user has left 600 to 1,000 other rooms that had posts. `PruningTest#everyRoomKeepsItsMark` shows that. A gap must name its room, so only a store without a bound would do, and clients, which remember 1,000 rooms, would get the older gaps at every sign-in. By reading, one mark also cannot show the doubt of [W1010](W1010-a-second-stay-without-an-end-passes-for-told.md).

@@ -1,0 +1,48 @@
+package dev.troupe.tidewire.chat;
+
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.tidewire.chat.PastMemberships.Span;
+import dev.troupe.topics.Position;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** W1012. */
+class PruningTest {
+  @Test
+  void theLastOverdueStayOfARoomBecomesItsMark() {
+    var pruning = Pruning.of(stays(210, _ -> "attic"), 0);
+
+    assertThat(pruning.overdue()).hasSize(10);
+    assertThat(pruning.marks().values()).containsExactly(stay("attic", 10).asARemoval());
+  }
+
+  @Test
+  void aMarkDoesNotExpireAndAStayWithoutPostsLeavesNone() {
+    Span mark = stay("attic", 1).asARemoval();
+    var empty = new Span("hall", mark.from(), mark.from(), 2, false, false);
+
+    assertThat(Pruning.of(Set.of(mark, empty), 3).marks().values()).containsExactly(mark);
+  }
+
+  @Test
+  @KnownBug("W1012")
+  void everyRoomKeepsItsMark() {
+    var pruning = Pruning.of(stays(601, i -> "room " + i), Long.MAX_VALUE);
+
+    assertThat(pruning.marks().get("room 1")).isNotNull();
+  }
+
+  private static Set<Span> stays(int count, IntFunction<String> room) {
+    return IntStream.rangeClosed(1, count).mapToObj(i -> stay(room.apply(i), i)).collect(toSet());
+  }
+
+  private static Span stay(String room, long time) {
+    return new Span(
+        room, new Position(1, 2 * time), new Position(1, 2 * time + 1), time, false, false);
+  }
+}
