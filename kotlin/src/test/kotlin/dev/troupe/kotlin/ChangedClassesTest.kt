@@ -5,6 +5,7 @@ import dev.troupe.knownbugs.KnownBug
 import dev.troupe.node.Node
 import dev.troupe.process.Bytes
 import dev.troupe.process.TypeName
+import dev.troupe.process.message.Messages
 import dev.troupe.state.Agreed
 import dev.troupe.state.SharedSet
 import java.nio.file.Path
@@ -23,6 +24,10 @@ class ChangedClassesTest {
   @TypeName("test.Plan") data class PlanClass(val name: String, val limit: Int = 100)
   @TypeName("test.Plan") data class PlanFromZero(val name: String, val limit: Int = 0)
   @TypeName("test.Plan") data class PlanWithId(val name: String, val id: UUID = UUID.randomUUID())
+  @TypeName("test.Plan") data class PlanWithList(val name: String, val ways: List<String> = listOf("mail", "push"))
+  @TypeName("test.Plan") @JvmRecord data class PlanWithSet(val name: String, val roles: Set<String> = setOf("read", "write"))
+  @TypeName("test.Plan") data class PlanWithQuotas(val name: String, val quotas: Quotas = Quotas(), val per: Duration = 5.seconds)
+  data class Quotas(val byKind: Map<String, List<Int>> = mapOf("a" to listOf(1, 2), "b" to listOf(3, 4)))
 
   @JvmInline value class Id(val text: String)
   @TypeName("test.Id", formerly = ["dev.troupe.kotlin.ChangedClassesTest\$Id"]) @JvmInline value class MovedId(val text: String)
@@ -131,6 +136,17 @@ class ChangedClassesTest {
     val (older, newer) = codecOf(OldPlan::class.java) to codecOf(Plan::class.java)
     val saved = older.withUnknownPartsOf(listOf(Bytes.copyOf(newer.encode(Plan("a", 0)))), Bytes.copyOf(older.encode(OldPlan("b"))))
     assertThat(newer.decode(saved.toArray(), Any::class.java)).isEqualTo(Plan("b", 0))
+  }
+
+  /** C1060. */
+  @Test
+  fun aValueWithADefaultArgumentsCollectionsIsAMessage() {
+    for (expected in listOf(PlanWithList("a"), PlanWithSet("a"), PlanWithQuotas("a"))) {
+      val read = codecOf(expected.javaClass).decode(codecOf(OldPlan::class.java).encode(java.util.List.of(OldPlan("a"))), Any::class.java)
+
+      assertThat(read).isEqualTo(listOf(expected))
+      assertThat(Messages.weigh(read)).isPositive()
+    }
   }
 
   /** C731. */

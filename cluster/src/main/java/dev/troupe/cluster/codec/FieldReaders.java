@@ -119,6 +119,7 @@ final class FieldReaders {
         mask &= tags[bit] == header >>> Byte.SIZE ? ~(1 << bit) : -1;
       }
     }
+    in.defaultArguments += Integer.numberOfTrailingZeros(mask) < tags.length ? 1 : 0;
     return mask;
   }
 

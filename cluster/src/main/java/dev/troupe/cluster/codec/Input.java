@@ -21,6 +21,9 @@ public final class Input {
   /** While set, a record's missing field holds a zero, and not its default argument. */
   boolean isKey;
 
+  /** Rises whenever a Kotlin class is about to get a default argument. */
+  int defaultArguments;
+
   private byte[] bytes = NOTHING;
   private int position;
   private int end;

@@ -2,8 +2,10 @@ package dev.troupe.cluster.codec;
 
 import static java.lang.invoke.MethodType.methodType;
 
+import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.RemovedFields;
 import dev.troupe.process.message.Component;
+import dev.troupe.process.message.Messages;
 import dev.troupe.process.message.RecordCode;
 import dev.troupe.process.message.Shape;
 import java.lang.invoke.MethodHandle;
@@ -89,6 +91,7 @@ final class RecordFormat extends NamedFormat {
       in.owner = expected.as(type);
     }
     int start = in.advance(0);
+    int defaultArguments = in.defaultArguments;
     Object record;
     try {
       record = (Object) readFields.invokeExact(in, codec, ValueReaders.deeper(depth));
@@ -100,7 +103,16 @@ final class RecordFormat extends NamedFormat {
       in.owner = outer;
     }
     marks.readRest(in, start, depth);
-    return record;
+    return hasDefaultArguments && in.defaultArguments != defaultArguments ? frozen(record) : record;
+  }
+
+  /** A default argument's collections are Kotlin's own, which no sender has copied. */
+  private static Object frozen(Object record) {
+    try {
+      return Messages.frozen(record);
+    } catch (InvalidMessageException _) {
+      return record; // It is still a value, for the check to refuse where it is a message.
+    }
   }
 
   @Override
