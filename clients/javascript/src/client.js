@@ -191,7 +191,7 @@ export class Tidewire {
       if ((this.#positions.user ??= notice.user) !== notice.user)
         return this.#close({reason: "another_user"});
       this.#failures = 0;
-      this.#use(connection);
+      this.#use(connection, notice.keys_ms);
       if (typeof this.#options.token === "function") keepFresh(connection, token, this.#options.token);
     }
     if (this.#positions.skips(notice)) return;
@@ -207,10 +207,13 @@ export class Tidewire {
     if (!this.#positions.isRepeat(notice)) this.#emit(notice.type, notice);
   }
 
-  /** @param {Connection | undefined} signedIn */
-  #use(signedIn) {
+  /**
+   * @param {Connection | undefined} signedIn
+   * @param {number} [keysMs]
+   */
+  #use(signedIn, keysMs) {
     this.#isSignedIn = signedIn !== undefined;
-    this.#requests.use(signedIn);
+    this.#requests.use(signedIn, keysMs);
     this.#interests.use(signedIn);
   }
 

@@ -11,7 +11,12 @@ const SHARE_OF_THE_RATE = 0.9;
 const SECONDS_SAVED_UP = 2;
 const UTF_8 = new TextEncoder();
 
-/** @typedef {{text: string, cost: number, onSent?: () => void}} Frame */
+/** @typedef {{text: string, cost: number, onTurn?: () => boolean}} Frame */
+
+/**
+ * A request that has not left by then is never sent, and gets this answer.
+ * @typedef {{at: number, answer: Message}} Expiry
+ */
 
 /** One WebSocket. It matches answers to requests, keeps to the server's rate, and notices silence. */
 export class Connection {
@@ -80,9 +85,10 @@ export class Connection {
   /**
    * Always resolves, if need be to an answer of its own making.
    * @param {object} request
+   * @param {Expiry} [expiry]
    * @returns {Promise<Message>}
    */
-  ask(request) {
+  ask(request, expiry) {
     const id = ++this.#lastId;
     return new Promise(resolve => {
       /** @type {(() => void) | undefined} */
@@ -93,11 +99,16 @@ export class Connection {
         cancelTimeout?.();
         resolve(answer ?? {type: cancelTimeout ? "unconfirmed" : "refused", reason: "no_connection"});
       };
-      const onSent = () => {
+      const onTurn = () => {
+        if (expiry && Date.now() > expiry.at) {
+          settle(expiry.answer);
+          return false;
+        }
         cancelTimeout = this.after(ANSWER_MILLIS, () => settle({type: "unconfirmed", reason: "timeout"}));
+        return true;
       };
       if (this.#hasEnded) settle(null);
-      else if (this.#enqueue(this.#requests, {...request, id}, onSent)) this.#unanswered.set(id, settle);
+      else if (this.#enqueue(this.#requests, {...request, id}, onTurn)) this.#unanswered.set(id, settle);
       else settle({type: "error", reason: "invalid", message: "A message may have 64 KiB"});
     });
   }
@@ -135,13 +146,13 @@ export class Connection {
    * Returns false if the message is so large that the server would close the connection.
    * @param {Frame[]} queue
    * @param {object} message
-   * @param {() => void} [onSent]
+   * @param {() => boolean} [onTurn] Says whether it is still to be sent.
    */
-  #enqueue(queue, message, onSent) {
+  #enqueue(queue, message, onTurn) {
     const text = JSON.stringify(message);
     const bytes = UTF_8.encode(text).length;
     if (bytes > MAX_MESSAGE_BYTES) return false;
-    queue.push({text, cost: 1 + Math.floor(bytes / 1024), onSent});
+    queue.push({text, cost: 1 + Math.floor(bytes / 1024), onTurn});
     if (!this.#isWaitingForCredit) this.#flush();
     return true;
   }
@@ -151,8 +162,8 @@ export class Connection {
     this.#countedAt = Date.now();
     this.#credit = Math.min(SECONDS_SAVED_UP * this.#rate, this.#credit + seconds * this.#rate);
     for (let frame; this.#credit > 0 && (frame = this.#requests.shift() ?? this.#others.shift());) {
+      if (frame.onTurn?.() === false) continue;
       this.#credit -= frame.cost;
-      frame.onSent?.();
       this.#socket.send(frame.text);
     }
     this.#isWaitingForCredit = this.#credit <= 0;

@@ -115,6 +115,7 @@ export interface Message {
   reason?: string;
   message?: string;
   time?: number;
+  keys_ms?: number;
   rejoined?: string;
   retry_after_ms?: number;
 }

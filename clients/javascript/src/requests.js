@@ -1,8 +1,10 @@
-/** @import {Connection} from "./connection.js" */
+/** @import {Connection, Expiry} from "./connection.js" */
 /** @import {Message} from "./protocol.js" */
 
 const RETRY_MILLIS = 300;
 const LONGEST_TIMER_MILLIS = 2 ** 31 - 1;
+/** For a server that does not say how long its rooms remember keys. */
+const SHORTEST_KEYS_MILLIS = 15_000;
 const WAITING_IN_A_ROOM = 100;
 const WORTH_RETRYING = ["no_connection", "unavailable", "overloaded", "too_fast", "too_early"];
 
@@ -37,6 +39,7 @@ export class Requests {
   #patienceMs;
   /** @type {Connection | undefined} */
   #connection;
+  #keysMs = SHORTEST_KEYS_MILLIS;
   #isClosed = false;
   /** @type {Map<string, {last: Promise<unknown>, length: number}>} */
   #queues = new Map();
@@ -52,7 +55,8 @@ export class Requests {
   }
 
   /** @param {Connection | undefined} signedIn */
-  use(signedIn) {
+  use(signedIn, keysMs = SHORTEST_KEYS_MILLIS) {
+    this.#keysMs = keysMs;
     this.#connection = signedIn;
     if (signedIn) this.#waits.forEach((needsConnection, wake) => needsConnection && wake());
   }
@@ -83,20 +87,28 @@ export class Requests {
   }
 
   /**
-   * @param {object} request
+   * Once a try of a post may have taken effect, another leaves only while the room surely knows its key.
+   * @param {Record<string, unknown>} request
    * @returns {Promise<unknown>} The answer's fields.
    */
   async retrying(request, deadline = Date.now() + this.#patienceMs) {
     let mayTakeEffect = false;
+    let keyLastsUntil = Infinity;
+    /** @type {Expiry | undefined} */
+    let expiry;
     while (!this.#isClosed) {
       if (!this.#connection && Date.now() < deadline) {
         await this.#wait(Math.min(deadline - Date.now(), LONGEST_TIMER_MILLIS), true);
         continue;
       }
-      const answer = await this.once(request);
+      const keptUntil = request.key === undefined ? Infinity : Date.now() + this.#keysMs;
+      const answer = await this.once(request, expiry);
       const {type, id, ...fields} = answer;
       if (answer.reason === undefined) return fields;
       mayTakeEffect ||= type === "unconfirmed";
+      if (type === "unconfirmed") keyLastsUntil = Math.min(keyLastsUntil, keptUntil);
+      deadline = Math.min(deadline, keyLastsUntil);
+      expiry = {at: keyLastsUntil, answer};
       const delay = retryDelay(answer);
       if (delay === undefined || Date.now() + (answer.retry_after_ms ?? 0) >= deadline) {
         throw new RequestError(answer.reason, mayTakeEffect, answer.message);
@@ -108,10 +120,11 @@ export class Requests {
 
   /**
    * @param {object} request
+   * @param {Expiry} [expiry]
    * @returns {Promise<Message>}
    */
-  async once(request) {
-    return this.#connection?.ask(request) ?? {type: "refused", reason: "no_connection"};
+  async once(request, expiry) {
+    return this.#connection?.ask(request, expiry) ?? {type: "refused", reason: "no_connection"};
   }
 
   /**

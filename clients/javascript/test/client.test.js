@@ -204,6 +204,44 @@ test("a request that is given up says whether it may take effect", async context
   assert.ok(stage.sockets.length < 12, "it backs off");
 });
 
+// W1061.
+for (const [keysMs, away, expected, tries] of [
+  [60_000, 100_000, "no_connection?", 1],
+  [60_000, 30_000, "ok", 2],
+  [20_000, 30_000, "no_connection?", 1],
+  [undefined, 30_000, "no_connection?", 1],
+])
+  test(`an unconfirmed post is sent again only in its key's time: ${away} of ${keysMs}`, async context => {
+    const stage = new Stage(context, {patienceMs: 300_000});
+    stage.keysMs = keysMs;
+    stage.answer = () => stage.sockets.length > 1 && {type: "accepted"};
+    const requests = [stage.chat.post("hall", "a"), stage.chat.post("hall", "b"), stage.chat.join("attic")];
+    const outcomes = Promise.all(requests.map(outcome));
+    await settle();
+    stage.isReachable = false;
+    stage.drop();
+    await stage.pass(away);
+    stage.isReachable = true;
+    await stage.pass(30_000);
+
+    assert.deepEqual(await outcomes, [expected, "ok", "ok"]);
+    assert.equal(stage.sentOf("post").filter(post => post.text === "a").length, tries);
+  });
+
+for (const [wait, text] of Object.entries({"its next try": "a", "the frame limit": "a".repeat(60_000)}))
+  test(`nor is it after the device has slept while it waited for ${wait}`, async context => {
+    const stage = new Stage(context, {framesPerSecond: 20});
+    const doubts = [{type: "unconfirmed", reason: "timeout"}];
+    stage.answer = () => doubts.shift() ?? {type: "accepted"};
+    const posted = outcome(stage.chat.post("hall", text));
+    await stage.pass(text === "a" ? 100 : 500);
+    stage.sleep(100_000);
+    await stage.pass(5000);
+
+    assert.equal(await posted, "timeout?");
+    assert.equal(stage.sentOf("post").length, 1);
+  });
+
 test("a message that would end the connection is not sent", async context => {
   const stage = new Stage(context);
 

@@ -16,6 +16,7 @@ export class Stage {
   isReachable = true;
   user = "ada";
   rooms = [];
+  keysMs = 20_000;
   /** Returns the server's answer to a request, or nothing for silence. */
   answer = ({type}) => ({type: type === "post" ? "accepted" : "done"});
 
@@ -41,6 +42,12 @@ export class Stage {
       this.#timers.tick(STEP_MILLIS);
       await settle();
     }
+  }
+
+  /** The clock goes on, and every timer is late. */
+  sleep(millis) {
+    const now = Date.now;
+    Date.now = () => now() + millis;
   }
 
   tell(...notices) {
@@ -72,7 +79,7 @@ export class Stage {
     if (message.type !== "ping") this.sent.push(message);
     queueMicrotask(() => {
       if (message.type === "sign_in" && !message.more)
-        this.tell({type: "signed_in", user: this.user, rooms: this.rooms});
+        this.tell({type: "signed_in", user: this.user, rooms: this.rooms, keys_ms: this.keysMs});
       const answer = message.id && this.answer(message);
       if (answer) this.tell({...answer, id: message.id});
     });

@@ -5,6 +5,7 @@ import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.OptionalLong;
 
@@ -12,7 +13,7 @@ import java.util.OptionalLong;
 final class Outbound {
   private Outbound() {}
 
-  static byte[] notice(Notice notice, String self, String node) {
+  static byte[] notice(Notice notice, String self, String node, Duration keysLast) {
     JsonObject message =
         switch (notice) {
           case Notice.SignedIn(var rooms) ->
@@ -20,7 +21,8 @@ final class Outbound {
                   .put("user", self)
                   .put("node", node)
                   .putTexts("rooms", rooms)
-                  .put("time", System.currentTimeMillis());
+                  .put("time", System.currentTimeMillis())
+                  .put("keys_ms", keysLast.toMillis());
           case Notice.Interrupted(var reason) -> typed("interrupted").put("reason", word(reason));
           case Notice.Left(var room) -> typed("left").put("room", room);
           // A client that does not know 'rejoined' sees what it would have seen while connected.

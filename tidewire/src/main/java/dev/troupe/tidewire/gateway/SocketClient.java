@@ -106,7 +106,9 @@ final class SocketClient implements Client {
     } else if (notice instanceof Notice.Signalled && outbox.isBehind()) {
       return; // It would come late, and must not cost a slow client its connection.
     }
-    outbox.send(Outbound.notice(notice, user, service.node().id().name()));
+    outbox.send(
+        Outbound.notice(
+            notice, user, service.node().id().name(), service.chat().longestWayOfAKey()));
   }
 
   @Override
