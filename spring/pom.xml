@@ -22,6 +22,12 @@
       <artifactId>node</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.troupe</groupId>
+      <artifactId>knownbugs</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
     <!-- A later one needs newer annotations than Boot 3.5 brings. -->
     <dependency>
       <groupId>tools.jackson.core</groupId>

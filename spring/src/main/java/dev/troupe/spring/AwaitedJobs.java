@@ -1,41 +1,94 @@
 package dev.troupe.spring;
 
-import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.RunnableScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
-import org.springframework.boot.context.properties.bind.Binder;
-import org.springframework.context.ApplicationContext;
-import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
-import org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.springframework.aop.framework.AopProxyUtils;
+import org.springframework.beans.BeansException;
+import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.beans.factory.config.SingletonBeanRegistry;
+import org.springframework.core.task.SimpleAsyncTaskExecutor;
+import org.springframework.scheduling.concurrent.ExecutorConfigurationSupport;
 
 /**
- * With Boot's {@code await-termination}, an executor waits for its jobs only as it is destroyed.
- * They may need the node, which closes before that.
+ * The jobs that one of Spring's executors waits for only as it is destroyed. They may need the
+ * node, which closes before that. The executor cannot be destroyed early, since processes may use
+ * it until their last {@code onStop}. So the node waits in its place, by the executor's own limit.
  */
-record AwaitedJobs(ApplicationContext context) {
-  private static final long BETWEEN_LOOKS = Duration.ofMillis(20).toNanos();
+record AwaitedJobs(long limitMillis, BooleanSupplier areLeft) {
+  private static final long BETWEEN_LOOKS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final AwaitedJobs NONE = new AwaitedJobs(0, () -> false);
 
-  /** Waits for as long as the executors would, and leaves them open for the processes' stops. */
-  void await() {
-    await(
-        "execution",
-        ThreadPoolTaskExecutor.class,
-        it -> it.getActiveCount() + it.getQueueSize() > 0);
-    await("scheduling", ThreadPoolTaskScheduler.class, it -> it.getActiveCount() > 0);
+  static void awaitAllIn(SingletonBeanRegistry beans) {
+    List<AwaitedJobs> all =
+        Arrays.stream(beans.getSingletonNames())
+            .map(beans::getSingleton)
+            .filter(Objects::nonNull)
+            .map(AwaitedJobs::of)
+            .toList();
+    long began = System.nanoTime();
+    while (all.stream().anyMatch(jobs -> jobs.areStillAwaited(began))) {
+      LockSupport.parkNanos(BETWEEN_LOOKS);
+    }
   }
 
-  private <E> void await(String use, Class<E> type, Predicate<E> isBusy) {
-    Duration period =
-        Binder.get(context.getEnvironment())
-            .bind("spring.task." + use + ".shutdown.await-termination-period", Duration.class)
-            .orElseGet(() -> Duration.ZERO);
-    if (period.isZero()) {
-      return;
+  private boolean areStillAwaited(long began) {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began) < limitMillis
+        && areLeft.getAsBoolean();
+  }
+
+  /** Spring's executors and schedulers have this wait from one of two classes. */
+  private static AwaitedJobs of(Object bean) {
+    if (AopProxyUtils.getSingletonTarget(bean) instanceof Object target) {
+      return of(target);
     }
-    var executors = context.getBeansOfType(type, false, false).values();
-    long began = System.nanoTime();
-    while (System.nanoTime() - began < period.toNanos() && executors.stream().anyMatch(isBusy)) {
-      LockSupport.parkNanos(BETWEEN_LOOKS);
+    if (bean instanceof SimpleAsyncTaskExecutor
+        && field(bean, "taskTerminationTimeout") instanceof Long limit
+        && field(bean, "activeThreads") instanceof Collection<?> threads) {
+      return new AwaitedJobs(limit, () -> !threads.isEmpty());
+    }
+    if (bean instanceof ExecutorConfigurationSupport
+        && field(bean, "awaitTerminationMillis") instanceof Long limit
+        && Boolean.TRUE.equals(field(bean, "waitForTasksToCompleteOnShutdown"))
+        && field(bean, "executor") instanceof ThreadPoolExecutor pool) {
+      BooleanSupplier areQueued = queuedIn(pool, limit);
+      return new AwaitedJobs(limit, () -> areQueued.getAsBoolean() || pool.getActiveCount() > 0);
+    }
+    return NONE;
+  }
+
+  /** A scheduler that is shut down still runs the single jobs that it has by then. */
+  private static BooleanSupplier queuedIn(ThreadPoolExecutor pool, long limitMillis) {
+    if (!(pool instanceof ScheduledThreadPoolExecutor scheduler)) {
+      return () -> !pool.getQueue().isEmpty();
+    }
+    long latest = scheduler.getExecuteExistingDelayedTasksAfterShutdownPolicy() ? limitMillis : 0;
+    var due =
+        pool.getQueue().stream()
+            .map(job -> (RunnableScheduledFuture<?>) job)
+            .filter(job -> !job.isPeriodic() && job.getDelay(TimeUnit.MILLISECONDS) <= latest)
+            .toList();
+    return () -> due.stream().anyMatch(job -> !job.isDone());
+  }
+
+  /** These settings have no getters. */
+  private static @Nullable Object field(Object executor, String name) {
+    try {
+      return new DirectFieldAccessor(executor).getPropertyValue(name);
+    } catch (BeansException unknown) {
+      LoggerFactory.getLogger(AwaitedJobs.class)
+          .warn(
+              "With this version of Spring, the node cannot wait for an executor's jobs", unknown);
+      return null;
     }
   }
 }

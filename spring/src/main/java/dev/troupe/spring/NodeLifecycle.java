@@ -97,7 +97,7 @@ final class NodeLifecycle
   @Override
   public void stop() {
     if (closing) {
-      new AwaitedJobs(context).await();
+      AwaitedJobs.awaitAllIn(context.getBeanFactory());
       node.close();
     }
   }

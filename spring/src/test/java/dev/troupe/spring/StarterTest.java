@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.node.Node;
 import dev.troupe.node.fixture.InJvmCluster;
@@ -13,20 +14,26 @@ import io.micrometer.observation.Observation;
 import io.micrometer.observation.ObservationRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.MDC;
 import org.springframework.beans.factory.DisposableBean;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.boot.availability.ApplicationAvailability;
 import org.springframework.boot.availability.ReadinessState;
 import org.springframework.boot.health.contributor.HealthIndicator;
@@ -35,10 +42,15 @@ import org.springframework.context.SmartLifecycle;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.support.GenericApplicationContext;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
+import org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler;
 
 @Timeout(180)
 class StarterTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final String AWAITING =
+      "--spring.task.execution.shutdown.await-termination=true"
+          + " --spring.task.execution.shutdown.await-termination-period=60s";
+  private static final String VIRTUAL = AWAITING + " --spring.threads.virtual.enabled=true";
 
   record Greet(Pid<String> reply) {}
 
@@ -47,6 +59,30 @@ class StarterTest {
     @Bean
     KeepAlive<Greet> greeters(Node node) {
       return node.keepAlive("greeter", id -> (_, greet) -> greet.reply().send("Hello, " + id));
+    }
+
+    @Bean
+    @ConditionalOnProperty(name = "executor", havingValue = "pool")
+    ThreadPoolTaskExecutor ownPool() {
+      var executor = new ThreadPoolTaskExecutor();
+      executor.setWaitForTasksToCompleteOnShutdown(true);
+      executor.setAwaitTerminationSeconds(60);
+      return executor;
+    }
+
+    @Bean
+    @ConditionalOnProperty(name = "executor", havingValue = "jdk")
+    ExecutorService ownThreads() {
+      return Executors.newVirtualThreadPerTaskExecutor();
+    }
+
+    @Bean
+    @ConditionalOnProperty(name = "executor", havingValue = "scheduler")
+    ThreadPoolTaskScheduler ownScheduler() {
+      var scheduler = new ThreadPoolTaskScheduler();
+      scheduler.setWaitForTasksToCompleteOnShutdown(true);
+      scheduler.setAwaitTerminationSeconds(600);
+      return scheduler;
     }
 
     @Bean
@@ -158,22 +194,54 @@ class StarterTest {
     assertThat(hadNodeStopped).isCompletedWithValue(true);
   }
 
-  /** D951. */
   @ParameterizedTest
-  @CsvSource({
-    "--nothing, --nothing",
-    "--spring.task.execution.shutdown.await-termination=true, --spring.task.execution.shutdown.await-termination-period=60s"
-  })
-  void aJobThatIsRunningKeepsTheNode(String awaits, String period) {
-    CompletableFuture<Boolean> hadNodeStopped;
-    try (var context = run(awaits, period)) {
+  @ValueSource(strings = {AWAITING, VIRTUAL, "--executor=pool"})
+  void anExecutorThatWaitsForItsJobsTakesMoreUntilTheNodeHasClosed(String properties) {
+    var ran = new CompletableFuture<Boolean>();
+    try (var context = run(properties.split(" "))) {
+      var executor = context.getBean(Executor.class);
+      context.getBean(Pool.class).onStop = () -> ran.completeAsync(() -> true, executor).join();
+    }
+
+    assertThat(ran).isCompleted();
+  }
+
+  /** D1062. */
+  @Test
+  void aDelayedJobThatItsSchedulerWaitsForKeepsTheNode() {
+    var hadNodeStopped = new CompletableFuture<Boolean>();
+    try (var context = run("--executor=scheduler")) {
       Node node = context.getBean(Node.class);
-      var executor = context.getBean(ThreadPoolTaskExecutor.class);
+      var scheduler = context.getBean(ThreadPoolTaskScheduler.class);
+      var _ = scheduler.scheduleAtFixedRate(() -> {}, Duration.ofSeconds(1));
+      var _ =
+          scheduler.schedule(
+              () -> hadNodeStopped.complete(node.whenStopped().isDone()),
+              Instant.now().plusSeconds(5));
+    }
+
+    assertThat(hadNodeStopped).isCompletedWithValue(false);
+  }
+
+  @Test
+  @KnownBug("D1063")
+  void aJobOfTheJdksOwnExecutorKeepsTheNode() {
+    aJobThatIsRunningKeepsTheNode("--executor=jdk");
+  }
+
+  /** D951, D1062. */
+  @ParameterizedTest
+  @ValueSource(strings = {"--nothing", AWAITING, VIRTUAL, "--executor=pool"})
+  void aJobThatIsRunningKeepsTheNode(String properties) {
+    CompletableFuture<Boolean> hadNodeStopped;
+    try (var context = run(properties.split(" "))) {
+      Node node = context.getBean(Node.class);
+      var executor = context.getBean(Executor.class);
       var begun = new CompletableFuture<Boolean>();
       var drained = new CompletableFuture<Boolean>();
       node.onDrain(() -> CompletableFuture.completedFuture(drained.complete(true)));
       hadNodeStopped =
-          executor.submitCompletable(
+          CompletableFuture.supplyAsync(
               () -> {
                 begun.complete(true);
                 drained.join();
@@ -181,7 +249,8 @@ class StarterTest {
                     .thenApply(_ -> true)
                     .completeOnTimeout(false, 5, TimeUnit.SECONDS)
                     .join();
-              });
+              },
+              executor);
       begun.join();
     }
 
