@@ -616,3 +616,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S1023](S1023-a-slow-backup-lacks-old-data.md). A slow backup of stopped nodes lacks old data (*open*)
 - [S1030](S1030-a-callback-lets-messages-overtake-another.md). One callback of a save lets messages overtake another
 - [W1040](W1040-an-imported-stay-with-no-post-gets-a-gap.md). An imported stay in a room with no post gets a gap (*open*)
+- [C1060](C1060-a-kotlin-default-list-drops-old-messages.md). A Kotlin default of `listOf(a, b)` makes old messages unreadable
+- [W1061](W1061-a-patient-client-posts-twice.md). The JavaScript client posts twice if it outwaits the room's keys
+- [D1062](D1062-spring-closes-the-node-under-awaited-jobs.md). Spring closes the node under jobs that it waits for
+- [D1063](D1063-the-node-does-not-wait-for-a-jdk-executor.md). In Spring, the node does not wait for the jobs of a bare `ExecutorService` (*open*)
