@@ -14,7 +14,8 @@ net.createServer(down => {
 const ada = client("ada", 9, {patienceMs: 300_000}), bob = tapped("bob", 2);
 await bob.join("r"); await ada.join("r");
 link = "deaf";
-const posted = ada.post("r", "I owe you 10");
+// Once its key has run out, the post may be given up, but only as one that may take effect.
+const posted = ada.post("r", "I owe you 10").catch(error => { if (CONTROL || !error.mayTakeEffect) throw error; return error.message; });
 if (!await until(() => bob.of("post").length)) throw Error("the first try was not published");
 link = "down"; sockets.forEach(s => s.destroy());
 await sleep(CONTROL ? 30_000 : 100_000);
