@@ -31,10 +31,11 @@ public interface Named<M> extends Recipient<M> {
   CompletableFuture<Pid<M>> sendTracked(M message);
 
   /**
-   * Asks who holds the name now, bypassing the cache. It starts nothing.
+   * Asks who holds the name now, bypassing the cache. It starts nothing, but waits for an entity's
+   * next run if that has a pid already.
    *
-   * @return fails with {@link NameUnavailableException} if neither a majority of the replica group
-   *     nor the holder's node answers
+   * @return fails with {@link NameUnavailableException} if that takes 5 s, or if neither a majority
+   *     of the replica group nor the holder's node answers
    */
   CompletableFuture<Optional<Pid<M>>> whereIs();
 

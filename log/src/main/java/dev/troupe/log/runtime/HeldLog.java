@@ -72,6 +72,7 @@ public final class HeldLog implements Resource {
   private boolean isBusy;
 
   private boolean isMarkDue;
+  private boolean isReleased;
 
   HeldLog(LogContext logContext, String kind, Ownership ownership, @Nullable Tail tail) {
     this.logContext = logContext;
@@ -156,6 +157,13 @@ public final class HeldLog implements Resource {
     return state;
   }
 
+  /** See {@link ReminderClock#watch}. That ends with the next call, or with the name's release. */
+  synchronized void onStepAhead(Runnable task) {
+    if (!isReleased) {
+      logContext.reminderClock.watch(this, task);
+    }
+  }
+
   /** Those of the last save. */
   List<Reminder> reminders() {
     return reminders;
@@ -199,6 +207,10 @@ public final class HeldLog implements Resource {
 
   @Override
   public void onReleased(Release release) {
+    synchronized (this) {
+      isReleased = true;
+    }
+    logContext.reminderClock.unwatch(this);
     logContext.post(steps::close);
     disownLastRun();
   }

@@ -18,6 +18,7 @@ final class LogContext {
 
   final TaskEngine engine;
   final LogProtocol protocol;
+  final ReminderClock reminderClock;
   final int copies;
   final Duration abandonedAfter;
   final LongAdder saves = new LongAdder();
@@ -31,6 +32,7 @@ final class LogContext {
     abandonedAfter = settings.abandonedAfter();
     this.engine = engine;
     this.protocol = protocol;
+    reminderClock = new ReminderClock(engine, protocol);
   }
 
   /** Runs a step of the protocol. Each log has at most a few waiting. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.troupe.log.wire.Reminder;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Timer;
+import dev.troupe.process.spi.Caller;
 import dev.troupe.process.spi.TrackedMessage;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,16 +24,18 @@ import org.jspecify.annotations.Nullable;
  * <p><b>Invariant: a reminder goes in the first commit of the handler that gets it, and in no other
  * unless it is cancelled or replaced.</b> A handler that throws ends the run, so only the list is
  * ever rolled back, and no timer.
+ *
+ * <p>A reminder is due when the time of day says so, or when its whole delay or period has passed
+ * by the steady clock. Its stored time is never changed to suit a clock that seems to have been set
+ * back: it would be early if that clock were the wrong one.
  */
 final class Reminders {
   /** One whose handler always throws must leave the process room for its other messages. */
   private static final long AFTER_A_CRASH_MILLIS = 5000;
 
-  /** A time of day that lags a timer by more than this, and than 2% of its wait, was set back. */
-  private static final long STEP_MILLIS = 1000;
-
   private final SavedKind<?> kind;
   private final HeldLog log;
+  private final ReminderClock clock;
   private final Runnable beforeChange;
   private final Map<Bytes, Alarm> alarms = new HashMap<>(2);
   private volatile List<Reminder> all;
@@ -45,6 +49,8 @@ final class Reminders {
     this.kind = kind;
     this.log = log;
     this.beforeChange = beforeChange;
+    clock = kind.reminderClock();
+    new StepAhead().watch();
     all = log.reminders();
     // The wait began with the first run after the crash, which need not have lasted that long.
     long now = kind.nowMillis();
@@ -52,7 +58,10 @@ final class Reminders {
     long waited = now - log.restartedAtMillis;
     for (Reminder reminder : all) {
       int place = log.unfinishedReminders.indexOf(reminder.name()) + 1;
-      arm(reminder, Math.max(0, place * AFTER_A_CRASH_MILLIS - waited), false);
+      arm(
+          reminder,
+          clock.steadyMillis() + place * AFTER_A_CRASH_MILLIS - waited,
+          clock.firstSight(kind, log.id(), reminder) + reminder.spanMillis() + 1);
     }
   }
 
@@ -63,8 +72,8 @@ final class Reminders {
                 Reminders::nameOf, it -> Instant.ofEpochMilli(it.dueMillis())));
   }
 
-  /** Null cancels the one of that name. One that {@code isDelay} was not set for a time of day. */
-  void put(Bytes name, @Nullable Reminder next, boolean isDelay) {
+  /** Null cancels the one of that name. */
+  void put(Bytes name, @Nullable Reminder next) {
     var changed = new ArrayList<>(all);
     changed.removeIf(it -> it.name().equals(name));
     if (next != null) {
@@ -78,7 +87,9 @@ final class Reminders {
       replaced.cancel();
     }
     if (next != null) {
-      arm(next, 0, isDelay);
+      long left = next.spanMillis() == 0 ? 0 : next.dueMillis() - kind.nowMillis();
+      long endsAt = clock.steadyMillis() + Math.min(left, next.spanMillis() + 1);
+      arm(next, endsAt, endsAt);
     }
   }
 
@@ -99,26 +110,24 @@ final class Reminders {
     Alarm rung = ringing;
     ringing = null;
     if (rung != null && alarms.remove(rung.reminder.name(), rung)) {
-      put(rung.reminder.name(), successorOf(rung.reminder), true);
+      put(rung.reminder.name(), successorOf(rung.reminder));
     }
   }
 
   private @Nullable Reminder successorOf(Reminder last) {
     long period = last.periodMillis();
-    if (period == 0) {
+    if (period <= 0) {
       return null;
     }
-    long late = kind.nowMillis() - last.dueMillis(); // Negative after a step back.
-    long missed = late / period;
-    return new Reminder(
-        last.name(), last.dueMillis() + (missed + 1) * period, period, last.message());
+    long now = kind.nowMillis();
+    long late = Math.max(0, now - last.dueMillis()); // After a step back, a new beat begins.
+    return new Reminder(last.name(), now + period - late % period, period, last.message());
   }
 
-  private void arm(Reminder reminder, long leastMillis, boolean isDelay) {
-    long left = Math.max(0, reminder.dueMillis() - kind.nowMillis());
-    var alarm = new Alarm(reminder, isDelay ? STEP_MILLIS + left / 50 : Long.MAX_VALUE);
+  private void arm(Reminder reminder, long notBefore, long passedAt) {
+    var alarm = new Alarm(reminder, notBefore, passedAt);
     alarms.put(reminder.name(), alarm);
-    alarm.set(Math.max(leastMillis, left));
+    alarm.set();
   }
 
   /** The newest comes last, so that it cannot keep the others from being tried. */
@@ -136,6 +145,47 @@ final class Reminders {
     return new String(reminder.name().toArray(), UTF_8);
   }
 
+  /** Has the timers set anew. The process's behaviour sees nothing of it. */
+  private final class StepAhead extends TrackedMessage {
+    /** A selective receive may look at this many times. */
+    private final AtomicBoolean isPending = new AtomicBoolean();
+
+    void watch() {
+      Runnable deliverer = deliverer();
+      Runnable task =
+          () -> {
+            if (!isPending.getAndSet(true)) {
+              deliverer.run();
+            }
+          };
+      // As an effect, so that a run which is dead cannot take the place of its successor.
+      var _ =
+          Caller.act(
+              () -> {
+                log.onStepAhead(task);
+                return task;
+              });
+    }
+
+    @Override
+    public @Nullable Object message() {
+      if (isPending.getAndSet(false)) {
+        for (Reminder reminder : all) {
+          if (alarms.get(reminder.name()) instanceof Alarm alarm && !alarm.isDue) {
+            alarm.set();
+          }
+        }
+      }
+      return null;
+    }
+
+    @Override
+    public void onTaken() {}
+
+    @Override
+    public void onEnded(boolean isHandled) {}
+  }
+
   private final class Alarm extends TrackedMessage {
     private final Reminder reminder;
 
@@ -144,19 +194,35 @@ final class Reminders {
 
     private boolean isDue;
 
-    /** If it seems to be earlier than this, its delay has passed and the clock was set back. */
-    private final long mostEarly;
+    /** By the steady clock: its timer runs at least until then. */
+    private final long notBefore;
+
+    /** By the steady clock: its delay or period, if it has one, has surely passed then. */
+    private final long passedAt;
 
     /** The one whose handler is receiving this. */
     private @Nullable Alarm outer;
 
-    Alarm(Reminder reminder, long mostEarly) {
-      this.mostEarly = mostEarly;
+    Alarm(Reminder reminder, long notBefore, long passedAt) {
       this.reminder = reminder;
+      this.notBefore = notBefore;
+      this.passedAt = passedAt;
     }
 
-    void set(long millis) {
-      timer = deliverIn(Duration.ofMillis(millis));
+    void set() {
+      cancel();
+      timer =
+          deliverIn(Duration.ofMillis(Math.max(notBefore - clock.steadyMillis(), millisLeft())));
+    }
+
+    private long millisLeft() {
+      long early = Math.max(0, clock.millisUntil(reminder.dueMillis()));
+      // A time of day that lags by no more than its drift is waited for.
+      if (reminder.spanMillis() == 0
+          || early <= ReminderClock.STEP_MILLIS + reminder.spanMillis() / 50) {
+        return early;
+      }
+      return Math.clamp(passedAt - clock.steadyMillis(), 0, early);
     }
 
     void cancel() {
@@ -168,11 +234,8 @@ final class Reminders {
 
     @Override
     public @Nullable Object message() {
-      long early = reminder.dueMillis() - kind.nowMillis();
-      if (timer != null && !isDue && early > 0 && early <= mostEarly) {
-        // Timers do not go by the time of day.
-        timer.cancel();
-        set(early);
+      if (timer != null && !isDue && millisLeft() > 0) {
+        set(); // Timers do not go by the time of day.
         return null;
       }
       isDue = true;

@@ -160,6 +160,10 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
     }
   }
 
+  ReminderClock reminderClock() {
+    return logContext.reminderClock;
+  }
+
   long nowMillis() {
     return logContext.protocol.holder.wallMillis();
   }

@@ -100,12 +100,13 @@ final class SavedRun<S> extends Pause implements Saved<S> {
 
   @Override
   public <M> CompletableFuture<S> remind(Context<M> self, String name, Duration delay, M message) {
-    return schedule(name, dueAfter(millisOf(delay)), 0, true, message);
+    long millis = millisOf(delay);
+    return schedule(name, dueAfter(millis), -Math.max(1, millis), message);
   }
 
   @Override
   public <M> CompletableFuture<S> remindAt(Context<M> self, String name, Instant time, M message) {
-    return schedule(name, millisOf(Duration.between(Instant.EPOCH, time)), 0, false, message);
+    return schedule(name, millisOf(Duration.between(Instant.EPOCH, time)), 0, message);
   }
 
   @Override
@@ -115,12 +116,12 @@ final class SavedRun<S> extends Pause implements Saved<S> {
     if (period.compareTo(Duration.ofMillis(1)) < 0) {
       throw new IllegalArgumentException("A period must be 1 ms or more, not " + period);
     }
-    return schedule(name, dueAfter(millis), millis, true, message);
+    return schedule(name, dueAfter(millis), millis, message);
   }
 
   @Override
   public CompletableFuture<S> cancelReminder(String name) {
-    return stageReminder(bytesOf(name), null, false);
+    return stageReminder(bytesOf(name), null);
   }
 
   @Override
@@ -163,20 +164,20 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   }
 
   private CompletableFuture<S> schedule(
-      String name, long dueMillis, long periodMillis, boolean isDelay, Object message) {
+      String name, long dueMillis, long periodMillis, Object message) {
     var reminder =
         new Reminder(
             bytesOf(name), Math.max(0, dueMillis), periodMillis, kind.encodeReminder(message));
-    return stageReminder(reminder.name(), reminder, isDelay);
+    return stageReminder(reminder.name(), reminder);
   }
 
-  private CompletableFuture<S> stageReminder(Bytes name, @Nullable Reminder next, boolean isDelay) {
+  private CompletableFuture<S> stageReminder(Bytes name, @Nullable Reminder next) {
     checkCaller();
     kind.checkSavable(id(), Bytes.EMPTY);
     Reminders own =
         reminders instanceof Reminders some ? some : new Reminders(kind, log, this::batch);
     reminders = own;
-    own.put(name, next, isDelay);
+    own.put(name, next);
     return confirmation();
   }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The layout on disk. A key's first byte tells the kind of row.
  *
  * <pre>
+ * 'a' time shard name          the name's latest delay or period began then
  * 'b' shard name last          a run: consecutive blocks that are known to be in the log
  * 'e' time shard name          some of the name's blocks have expired by then
  * 'f' shard                    its {@link Floor}
@@ -66,6 +67,10 @@ final class LogLayout {
 
   static byte[] reminderKey(long millis, int shard, Bytes name) {
     return timedKey('r', millis, shard, name);
+  }
+
+  static byte[] delayKey(long millis, int shard, Bytes name) {
+    return timedKey('a', millis, shard, name);
   }
 
   private static byte[] timedKey(char kind, long millis, int shard, Bytes name) {

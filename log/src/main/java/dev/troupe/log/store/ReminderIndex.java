@@ -6,8 +6,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
-/** The names on one disk that have a reminder, by when their first is due. */
+/**
+ * The names on one disk that have a reminder, by when their first is due, and by when their latest
+ * delay began.
+ */
 public final class ReminderIndex {
   /** A name's place in it. With an empty name, it is the place before all of that time. */
   public record Due(long millis, int shard, Bytes name) {
@@ -17,6 +21,10 @@ public final class ReminderIndex {
 
     private byte[] key() {
       return LogLayout.reminderKey(millis, shard, name);
+    }
+
+    private byte[] delayKey() {
+      return LogLayout.delayKey(millis, shard, name);
     }
   }
 
@@ -28,12 +36,21 @@ public final class ReminderIndex {
 
   /** The next names after a place that are due before a time. */
   public List<Due> between(Due after, long endMillis, int most) {
+    return scan(Due::key, after, endMillis, most);
+  }
+
+  /** The next names after a place, in the order of {@link Head#setMillis}. */
+  public List<Due> setAfter(Due after, int most) {
+    return scan(Due::delayKey, after, Long.MAX_VALUE, most);
+  }
+
+  private List<Due> scan(Function<Due, byte[]> keyOf, Due after, long endMillis, int most) {
     List<Due> found = new ArrayList<>();
     if (after.millis() < endMillis) {
-      byte[] last = after.key();
+      byte[] last = keyOf.apply(after);
       draft.scan(
           Arrays.copyOf(last, last.length + 1),
-          Due.before(endMillis).key(),
+          keyOf.apply(Due.before(endMillis)),
           (key, _) -> {
             ByteBuffer in = ByteBuffer.wrap(key).position(1);
             found.add(
@@ -46,6 +63,14 @@ public final class ReminderIndex {
 
   /** Its rows are committed together with the journal's page, so a replay leaves them alone. */
   void onChange(int shard, Bytes name, Head before, Head after) {
+    if (before.setMillis() != after.setMillis()) {
+      if (before.setMillis() > 0) {
+        draft.delete(LogLayout.delayKey(before.setMillis(), shard, name));
+      }
+      if (after.setMillis() > 0) {
+        draft.put(LogLayout.delayKey(after.setMillis(), shard, name), new byte[0]);
+      }
+    }
     if (before.dueMillis() == after.dueMillis()) {
       return;
     }

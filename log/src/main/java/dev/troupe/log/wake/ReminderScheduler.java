@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Has a process started when its reminder is due. The process then delivers that to itself.
@@ -44,12 +45,16 @@ public final class ReminderScheduler {
   /** So that processes which cannot start do not hold up the others. */
   private static final Duration FOR_A_PAGE = Duration.ofSeconds(1);
 
+  private record Found(List<Due> byTimeOfDay, List<Due> bySteadyClock) {}
+
   private final Host<?> host;
   private final LogSeats seats;
   private final StorePipeline store;
   private final Questions questions;
   private final Repairs repairs;
   private final LongSupplier wallMillis;
+
+  private final SetBackDelays setBack = new SetBackDelays();
 
   /** Bounded by the pages that can begin while one start may take. */
   private final Set<Bytes> waking = new HashSet<>();
@@ -102,19 +107,26 @@ public final class ReminderScheduler {
         return;
       }
       Due after = reached;
-      long end = wallMillis.getAsLong() - (isFull ? OVERDUE_MILLIS : 0);
+      long now = wallMillis.getAsLong();
+      long nanoTime = host.nanoTime();
+      long end = now - (isFull ? OVERDUE_MILLIS : 0);
       store.submitUnhurried(
-          entries -> entries.reminderIndex().between(after, end, NAMES_A_PAGE),
-          page -> onPage(page, end),
+          entries ->
+              new Found(
+                  entries.reminderIndex().between(after, end, NAMES_A_PAGE),
+                  isFull ? setBack.passed(entries, now + OVERDUE_MILLIS, nanoTime) : List.of()),
+          found -> onPage(found.byTimeOfDay(), found.bySteadyClock(), end),
           this::later);
     }
 
-    private void onPage(List<Due> page, long end) {
+    private void onPage(List<Due> page, List<Due> others, long end) {
       boolean hasMore = page.size() == NAMES_A_PAGE;
       reached = hasMore ? page.getLast() : Due.before(isFull ? 0 : Math.max(0, end));
       Runnable next = hasMore ? this::readPage : this::later;
       List<Due> own =
-          page.stream().filter(it -> isOwn(it.shard()) && waking.add(it.name())).toList();
+          Stream.concat(page.stream(), others.stream())
+              .filter(it -> isOwn(it.shard()) && waking.add(it.name()))
+              .toList();
       if (own.isEmpty()) {
         next.run();
         return;

@@ -46,6 +46,15 @@ public record Head(Version version, Bytes state, @Nullable Chain chain, List<Rem
     return reminders.isEmpty() ? Long.MAX_VALUE : reminders.getFirst().dueMillis();
   }
 
+  /** The latest {@link Reminder#setMillis}, or 0. */
+  public long setMillis() {
+    long latest = 0;
+    for (Reminder reminder : reminders) {
+      latest = Math.max(latest, reminder.setMillis());
+    }
+    return latest;
+  }
+
   /** Whether it has nothing but its version. */
   public boolean isBlank() {
     return weight() == 0;

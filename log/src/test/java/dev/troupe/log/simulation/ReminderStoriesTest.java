@@ -285,7 +285,6 @@ class ReminderStoriesTest {
   }
 
   @Test
-  @KnownBug("S672")
   void norIsADelayWhoseProcessHasMoved() {
     start(3);
     clockError = ofMinutes(60);
@@ -296,6 +295,75 @@ class ReminderStoriesTest {
 
     simulation.runFor(ofSeconds(15));
 
+    assertThat(delivered).containsExactly("tea");
+  }
+
+  /** S1072. */
+  @Test
+  void norAreThoseOfAProcessThatDoesNotRun() {
+    hosts = machine -> machine.index() == 0;
+    start(3);
+    clockError = ofMinutes(60);
+    run("ada", (self, saved) -> saved.remindEvery(self, "beat", ofSeconds(30), "beat"));
+    run("bob", (self, saved) -> saved.remind(self, "tea", ofSeconds(30), "tea"));
+    simulation.runFor(ofSeconds(20));
+    clockError = Duration.ZERO;
+
+    simulation.runFor(ofSeconds(120));
+
+    assertThat(delivered).containsExactlyInAnyOrder("tea", "beat", "beat");
+  }
+
+  @Test
+  @KnownBug("S672")
+  void andThoseComeOnTime() {
+    start(3);
+    clockError = ofMinutes(60);
+    run("ada", (self, saved) -> saved.remind(self, "tea", ofSeconds(30), "tea"));
+    simulation.runFor(ofSeconds(25));
+    clockError = Duration.ZERO;
+
+    simulation.runFor(ofSeconds(13));
+
+    assertThat(delivered).containsExactly("tea");
+  }
+
+  /** S1071. */
+  @Test
+  void oneThatWasLoadedUnderASlowClockIsNeitherLateNorEarlyOnceThatIsRight() {
+    clockError = ofMinutes(60);
+    start(3);
+    run(
+        "ada",
+        (self, saved) -> {
+          saved.remindAt(self, "noon", now().plus(clockError).plusSeconds(30), "noon");
+          saved.remind(self, "tea", ofSeconds(30), "tea");
+        });
+    cluster.await(entity("ada").stop());
+    clockError = Duration.ZERO;
+    simulation.runFor(ofSeconds(25));
+    assertThat(starts).isOne();
+    run("ada", (_, saved) -> saved.save(1L));
+    clockError = ofMinutes(60);
+
+    simulation.runFor(ofSeconds(4));
+    assertThat(delivered).isEmpty();
+    simulation.runFor(ofSeconds(1));
+    assertThat(delivered).containsExactlyInAnyOrder("noon", "tea");
+  }
+
+  @Test
+  void oneThatWasLoadedUnderAFastClockIsNotEarlyOnceThatIsRight() {
+    start(3);
+    run("ada", (self, saved) -> saved.remind(self, "tea", ofSeconds(9), "tea"));
+    cluster.await(entity("ada").stop());
+    clockError = ofSeconds(6);
+    run("ada", (_, _) -> {});
+    clockError = Duration.ZERO;
+
+    simulation.runFor(ofSeconds(8));
+    assertThat(delivered).isEmpty();
+    simulation.runFor(ofSeconds(1));
     assertThat(delivered).containsExactly("tea");
   }
 

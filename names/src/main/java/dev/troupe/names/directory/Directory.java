@@ -231,21 +231,22 @@ public final class Directory {
     if (resident == null) {
       return Plain.NO;
     }
+    Plain busy = resident.hasSuccessor() ? Plain.SUCCEEDING : Plain.BUSY;
     if (resident.candidacy != null) {
       // A sender may as well wait for a kept process here. A rival must not, unless this claim has
       // its majority, or both would give way.
       boolean winning = resident.hold != null && resident.hold.isValid(rpc.now());
-      return winning || (caching && Keys.isKept(name)) ? Plain.BUSY : Plain.NO;
+      return winning || (caching && Keys.isKept(name)) ? busy : Plain.NO;
     }
     // A late renewal may still save a hold that is invalid at this instant.
     NamesAnswer answer = holder.isValid(resident.hold()) ? resident.whereabouts() : Plain.UNSURE;
     if (caching && answer instanceof NamesAnswer.Here) {
       if (!resident.takesMessages()) {
-        return Plain.BUSY;
+        return busy;
       }
       resident.addCacher(asker);
     }
-    return answer;
+    return answer == Plain.BUSY ? busy : answer;
   }
 
   /** Lets a node cache a holder that takes no messages just now. A recall must follow. */

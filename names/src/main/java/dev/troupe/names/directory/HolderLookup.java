@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.troupe.names.lock.LockHolder;
 import dev.troupe.names.lock.ReachableReplicas;
 import dev.troupe.names.rpc.NamesRpc;
+import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.NamesAnswer;
 import dev.troupe.names.wire.NamesAnswer.Plain;
 import dev.troupe.names.wire.NamesQuestion;
@@ -177,7 +178,8 @@ final class HolderLookup {
     switch (answer) {
       case NamesAnswer.Here(long process) -> finish(new LookupResult.Found(node, process));
       case NamesAnswer.GivenUp(var reason) -> finish(new LookupResult.GivenUp(node, reason));
-      case Plain.BUSY -> finish(new LookupResult.Busy(node));
+      case Plain.BUSY -> finish(new LookupResult.Busy(node, false));
+      case Plain.SUCCEEDING -> finish(new LookupResult.Busy(node, true));
       case Plain.DORMANT -> finish(new LookupResult.Dormant(node));
       case Plain.NO -> {
         denied.add(node);
@@ -190,9 +192,9 @@ final class HolderLookup {
 
   private void review() {
     if (vacancies >= replicas.majority) {
-      finish(
-          new LookupResult.Vacant(
-              orphan, rpc.now() - startedAt < LockHolder.GRANTS_OUTLAST_HOLDS, !denied.isEmpty()));
+      boolean isPrompt = rpc.now() - startedAt < LockHolder.GRANTS_OUTLAST_HOLDS;
+      boolean mayBeMoving = !denied.isEmpty() && Keys.isKept(name);
+      finish(new LookupResult.Vacant(orphan, isPrompt && !mayBeMoving));
     } else if (outstanding > 0 || done) {
       return;
     } else if (wide || Collections.frequency(named, lostHolder) >= replicas.majority) {

@@ -26,8 +26,12 @@ public sealed interface LookupResult {
   /** The holder is finishing its work, and takes only the messages that this may depend on. */
   record Leaving(Found holder) implements LookupResult {}
 
-  /** That node has the name, but no process to offer just now. */
-  record Busy(NodeId node) implements LookupResult {}
+  /**
+   * That node has the name, but no process to offer just now.
+   *
+   * @param hasSuccessor whether senders may have the pid of the next process already
+   */
+  record Busy(NodeId node, boolean hasSuccessor) implements LookupResult {}
 
   /** That node keeps the name for its resource, and runs no process under it. */
   record Dormant(NodeId node) implements LookupResult {}
@@ -43,10 +47,10 @@ public sealed interface LookupResult {
    *
    * @param orphan whether it is a kept process that should be running
    * @param certain false if they answered so slowly that a holder could have traded some of its
-   *     seats for others meanwhile. That is still reason enough to claim the name.
-   * @param claimed whether some replica has granted it to a node that has not won it
+   *     seats for others meanwhile, or if a kept process may be on its way to a node that has a
+   *     grant. That is still reason enough to claim the name.
    */
-  record Vacant(boolean orphan, boolean certain, boolean claimed) implements LookupResult {}
+  record Vacant(boolean orphan, boolean certain) implements LookupResult {}
 
   /**
    * Too few nodes answered.

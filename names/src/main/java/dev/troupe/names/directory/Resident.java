@@ -44,6 +44,11 @@ public abstract class Resident implements Hold.Owner {
     return true;
   }
 
+  /** Whether its next process takes mail already. */
+  protected boolean hasSuccessor() {
+    return false;
+  }
+
   /** If this is a name that a kept process has registered, the name under which that is kept. */
   public @Nullable String keptName() {
     return null;

@@ -190,6 +190,11 @@ final class Activation extends KeptName {
     return (phase == Simple.RUNNING || phase.isBetweenTries()) && mayBeOffered();
   }
 
+  @Override
+  protected boolean hasSuccessor() {
+    return succession != null;
+  }
+
   private boolean mayBeOffered() {
     return worker != null && worker.isAlive() && !worker.isInStopHook() && succession == null;
   }

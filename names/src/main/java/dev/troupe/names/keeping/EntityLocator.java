@@ -289,7 +289,8 @@ public final class EntityLocator {
   }
 
   private static void conclude(RetryLoop<LookupResult> retryLoop, LookupResult lookupResult) {
-    if (lookupResult instanceof LookupResult.Vacant vacant && !vacant.certain()) {
+    if ((lookupResult instanceof LookupResult.Vacant vacant && !vacant.certain())
+        || (lookupResult instanceof LookupResult.Busy busy && busy.hasSuccessor())) {
       retryLoop.retry();
     } else {
       retryLoop.finish(lookupResult);
@@ -305,7 +306,7 @@ public final class EntityLocator {
       case LookupResult.Found _, LookupResult.Leaving _ -> retryLoop.finish(lookupResult);
       // Only its own node knows whether it has rested.
       case LookupResult.GivenUp(NodeId node, _) -> summon(retryLoop, node, name, Purpose.USE);
-      case LookupResult.Busy(NodeId node) -> summon(retryLoop, node, name, Purpose.USE);
+      case LookupResult.Busy(NodeId node, _) -> summon(retryLoop, node, name, Purpose.USE);
       case LookupResult.Dormant(NodeId node) -> summon(retryLoop, node, name, Purpose.USE);
       case LookupResult.Vacant vacant ->
           summon(retryLoop, hostFor(name, placement, vacant), name, Purpose.USE);
@@ -320,7 +321,7 @@ public final class EntityLocator {
       LookupResult lookupResult) {
     if (lookupResult instanceof LookupResult.Vacant vacant) {
       askToHold(retryLoop, hostFor(name, placement, vacant), name);
-    } else if (lookupResult instanceof LookupResult.Busy(NodeId node)) {
+    } else if (lookupResult instanceof LookupResult.Busy(NodeId node, _)) {
       askToHold(retryLoop, node, name); // It may not have won yet.
     } else {
       retryLoop.finish(lookupResult.host());
@@ -354,8 +355,7 @@ public final class EntityLocator {
       case LookupResult.Found found ->
           askYesOrNo(retryLoop, found.node(), new NamesQuestion.Move(name, nextOwner));
       case LookupResult.GivenUp _, LookupResult.Dormant _ -> retryLoop.finish(Optional.of(false));
-      case LookupResult.Vacant(boolean orphan, boolean certain, boolean claimed)
-          when certain && !orphan && !claimed ->
+      case LookupResult.Vacant(boolean orphan, boolean certain) when certain && !orphan ->
           retryLoop.finish(Optional.of(false));
       case LookupResult.Vacant _,
           LookupResult.Leaving _,

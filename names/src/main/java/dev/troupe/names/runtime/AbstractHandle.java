@@ -98,7 +98,7 @@ abstract class AbstractHandle<M> extends Route<M> implements Named<M> {
       case LookupResult.Found found -> request.succeed(Optional.of(finder.pid(found)));
       case LookupResult.Unsure _ ->
           request.fail(
-              "Too few of %s answered about %s, or its holder's node did not"
+              "Too few of %s answered about %s, or its holder's node did not, or its next run is slow to start"
                   .formatted(replicaGroup(), this),
               Reason.NO_CONNECTION);
       default -> request.succeed(Optional.empty());

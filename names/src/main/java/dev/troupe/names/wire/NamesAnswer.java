@@ -24,7 +24,9 @@ public sealed interface NamesAnswer {
     /** The peer cannot say, or its stream has ended. */
     UNSURE,
     /** The name is held here for its resource, and no process runs under it. */
-    DORMANT
+    DORMANT,
+    /** As {@link #BUSY}, but senders may have the pid of its next process already. */
+    SUCCEEDING
   }
 
   /**

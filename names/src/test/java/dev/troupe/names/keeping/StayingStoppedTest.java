@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -65,6 +66,18 @@ class StayingStoppedTest {
     cluster.await(cluster.node(0).stopKeptProcesses());
     cluster.machine(0).crash();
     cluster.machine(0).start();
+
+    assertThatNoneStartsAgain();
+  }
+
+  @Test
+  @KnownBug("N1073")
+  void andIfTheirNodeHasJustBeenCutOff() {
+    endTheJobs(Reason.NORMAL);
+    cluster.simulation().runFor(ofMillis(800));
+    var cut = cluster.simulation().network().isolate(cluster.machine(0));
+    cluster.simulation().runFor(ofSeconds(20));
+    cut.heal();
 
     assertThatNoneStartsAgain();
   }

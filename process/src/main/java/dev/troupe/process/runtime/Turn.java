@@ -270,6 +270,12 @@ final class Turn extends Caller {
     return ProcessTimer.once(Objects.requireNonNull(process), Clock.nanos(delay), message);
   }
 
+  @Override
+  protected Runnable delivererOf(TrackedMessage message) {
+    ProcessLifecycle<?> receiver = Objects.requireNonNull(process);
+    return () -> receiver.post(MailboxEntry.notice(message));
+  }
+
   void releaseStaged() {
     if (staging != null) {
       act(this::releaseInAnEffect);

@@ -96,6 +96,9 @@ public abstract class Caller {
   /** See {@link StagedEffects#flush}. */
   protected abstract void flush();
 
+  /** See {@link TrackedMessage#deliverer}. */
+  protected abstract Runnable delivererOf(TrackedMessage message);
+
   /** The running handler has been given the future of what it has staged. */
   protected abstract void onStaged(StagedResult future);
 

@@ -23,4 +23,9 @@ public abstract class TrackedMessage {
   protected final Timer deliverIn(Duration delay) {
     return Objects.requireNonNull(Caller.current()).deliverIn(delay, this);
   }
+
+  /** A task for any thread, which has it delivered to the process that is calling now. */
+  public final Runnable deliverer() {
+    return Objects.requireNonNull(Caller.current()).delivererOf(this);
+  }
 }
