@@ -615,6 +615,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S1022](S1022-lost-blocks-are-given-up-in-silence.md). Blocks that no seat has are given up in silence
 - [S1023](S1023-a-slow-backup-lacks-old-data.md). A slow backup of stopped nodes lacks old data (*open*)
 - [S1030](S1030-a-callback-lets-messages-overtake-another.md). One callback of a save lets messages overtake another
+- [D1053](D1053-status-is-well-before-third-copies-are-recorded.md). After a `down`, the logs count as repaired before a view records it
+- [S1054](S1054-a-removed-nodes-retention-ends-too-easily.md). A removed node's retention ends too easily
 - [W1040](W1040-an-imported-stay-with-no-post-gets-a-gap.md). An imported stay in a room with no post gets a gap (*open*)
 - [C1060](C1060-a-kotlin-default-list-drops-old-messages.md). A Kotlin default of `listOf(a, b)` makes old messages unreadable
 - [W1061](W1061-a-patient-client-posts-twice.md). The JavaScript client posts twice if it outwaits the room's keys

@@ -13,7 +13,7 @@ import java.util.Map;
  *
  * <p><b>Invariant:</b> silence lowers no limit. A node's limit ends when the node says so, is
  * drained or is declared down. That of a removed node also ends once it is the members' own to
- * decide: when each of them asks for as much, or when they lower their largest.
+ * decide: when each of them asks for as much, or when they have all come down to one limit.
  */
 final class AskedLimits {
   private AskedLimits() {}
@@ -66,7 +66,7 @@ final class AskedLimits {
         .anyMatch(report -> report.declared().contains(node) || report.declared().contains(id));
   }
 
-  private static boolean stands(String limit, long ofRemoved, View view, View next) {
+  static boolean stands(String limit, long ofRemoved, View view, View next) {
     var now = new LongSummaryStatistics();
     long largestBefore = 0;
     for (String member : next.members().keySet()) {
@@ -76,6 +76,7 @@ final class AskedLimits {
             Math.max(largestBefore, view.logs().limitsOf(member).getOrDefault(limit, 0L));
       }
     }
-    return now.getMin() < ofRemoved && now.getMax() >= largestBefore;
+    boolean isLoweredByAll = now.getMin() == now.getMax() && now.getMax() < largestBefore;
+    return now.getCount() == 0 || (now.getMin() < ofRemoved && !isLoweredByAll);
   }
 }

@@ -59,6 +59,13 @@ public record Roster(
         || count == seats.size();
   }
 
+  /**
+   * Whether a seat was dropped, and no view records yet that its commits are on three disks again.
+   */
+  public boolean awaitsThirdCopies() {
+    return leastDisks >= Group.HOMES && seats.size() < Math.min(formerSize, Group.SEATS);
+  }
+
   /** The seat of this very start of a node. */
   public Optional<Seat> seatOf(NodeId node) {
     return seats.stream().filter(seat -> seat.node.equals(node)).findFirst();

@@ -163,6 +163,29 @@ class CopiesStoriesTest extends RecordsStories {
     assertThat(read(cluster.machine(0), log.tip())).isEqualTo(numbers(1, 3));
   }
 
+  /** D1053. */
+  @Test
+  void norAreTheyOnceNoSeatSaysThatItIsMerging() {
+    start(5);
+    Machine dead = cluster.machine(4);
+    dead.retire();
+    simulation.runFor(ofSeconds(10));
+    var _ = cluster.machine(0).node().part(Membership.class).declareDown(dead.name());
+    simulation.runUntil(
+        ofMinutes(1), () -> view().groups().stream().allMatch(it -> it.seats().size() == 4));
+    long dropped = view().number();
+    List<LogService> logs =
+        simulation.nodes().stream().map(it -> it.part(LogService.class)).toList();
+
+    simulation.runUntil(
+        ofMinutes(1),
+        () ->
+            logs.stream()
+                .allMatch(it -> it.settledView() >= dropped && it.status().seatsMerging() == 0));
+
+    assertThat(view().groups()).allMatch(it -> it.formerSize() == 4);
+  }
+
   /** D491. */
   @Test
   void aThirdSeatThatWasOnlyCutOffFetchesWhatItHasMissedAndSaysSoUntilThen() {
