@@ -90,14 +90,18 @@ public final class Endpoint implements AutoCloseable {
   }
 
   /** Says where it is, in the log and in the data folder. */
-  public void announce() throws IOException {
+  public void announce() {
     InetAddress bound = address.getAddress();
     InetAddress host = bound.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound;
     String literal = host.getHostAddress();
     String url =
         "http://%s:%s/"
             .formatted(literal.contains(":") ? "[" + literal + "]" : literal, address.getPort());
-    announced = new UrlFile(urlFile, url);
+    try {
+      announced = new UrlFile(urlFile, url);
+    } catch (IOException failure) {
+      LOG.warn("Cannot write {} ({}), so commands need --url {}", urlFile, failure, url);
+    }
     LOG.info("The admin endpoint is at {}", url);
     if (!bound.isLoopbackAddress()) {
       LOG.warn(

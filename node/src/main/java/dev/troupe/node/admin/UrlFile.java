@@ -1,5 +1,6 @@
 package dev.troupe.node.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -7,6 +8,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,10 +47,20 @@ public final class UrlFile implements AutoCloseable {
         Files.move(fresh, lockFile, ATOMIC_MOVE);
         HELD_HERE.add(lockFile);
       }
-      Files.writeString(file, url + "\n");
+      write(file, url);
     } catch (IOException failure) {
       close();
       throw failure;
+    }
+  }
+
+  /** A full disk has no block for a file's bytes, but a short link's target needs none. */
+  private static void write(Path file, String url) throws IOException {
+    try {
+      Files.writeString(file, url + "\n");
+    } catch (IOException _) {
+      Files.deleteIfExists(file);
+      Files.createSymbolicLink(file, Path.of(URLEncoder.encode(url, UTF_8)));
     }
   }
 
@@ -56,7 +69,10 @@ public final class UrlFile implements AutoCloseable {
     if (!isHeld(lockBeside(file))) {
       throw new IOException("the node that wrote " + file + " has ended");
     }
-    return URI.create(Files.readString(file).strip());
+    return URI.create(
+        Files.isSymbolicLink(file)
+            ? URLDecoder.decode(Files.readSymbolicLink(file).toString(), UTF_8)
+            : Files.readString(file).strip());
   }
 
   /** Makes the file void. It is not deleted here, since that would wait for a disk that hangs. */
