@@ -211,6 +211,8 @@ public final class EntityHost {
       case NamesQuestion.AwaitStarts _ -> ledgerClient.afterStarts(() -> asker.reply(Plain.YES));
       case NamesQuestion.ListEnded(int shard, String after) ->
           asker.reply(new NamesAnswer.Listed(ledgerClient.owed.list(shard, after)));
+      case NamesQuestion.WhichEnded(var starts) ->
+          asker.reply(new NamesAnswer.Listed(ledgerClient.owed.among(starts)));
       case NamesQuestion.Offer offer -> hostSelector.onOffer(asker.node(), offer);
     }
   }

@@ -24,6 +24,9 @@ public interface EntityLedger {
   /** The stamps of a name's starts. A recent one may be missing, and a removed one be there. */
   CompletionStage<List<Long>> starts(int shard, String name);
 
+  /** Whether a start is there, and no removal of it has been acknowledged. */
+  CompletionStage<Boolean> stillHasStart(int shard, String name, long stamp);
+
   /**
    * The stamp of a name's newest stop, or 0. It does not wait for the nodes that are {@code away}.
    */

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * it; somebody is found, after the win or by the last holder, to be waiting for it still; or the
  * ledger has a start that is newer than any stop. The ledger is eventually consistent, so it is
  * believed only in a calm cluster, if a majority remembers the same, or if all that is missing for
- * both is one member. With none of these reasons it gives up the name, or is {@link Dormant} if the
+ * both is one member. In a calm cluster, a start that no majority remembers must also pass {@link
+ * ForgottenStarts}. With none of these reasons it gives up the name, or is {@link Dormant} if the
  * name's resource needs it.
  */
 abstract class KeptName extends ActivationRecord {
@@ -256,14 +258,25 @@ abstract class KeptName extends ActivationRecord {
       entityHost.rpc.soon(then);
       return;
     }
+    Consumer<Optional<History>> conclude =
+        history -> {
+          onConsulted(history, calm);
+          then.run();
+        };
     // What a majority remembers runs again however long a home is away, so none is waited for.
     Set<String> dispensable = entityHost.calm.dispensable();
     entityHost.ledgerClient.read(
         name(),
         remembered ? entityHost.calm::missedNames : () -> dispensable,
         history -> {
-          onConsulted(history, calm);
-          then.run();
+          if (remembered || !calm || history.filter(History::isKept).isEmpty()) {
+            conclude.accept(history);
+          } else {
+            entityHost.ledgerClient.forgotten.check(
+                name(),
+                history.orElseThrow().started(),
+                stands -> conclude.accept(stands ? history : Optional.empty()));
+          }
         });
   }
 

@@ -4,6 +4,7 @@ import dev.troupe.names.directory.Directory;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.lock.Fencing;
 import dev.troupe.names.rpc.NamesRpc;
+import dev.troupe.names.wire.NamesQuestion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,6 +44,7 @@ final class LedgerClient {
   private record Starts(long first, List<ActivationRecord> activations) {}
 
   final OwedRemovals owed;
+  final ForgottenStarts forgotten;
 
   private final NamesRpc rpc;
   private final Directory directory;
@@ -60,6 +62,7 @@ final class LedgerClient {
     this.directory = directory;
     this.ledger = ledger;
     owed = new OwedRemovals(rpc, this::readAndRemove);
+    forgotten = new ForgottenStarts(rpc, owed, ledger);
   }
 
   /** Runs {@code then} once every start that it has been given so far has had an outcome. */
@@ -213,7 +216,8 @@ final class LedgerClient {
             then.accept(listed);
           } else {
             owed.ofAllNodes(
-                shard, ended -> then.accept(ended.map(it -> without(listed.get(), it))));
+                new NamesQuestion.ListEnded(shard, ""),
+                ended -> then.accept(ended.map(it -> without(listed.get(), it))));
           }
         });
   }

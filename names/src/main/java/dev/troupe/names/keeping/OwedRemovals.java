@@ -3,6 +3,7 @@ package dev.troupe.names.keeping;
 import dev.troupe.names.rpc.NamesRpc;
 import dev.troupe.names.wire.NamesAnswer;
 import dev.troupe.names.wire.NamesQuestion;
+import dev.troupe.names.wire.NamesQuestion.StampedStart;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -21,8 +22,8 @@ import java.util.function.Consumer;
  * The starts that this node has yet to remove from the ledger, of processes that have ended here.
  * It tries until the removal is acknowledged.
  *
- * <p>Invariant: a start is listed here before its name is given up, and until it is gone. So an
- * audit that reads the ledger and then {@linkplain #ofAllNodes asks} takes none for a lost process.
+ * <p>Invariant: a start is listed here before its name is given up, and until it is gone. So
+ * whoever wins the name and then {@linkplain #ofAllNodes asks} takes none for a lost process.
  */
 final class OwedRemovals {
   private static final int TRIES_AT_ONCE = 128;
@@ -70,15 +71,25 @@ final class OwedRemovals {
         .toList();
   }
 
-  /** Gives a shard's names whose removal any node owes, or nothing if one has not said. */
-  void ofAllNodes(int shard, Consumer<Optional<Set<String>>> then) {
+  /** Answers a {@link NamesQuestion.WhichEnded}. */
+  List<String> among(List<StampedStart> starts) {
+    return starts.stream().filter(this::covers).map(StampedStart::name).toList();
+  }
+
+  private boolean covers(StampedStart start) {
+    return rpc.hasView()
+        && in(rpc.view().shardOf(start.name())).getOrDefault(start.name(), 0L) >= start.stamp();
+  }
+
+  /** Gives the names asked about whose removal any node owes, or nothing if one has not said. */
+  void ofAllNodes(NamesQuestion question, Consumer<Optional<Set<String>>> then) {
     Set<NodeId> awaited = new HashSet<>(rpc.peers());
     Set<NodeId> untold = new HashSet<>(awaited);
     Set<String> names = new HashSet<>();
     for (NodeId peer : rpc.peers()) {
       ask(
           peer,
-          new NamesQuestion.ListEnded(shard, ""),
+          question,
           names,
           isWhole -> {
             awaited.remove(peer);
@@ -92,8 +103,7 @@ final class OwedRemovals {
     }
   }
 
-  private void ask(
-      NodeId peer, NamesQuestion.ListEnded question, Set<String> names, Consumer<Boolean> then) {
+  private void ask(NodeId peer, NamesQuestion question, Set<String> names, Consumer<Boolean> then) {
     rpc.ask(
         peer,
         false,
@@ -101,11 +111,13 @@ final class OwedRemovals {
         answer -> {
           if (!(answer instanceof NamesAnswer.Listed(List<String> page))) {
             then.accept(false);
-          } else if (page.isEmpty()) {
-            then.accept(true);
+            return;
+          }
+          names.addAll(page);
+          if (question instanceof NamesQuestion.ListEnded(int shard, _) && !page.isEmpty()) {
+            ask(peer, new NamesQuestion.ListEnded(shard, page.getLast()), names, then);
           } else {
-            names.addAll(page);
-            ask(peer, new NamesQuestion.ListEnded(question.shard(), page.getLast()), names, then);
+            then.accept(true);
           }
         });
   }

@@ -30,6 +30,11 @@ final class NoLedger implements EntityLedger {
   }
 
   @Override
+  public CompletionStage<Boolean> stillHasStart(int shard, String name, long stamp) {
+    return completedFuture(false);
+  }
+
+  @Override
   public CompletionStage<Long> lastStop(int shard, String name, Set<String> away) {
     return completedFuture(0L);
   }

@@ -8,6 +8,7 @@ import dev.troupe.names.keeping.EntityLedger;
 import dev.troupe.state.Page;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
+import dev.troupe.state.author.ObservedSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -84,6 +85,11 @@ public final class StateLedger implements EntityLedger {
                 found.isEmpty()
                     ? fromHomes(startsKey(shard), name, _ -> true, _ -> false)
                     : completedFuture(found));
+  }
+
+  @Override
+  public CompletionStage<Boolean> stillHasStart(int shard, String name, long stamp) {
+    return ((ObservedSet) set(state, startsKey(shard))).stillContains(element(name, stamp));
   }
 
   @Override

@@ -104,6 +104,12 @@ public sealed interface NamesQuestion {
   /** The first few names beyond {@code after} whose starts you have yet to remove. */
   record ListEnded(int shard, String after) implements ToKeeper {}
 
+  /** One start in the ledger. */
+  record StampedStart(String name, long stamp) {}
+
+  /** The names of those among these starts that you have yet to remove. */
+  record WhichEnded(List<StampedStart> starts) implements ToKeeper {}
+
   /** How many processes of a kind a node runs. */
   record Load(String kind, int count) {}
 

@@ -46,6 +46,11 @@ public final class FlakyLedger implements EntityLedger {
   }
 
   @Override
+  public CompletionStage<Boolean> stillHasStart(int shard, String name, long stamp) {
+    return attempt(() -> stamps(shard, name).contains(stamp));
+  }
+
+  @Override
   public CompletionStage<Long> lastStop(int shard, String name, Set<String> away) {
     return attempt(() -> stops.getOrDefault(name, 0L));
   }

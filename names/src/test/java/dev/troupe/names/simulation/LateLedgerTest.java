@@ -75,20 +75,67 @@ class LateLedgerTest implements Scenario {
   @Test
   void butItPassesOverOneWhoseRemovalIsOwed() {
     ledger.removesStarts = false;
-    NamesService names = simulation.machine(0).node().part(NamesService.class);
-    var started = names.kinds().iterator().next().get("a").start();
-    simulation.runUntil(ofSeconds(10), started::isDone);
-    AnyPid.of(started.join()).terminate(Reason.SHUTDOWN);
+    startAndEnd();
 
     simulation.runFor(ofMinutes(6));
 
     assertThat(runs).isOne();
   }
 
-  private void locateAndThenShowAStart() {
+  /** N1080. */
+  @Test
+  void soDoesWhoeverWinsItsName() {
+    endAndOweTheRemoval();
+
+    locate();
+
+    assertThat(runs).isOne();
+  }
+
+  @Test
+  void anOwedRemovalDoesNotCoverALaterStart() {
+    endAndOweTheRemoval();
+    var _ = ledger.addStarts(0, List.of("room/a"), Long.MAX_VALUE);
+
+    locate();
+
+    assertThat(runs).isEqualTo(2);
+  }
+
+  /** N1080. */
+  @Test
+  void aStartThatIsShownAfterItsRemovalWasAcknowledgedIsNotBelieved() {
+    ledger.showsRemovals = false;
+    startAndEnd();
+
+    simulation.runFor(ofMinutes(6));
+
+    assertThat(runs).isOne();
+  }
+
+  private void startAndEnd() {
+    NamesService names = simulation.machine(0).node().part(NamesService.class);
+    var started = names.kinds().iterator().next().get("a").start();
+    simulation.runUntil(ofSeconds(10), started::isDone);
+    AnyPid.of(started.join()).terminate(Reason.SHUTDOWN);
+  }
+
+  private void endAndOweTheRemoval() {
+    ledger.removesStarts = false;
+    startAndEnd();
+    simulation.runFor(ofSeconds(10));
+    history.latest().forEach(HoldHistory.Entry::setUnused);
+    simulation.runFor(ofSeconds(10));
+  }
+
+  private void locate() {
     var found = simulation.machine(0).node().part(NamesService.class).locate("room", "a", null);
     simulation.runFor(ofSeconds(20));
     assertThat(found.join()).isPresent();
+  }
+
+  private void locateAndThenShowAStart() {
+    locate();
     assertThat(runs).isZero();
     var _ = ledger.addStarts(0, List.of("room/a"), 1);
   }

@@ -17,10 +17,12 @@ final class ScriptedLedger implements EntityLedger {
   boolean delaysStarts;
   boolean acknowledgesStarts = true;
   boolean removesStarts = true;
+  boolean showsRemovals = true;
   boolean showsStops = true;
   boolean answersReads = true;
 
   private final Set<Row> starts = new LinkedHashSet<>();
+  private final Set<Row> everStarted = new LinkedHashSet<>();
   private final Set<Row> stops = new LinkedHashSet<>();
   private final List<Row> delayed = new ArrayList<>();
 
@@ -31,6 +33,7 @@ final class ScriptedLedger implements EntityLedger {
   @Override
   public CompletionStage<?> addStarts(int shard, List<String> names, long stamp) {
     names.forEach(name -> (delaysStarts ? delayed : starts).add(new Row(name, stamp)));
+    names.forEach(name -> everStarted.add(new Row(name, stamp)));
     return outcome(acknowledgesStarts && !delaysStarts, true);
   }
 
@@ -46,7 +49,12 @@ final class ScriptedLedger implements EntityLedger {
 
   @Override
   public CompletionStage<List<Long>> starts(int shard, String name) {
-    return outcome(answersReads, stamps(starts, name));
+    return outcome(answersReads, stamps(shownStarts(), name));
+  }
+
+  @Override
+  public CompletionStage<Boolean> stillHasStart(int shard, String name, long stamp) {
+    return outcome(answersReads, starts.contains(new Row(name, stamp)));
   }
 
   @Override
@@ -57,7 +65,11 @@ final class ScriptedLedger implements EntityLedger {
 
   @Override
   public CompletionStage<List<String>> list(int shard) {
-    return outcome(answersReads, starts.stream().map(Row::name).toList());
+    return outcome(answersReads, shownStarts().stream().map(Row::name).toList());
+  }
+
+  private Set<Row> shownStarts() {
+    return showsRemovals ? starts : everStarted;
   }
 
   private static List<Long> stamps(Set<Row> rows, String name) {

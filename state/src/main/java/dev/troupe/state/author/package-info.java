@@ -1,2 +1,2 @@
-/** What shared state needs to know of an entity that writes. The names module provides it. */
+/** What shared state and the names module need of each other, for entities. */
 package dev.troupe.state.author;

@@ -17,6 +17,7 @@ import dev.troupe.state.crdt.Dots;
 import dev.troupe.state.crdt.Places;
 import dev.troupe.state.crdt.Row;
 import dev.troupe.state.disk.Storage;
+import dev.troupe.state.message.Query;
 import dev.troupe.state.message.QueryAnswer;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.peer.Holders.Roll;
@@ -267,6 +268,18 @@ public final class Gateway {
                 replica,
                 expected,
                 answer -> result.accept(() -> caughtUp(scan, replica, answer))));
+  }
+
+  /** See {@link Scan#observe}. It fails unless a home that has caught up has answered. */
+  public CompletableFuture<QueryAnswer> observe(Scan scan, Dots probe) {
+    return request(
+        result ->
+            scan.observe(
+                protocol.reader(),
+                Query.Purpose.OVERWRITE,
+                probe.encode(),
+                Bytes.EMPTY,
+                answer -> result.accept(() -> caughtUp(scan, null, answer))));
   }
 
   /** Finds out who may hold writes to a key that are on no home. */

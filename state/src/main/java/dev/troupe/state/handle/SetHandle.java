@@ -6,7 +6,10 @@ import dev.troupe.state.Agreed;
 import dev.troupe.state.Page;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.Write;
+import dev.troupe.state.author.ObservedSet;
+import dev.troupe.state.crdt.Dots;
 import dev.troupe.state.crdt.Row;
+import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.store.Slice;
 import java.util.Collection;
@@ -14,7 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** An element is a segment of its rows' place, so a write touches no other element. */
-final class SetHandle<E> extends ElementsHandle<E> implements SharedSet<E> {
+final class SetHandle<E> extends ElementsHandle<E> implements SharedSet<E>, ObservedSet {
   private final Class<E> type;
 
   SetHandle(ValueLocation location, Class<E> type) {
@@ -45,6 +48,20 @@ final class SetHandle<E> extends ElementsHandle<E> implements SharedSet<E> {
   @Override
   public CompletableFuture<Boolean> contains(E element) {
     return locationOf(element).exists();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> stillContains(Object element) {
+    Scan scan = Scan.all(location.key(), locationOf(type.cast(element)).readable());
+    Gateway gateway = location.gateway();
+    return gateway
+        .observe(scan, new Dots())
+        .thenApply(seen -> Dots.of(seen.slice().rows()))
+        .thenCompose(
+            adds ->
+                gateway
+                    .observe(scan, adds)
+                    .thenApply(seen -> !Dots.decode(seen.removed()).containsAll(adds)));
   }
 
   @Override
