@@ -626,3 +626,5 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S1071](S1071-a-step-ahead-leaves-a-reminder-unfired.md). A step ahead leaves a reminder unfired
 - [S1072](S1072-a-step-back-stops-a-periodic-reminder.md). A step back stops a periodic reminder
 - [N1073](N1073-an-entity-that-ends-in-a-fault-runs-again.md). An entity that ends itself in a fault runs again (*open*)
+- [N1080](N1080-a-few-of-a-crowd-run-again.md). A few of a crowd of ended entities still run again
+- [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start

@@ -1,0 +1,13 @@
+# D1081. A node whose disk is full exits at its start
+
+**Found by** a model's test of full disks on real nodes: `full-start` in `verify/cases/ops-3`.
+
+**How it showed.** The node exited, since it could not write `admin-url`. With all disks full, none could return to delete anything; see [D380](D380-a-full-disk-passes-for-an-old-one.md).
+
+**Cause.** That file is made anew at each start, and a failure was fatal.
+
+**Fix.** If its bytes find no room, `admin-url` is a symbolic link whose target spells the URL, which takes no block. Commands read either form. If even that fails, the node starts, and logs the `--url` that commands then need.
+
+**Test.** `UnwrittenUrlTest`.
+
+**Cost.** After such a start, and until the next, the data folder has a link that leads nowhere. A script that reads the file by itself finds nothing.
