@@ -11,3 +11,5 @@
 **Test.** `UnwrittenUrlTest`.
 
 **Cost.** After such a start, and until the next, the data folder has a link that leads nowhere. A script that reads the file by itself finds nothing.
+
+**What is left.** The case still fails, since it demands a ready node. None of its four starts exited, but only the first became ready within 25 s. In the others RocksDB had no room to open its stores, and `status` showed the node as starting and unable to use its disk. Why that keeps it from being ready was not traced, and no fix was tried.

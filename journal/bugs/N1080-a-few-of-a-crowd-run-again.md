@@ -10,8 +10,8 @@
 
 **Fix.** In a calm cluster, whoever wins a name that no majority remembers checks the start that it finds (`ForgottenStarts`). It asks every node whether it owes a removal up to that stamp. Then it asks the homes and their stand-ins whether any has removed it. A start that does not pass is in doubt, and is looked at again. An agreed read was rejected: a home that cannot catch up would keep the process down.
 
-**Tests.** `LateLedgerTest#soDoesWhoeverWinsItsName` and `#aStartThatIsShownAfterItsRemovalWasAcknowledgedIsNotBelieved` fail without it. `AgreedReadAfterAHealTest#norDoesAnObservationWhichNeedsNoRepair` checks the new read where only stand-ins have the removal.
+**Tests.** `LateLedgerTest#soDoesWhoeverWinsItsName` and `#aStartThatIsShownAfterItsRemovalWasAcknowledgedIsNotBelieved` fail without it. `AgreedReadAfterAHealTest#norDoesAnObservationWhichNeedsNoRepair` checks the new read where only stand-ins have the removal. The case did not show in one run, on a machine that was not starved.
 
-**Cost.** For each such revival, two more queries to each home, and a share of one question to every node, for up to 256 names. A failover that the seats remember costs nothing more.
+**Cost.** For each such revival, two more queries to each home, and a share of one question to every node, for up to 256 names. A failover that the seats remember costs nothing more. On a busy machine, three nodes that had all been killed ran 30,000 entities again after 8.7 and 14.6 s, and without the check after 11.0 and 9.5 s. A first form, with one question at a time, took 24 and 22 s against 17 and 12 s.
 
 **What is left.** What N751's page names. A start that some seats remember is not checked while a member is missed, since the process would wait for that member.
