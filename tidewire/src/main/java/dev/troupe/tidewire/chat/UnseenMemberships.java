@@ -3,6 +3,7 @@ package dev.troupe.tidewire.chat;
 import dev.troupe.process.Context;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.Backoff;
+import dev.troupe.state.Agreed;
 import dev.troupe.tidewire.chat.PastMemberships.Span;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
@@ -19,13 +20,17 @@ import java.util.function.BiConsumer;
  * in rooms for which it therefore has no position. It runs inside that session.
  *
  * <p>Invariant: such a room begins only after the search, or after a gap. Whatever ends while it
- * waits is owed like what the search finds.
+ * waits is owed like what the search finds. The search goes on until all homes agree, or a read has
+ * met all {@link WritesInReach}. A room does not wait for what former members may hold.
  */
 final class UnseenMemberships {
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
 
   /** A room waits for so many. In that time a cut is noticed, and a second search ends. */
   private static final int MOST_LOOKS = 10;
+
+  /** If reads are answered and only in doubt, as throughout a rolling restart. */
+  private static final int MOST_LOOKS_IN_DOUBT = 20;
 
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(500), Duration.ofSeconds(10));
@@ -46,6 +51,8 @@ final class UnseenMemberships {
     /** The first search, unless it has begun or can wait. */
     BEGIN,
     SEARCH,
+    /** After a read that may have missed a write. */
+    REPEAT,
     LOOK
   }
 
@@ -79,6 +86,9 @@ final class UnseenMemberships {
 
   private final Map<String, Waiting> waiting = new HashMap<>();
 
+  private final WritesInReach writes = new WritesInReach();
+  private final WritesInReach writesOnMembers = new WritesInReach();
+
   /** A read counts only if there has been no further beginning since it was asked for. */
   private int beginnings;
 
@@ -87,6 +97,10 @@ final class UnseenMemberships {
   private int timesPutOff;
   private boolean hasBegun;
   private boolean isHurrying;
+  private boolean isLookDue;
+  private boolean isRepeatDue;
+  private boolean isInDoubt;
+  private boolean hasMetMembers;
   private boolean isOver;
 
   UnseenMemberships(
@@ -111,6 +125,9 @@ final class UnseenMemberships {
     seen.clear();
     seen.addAll(known);
     seen.removeAll(waiting.keySet());
+    writes.beginAnew();
+    writesOnMembers.beginAnew();
+    hasMetMembers = false;
     if (beginnings++ == 0) {
       self.pid().send(new Due(number, Step.BEGIN));
     }
@@ -118,7 +135,7 @@ final class UnseenMemberships {
 
   /** Those of these rooms that are new to the client wait for the search. */
   void onListed(Map<String, Position> joinedAt) {
-    boolean isLookDue = !waiting.isEmpty();
+    boolean wasEmpty = waiting.isEmpty();
     joinedAt.forEach(
         (room, join) -> {
           if (!seen.contains(room)) {
@@ -126,10 +143,10 @@ final class UnseenMemberships {
                 room, _ -> new Waiting(left.laterOf(room, join), new HashSet<>()));
           }
         });
-    if (!isLookDue && !waiting.isEmpty()) {
+    if (wasEmpty && !waiting.isEmpty()) {
       looks = 0;
       self.pid().send(new Due(number, Step.BEGIN));
-      self.sendAfter(BETWEEN_LOOKS, new Due(number, Step.LOOK));
+      lookLater();
     }
   }
 
@@ -164,23 +181,67 @@ final class UnseenMemberships {
               self.sendAfter(
                   RETRIES.delay(++failures, ThreadLocalRandom.current()),
                   new Due(number, Step.SEARCH)));
-    } else if (++looks == MOST_LOOKS
-        || (failures > 0 && chat.mayMissWritesSince(chat.viewNumber()))) {
-      giveUp();
+    } else if (due.step() == Step.REPEAT) {
+      isRepeatDue = false;
+      repeatUnlessInVain();
     } else {
-      self.sendAfter(BETWEEN_LOOKS, new Due(number, Step.LOOK));
-      if (!isHurrying) { // The other search may stand in line behind a crowd's.
-        isHurrying = true;
-        search(WorkClass.LIVE, _ -> isHurrying = false);
+      isLookDue = false;
+      if (!waiting.isEmpty()) {
+        look();
       }
     }
+  }
+
+  private void look() throws Exception {
+    if (++looks >= (isInDoubt ? MOST_LOOKS_IN_DOUBT : MOST_LOOKS)
+        || ((failures > 0 || isInDoubt) && chat.mayMissWritesSince(chat.viewNumber()))) {
+      giveUp();
+      return;
+    }
+    lookLater();
+    if (!isHurrying && (chat.reachesAllNodes() || !writesOnMembers.isTooSoon(chat.nanoTime()))) {
+      isHurrying = true; // The other search may stand in line behind a crowd's.
+      search(WorkClass.LIVE, _ -> isHurrying = false);
+    }
+  }
+
+  private void lookLater() {
+    if (!isLookDue) {
+      isLookDue = true;
+      self.sendAfter(BETWEEN_LOOKS, new Due(number, Step.LOOK));
+    }
+  }
+
+  private void repeatUnlessInVain() throws Exception {
+    if (chat.mayMissWritesSince(hasMetMembers ? 0 : chat.viewNumber())) {
+      writes.beginAnew();
+      repeatLater();
+    } else if (putsOff()) {
+      repeatLater();
+    } else {
+      onDue(new Due(number, Step.SEARCH));
+    }
+  }
+
+  private void repeatLater() {
+    if (!isRepeatDue) {
+      isRepeatDue = true;
+      long least = Memberships.OUTLASTS_A_CUT;
+      self.sendAfter(
+          Duration.ofNanos(ThreadLocalRandom.current().nextLong(least, least * 3 / 2)),
+          new Due(number, Step.REPEAT));
+    }
+  }
+
+  private boolean putsOff() {
+    return waiting.isEmpty() && timesPutOff++ < MOST_TIMES_PUT_OFF && chat.isBehind();
   }
 
   private void beginUnlessPutOff() throws Exception {
     if (hasBegun) {
       return;
     }
-    if (waiting.isEmpty() && timesPutOff++ < MOST_TIMES_PUT_OFF && chat.isBehind()) {
+    if (putsOff()) {
       self.sendAfter(
           PUT_OFF.delay(timesPutOff, ThreadLocalRandom.current()), new Due(number, Step.BEGIN));
     } else {
@@ -191,17 +252,30 @@ final class UnseenMemberships {
 
   private void search(WorkClass urgency, Context.Callback<Throwable> onFailure) {
     int asked = beginnings;
+    long began = chat.nanoTime();
     self.onComplete(
         urgency.call(() -> chat.pastMemberships().of(client.user())),
         spans -> {
           if (!isOver && asked != beginnings) {
             search(urgency, onFailure);
           } else if (!isOver) {
-            isOver = true;
-            report(spans.value());
+            onRead(spans, began);
           }
         },
         onFailure);
+  }
+
+  private void onRead(Agreed<Set<Span>> spans, long began) throws Exception {
+    isOver = writes.areMetBy(chat, began) || spans.byAllHomes();
+    hasMetMembers = writesOnMembers.areMetBy(chat, began, chat.viewNumber());
+    if (!isOver) {
+      isInDoubt = true;
+      isHurrying = false;
+      repeatLater();
+    }
+    if (isOver || hasMetMembers) {
+      report(spans.value());
+    }
   }
 
   private void giveUp() throws Exception {
@@ -226,6 +300,7 @@ final class UnseenMemberships {
     released.forEach((room, it) -> it.ended().forEach(from -> owe.accept(room, from)));
     waiting.clear();
     seen.addAll(released.keySet());
+    seen.addAll(owed.keySet());
     listener.accept(new Findings(owed, released, isOver));
   }
 

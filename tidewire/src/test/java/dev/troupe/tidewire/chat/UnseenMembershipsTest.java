@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.tidewire.chat.PastMemberships.Span;
@@ -17,6 +18,7 @@ import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -29,6 +31,7 @@ class UnseenMembershipsTest {
 
   private final CompletableFuture<Boolean> spansAreRead = new CompletableFuture<>();
   private final AtomicInteger slowSearches = new AtomicInteger(Integer.MAX_VALUE);
+  private final AtomicInteger blindSearches = new AtomicInteger();
   private final CompletableFuture<Boolean> aPageIsRead = new CompletableFuture<>();
   private volatile CompletableFuture<Boolean> pagesArrive = CompletableFuture.completedFuture(true);
   private final Node node =
@@ -171,6 +174,39 @@ class UnseenMembershipsTest {
     assertThat(laptop.hearUpTo("second")).containsExactly("first", "second");
   }
 
+  /** W1013. */
+  @Test
+  void aSearchThatMayHaveMissedAStayIsRepeated() {
+    join();
+    postAndLeave();
+    join();
+    host.say(ROOM, "second");
+
+    returnWithBlindSearches(1);
+
+    assertThat(laptop.hearUpTo("second")).containsExactly("first", "second");
+  }
+
+  @Test
+  void alsoIfNoRoomWaitsForIt() {
+    join();
+    postAndLeave();
+
+    returnWithBlindSearches(1);
+
+    assertThat(laptop.next(Notice.class)).isEqualTo(new Notice.Left(ROOM));
+  }
+
+  @Test
+  void aHomeThatStaysAwayCausesNoGap() {
+    join();
+    host.say(ROOM, "first");
+
+    returnWithBlindSearches(Integer.MAX_VALUE);
+
+    assertThat(laptop.hearUpTo("first")).containsExactly("first");
+  }
+
   /** W769. */
   @Test
   void aStayThatEndsDuringTheSearchIsTold() {
@@ -243,10 +279,12 @@ class UnseenMembershipsTest {
   private Node withSlowSpans() {
     Detour.Change late =
         read ->
-            slowSearches.getAndDecrement() <= 0
-                ? read.call()
-                : ((CompletableFuture<?>) read.call())
-                    .thenCombine(spansAreRead, (spans, _) -> spans);
+            blindSearches.getAndDecrement() > 0
+                ? CompletableFuture.completedFuture(new Agreed<>(Set.of(), false))
+                : slowSearches.getAndDecrement() <= 0
+                    ? read.call()
+                    : ((CompletableFuture<?>) read.call())
+                        .thenCombine(spansAreRead, (spans, _) -> spans);
     State state =
         Detour.of(
             State.class,
@@ -263,6 +301,12 @@ class UnseenMembershipsTest {
     spansAreRead.complete(true);
     laptop.signIn(chat);
     laptop.next(Notice.Left.class);
+  }
+
+  private void returnWithBlindSearches(int count) {
+    spansAreRead.complete(true);
+    blindSearches.set(count);
+    laptop.signIn(chat);
   }
 
   private void join() {
