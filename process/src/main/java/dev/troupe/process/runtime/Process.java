@@ -239,8 +239,10 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
 
   /** The same, unless that process has merely finished its work. */
   void hearOfAnEnd(Pid<?> ended, Reason reason) {
-    if (reason != Reason.NORMAL || (ended instanceof Process<?> it && it.hasHeardOfTheClose)) {
-      hearOfAnEnd();
+    // The close is tested first, since the rest may load a class, which a full heap does not allow.
+    if (engine.isClosing()
+        && (reason != Reason.NORMAL || (ended instanceof Process<?> it && it.hasHeardOfTheClose))) {
+      hasHeardOfTheClose = true;
     }
   }
 
