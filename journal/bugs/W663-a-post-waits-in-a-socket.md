@@ -8,7 +8,7 @@
 
 **Fix.** After a pause of 3 s, `SocketWait` dates a client's frames from before it, until the client has answered a new ping. A message in fragments is as old as its first. The server API answers 429 to a POST on a connection that is older than the pause, and closes it. A session refuses a keyed post that is 7 s old, whatever it has waited for.
 
-A frame may also be held up on its way. So each client gets `DatedPings`, and what is read behind a pong was sent after its ping. A keyed post is refused unless that ping is under 60 s old, or 20 s with posts only in memory. A topic keeps a key 15 s longer than that. The server API refuses a keyed POST whose first bytes came 7 s ago.
+A frame may also be held up on its way. So each client gets `DatedPings`, and what is read behind a pong was sent after its ping. A keyed post is refused unless that ping is under 60 s old, or 20 s with posts only in memory. A topic kept a key 15 s longer than that, until [W1014](W1014-a-held-retry-is-published-twice.md). The server API refuses a keyed POST whose first bytes came 7 s ago.
 
 **Test.** `PostInAPauseTest` and `DatedPingsTest`. While it was marked, `andWhatIsHeldUpWholeWhileNoPingIsDue` held its post for 10 s, which no key is too short for. It now holds it for 20 s, where a key lasts 35 s and the node may take 12 more.
 

@@ -27,7 +27,10 @@ record Room(Publisher<Post> topic, Hooks hooks, boolean isDurable)
   static final String KIND = "room";
   private static final Duration PASSIVATE_AFTER = Duration.ofMinutes(15);
 
-  /** A topic keeps a key for so long, and 15 s more for the queues of the session and its own. */
+  /**
+   * A retry may be sent for so long, and take as long to arrive. A topic keeps a key for both, and
+   * 15 s more for the queues of the session and its own.
+   */
   static final Duration KEYS_IN_MEMORY = Duration.ofSeconds(20);
 
   static final Duration KEYS_ON_DISK = Duration.ofSeconds(60);

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.tidewire.chat.PastMemberships.Span;
 import dev.troupe.topics.Position;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -35,6 +38,21 @@ class PruningTest {
     var pruning = Pruning.of(stays(601, i -> "room " + i), Long.MAX_VALUE);
 
     assertThat(pruning.marks().get("room 1")).isNotNull();
+  }
+
+  @Test
+  @KnownBug("W1015")
+  void aClientThatHasReadEverythingRemembersEachRoomWithAMark() {
+    Span read = stay("attic", 1);
+    var all = new HashSet<>(Set.of(read));
+    var left = LeftRooms.of(Optional.of(Map.of(read.room(), read.until())));
+    for (int i = 0; i < Chat.MAX_LEFT_ROOMS; i++) {
+      all.add(new Span("quiet " + i, read.from(), read.from(), 2 + i, false, false));
+      left.note("quiet " + i, read.from());
+    }
+
+    assertThat(Pruning.of(all, 0).marks().values())
+        .allMatch(mark -> left.hasReached(mark.room(), mark.until().offset()));
   }
 
   private static Set<Span> stays(int count, IntFunction<String> room) {

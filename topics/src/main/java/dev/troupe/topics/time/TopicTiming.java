@@ -56,16 +56,17 @@ public final class TopicTiming {
 
   /**
    * A key is known for so long even if its message is evicted, since a retry may still come. That
-   * is the promised 15 s, and the rest of the JavaScript client's patience.
+   * is the promised 15 s, and the rest of the JavaScript client's patience. As much again is for a
+   * retry that is held up on its way.
    */
-  public static final long KEY_OUTLASTS_EVICTION = Duration.ofSeconds(20).toNanos();
+  public static final long KEY_OUTLASTS_EVICTION = Duration.ofSeconds(40).toNanos();
 
-  /** The same in a durable topic. */
-  public static final long DURABLE_KEY_LASTS = Duration.ofSeconds(60).toNanos();
+  /** The same in a durable topic, which promises a minute. */
+  public static final long DURABLE_KEY_LASTS = Duration.ofSeconds(120).toNanos();
 
   /**
-   * Each key is kept so much longer than is promised, for a retry that was made in time and is on
-   * its way. What {@link #LONGEST_TRY} leaves of that is for the application's own queues.
+   * Each key is kept so much longer still, for a retry that has reached the cluster in time. What
+   * {@link #LONGEST_TRY} leaves of that is for the application's own queues.
    */
   public static final long KEY_GRACE = Duration.ofSeconds(15).toNanos();
 

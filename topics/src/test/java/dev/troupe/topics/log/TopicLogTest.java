@@ -88,7 +88,7 @@ class TopicLogTest {
       assertThat(each.floor()).isGreaterThan(3_000);
       assertFindsKeys(each, 1, 5_000);
     }
-    pass(ofSeconds(6).plus(GRACE));
+    pass(ofSeconds(26).plus(GRACE));
     for (TopicLog each : List.of(log, next)) {
       each.trim();
       assertThat(each.find(key(3_000))).isNull();
@@ -152,7 +152,7 @@ class TopicLogTest {
     pass(ofSeconds(30));
     append(busy, 900, 10);
     assertThat(busy.keyBytes()).isBetween(900 * 24, 2_000 * 24);
-    pass(ofSeconds(50));
+    pass(ofSeconds(110));
     assertThat(busy.hasKeys(now)).isTrue();
     assertThat(busy.keyBytes()).isGreaterThan(2_900 * 24);
   }

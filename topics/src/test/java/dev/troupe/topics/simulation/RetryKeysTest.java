@@ -66,6 +66,23 @@ class RetryKeysTest {
     assertThat(post(1, KEY, "rent")).isEqualTo(first);
   }
 
+  /** W1014. The chat promises 60 s or 20 s for a retry, and lets it take as long to arrive. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyLastsForARetryThatIsSentInTimeAndThenHeldUp(boolean isDurable) {
+    if (isDurable) {
+      startDurable(BRIEF, Durability.DEFAULT, Duration.ZERO);
+    } else {
+      startInMemory(BRIEF);
+    }
+    Position first = post(1, KEY, "rent");
+
+    chatFor(isDurable ? 125 : 45);
+    moveTo(2);
+
+    assertThat(post(1, KEY, "rent")).isEqualTo(first);
+  }
+
   @Test
   void aKeyLastsWhileItsMessageIsRetainedAlsoThroughAMove() {
     startInMemory(new Retention(1 << 20, ofSeconds(120)));
@@ -87,7 +104,7 @@ class RetryKeysTest {
     leaveRoomToReadBack(2, 2);
 
     moveTo(2);
-    cluster.simulation().runFor(ofSeconds(55));
+    cluster.simulation().runFor(ofSeconds(115));
 
     assertThat(cluster.await(halls.get(1).submit(KEY, it -> new Say("rent", 0, it))))
         .isInstanceOf(Receipt.Overloaded.class);
@@ -105,7 +122,7 @@ class RetryKeysTest {
     List.of(2, 0, 2).forEach(this::moveTo);
 
     assertThat(post(1, KEY, "rent")).isEqualTo(first);
-    cluster.simulation().runFor(ofSeconds(55));
+    cluster.simulation().runFor(ofSeconds(115));
     assertThat(store.newReadBackShare().take(1)).isFalse();
     cluster.simulation().runFor(ofSeconds(55));
     assertThat(store.newReadBackShare().take(1)).isTrue();
@@ -137,7 +154,7 @@ class RetryKeysTest {
     moveTo(2);
 
     assertThat(post(1, KEY, "rent")).isEqualTo(first);
-    cluster.simulation().runFor(ofSeconds(90));
+    cluster.simulation().runFor(ofSeconds(150));
     assertThat(cluster.await(halls.get(1).history(null, 99, null)).messages())
         .hasSizeLessThanOrEqualTo(isByAge ? 0 : 3);
   }
