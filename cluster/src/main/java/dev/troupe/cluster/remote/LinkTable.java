@@ -109,6 +109,9 @@ final class LinkTable {
     }
     if (local.linkFrom(remote)) {
       ends.put(pair, new End(local, remote, ACTIVE, false));
+      if (local.hasWarnedOfTheEnd()) {
+        out.accept(new SessionControl.Ending(pair.local, pair.remote));
+      }
     } else {
       out.accept(new SessionControl.LinkBroken(pair.local, pair.remote, Reason.NO_PROCESS, false));
     }

@@ -52,6 +52,9 @@ final class WatcherTable {
     Agent agent = new Agent(number, target);
     if (agents.putIfAbsent(number, agent) == null) {
       target.watch(agent);
+      if (target.hasWarnedOfTheEnd()) {
+        agent.onEnding();
+      }
     }
   }
 

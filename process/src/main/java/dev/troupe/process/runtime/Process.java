@@ -45,6 +45,8 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
   /** Whether it may know of an end that its node's close has caused, if only by hearsay. */
   volatile boolean hasHeardOfTheClose;
 
+  private volatile boolean hasWarnedOfTheEnd;
+
   private Behavior<M> behavior;
 
   /**
@@ -306,7 +308,13 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
 
   @Override
   public void warnOfTheEnd() {
+    hasWarnedOfTheEnd = true;
     LossSignals.warnOfTheEndOf(this);
+  }
+
+  @Override
+  public boolean hasWarnedOfTheEnd() {
+    return hasWarnedOfTheEnd && !isBuried();
   }
 
   @Override

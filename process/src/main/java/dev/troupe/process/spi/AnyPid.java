@@ -177,6 +177,11 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
   /** See {@link Watch#onEnding}. The local process with this number is linked to this one. */
   public void onEnding(long linked) {}
 
+  /** Whether its watchers were warned of its end, so that a later one must be warned too. */
+  public boolean hasWarnedOfTheEnd() {
+    return false;
+  }
+
   /**
    * Runs a brief task once all that has come from this pid's node for the local process {@code
    * receiver} is in its mailbox, or is lost. A worker may still have been decoding it.

@@ -303,15 +303,21 @@ class OrderStoriesTest {
   /** N412. The true reason would say that all its messages have come, which a cut leaves open. */
   @Test
   void theEndOfASenderIsToldWithinFiveSecondsThoughACutFollowsItsWait() {
-    assertEndIsToldInTime(ofSeconds(2), Reason.NO_CONNECTION);
+    assertEndIsToldInTime(ofSeconds(-1), ofSeconds(2), Reason.NO_CONNECTION);
   }
 
   @Test
   void control_itIsIfThatCutIsShort() {
-    assertEndIsToldInTime(ofMillis(500), Reason.NORMAL);
+    assertEndIsToldInTime(ofSeconds(-1), ofMillis(500), Reason.NORMAL);
   }
 
-  private void assertEndIsToldInTime(Duration ofCut, Reason reason) {
+  /** N1056. */
+  @Test
+  void aWatcherThatComesDuringThatWaitIsToldWithinFiveSecondsToo() {
+    assertEndIsToldInTime(ofMillis(500), ofSeconds(4), Reason.NO_CONNECTION);
+  }
+
+  private void assertEndIsToldInTime(Duration watchedAfter, Duration ofCut, Reason reason) {
     var room = cluster.node(0).kept("room", "a");
     Pid<Object> sender =
         cluster
@@ -322,6 +328,27 @@ class OrderStoriesTest {
                   room.send("farewell");
                   self.stop(Reason.NORMAL);
                 });
+    Duration beforeTheEnd = ofSeconds(1);
+    cluster
+        .simulation()
+        .after(beforeTheEnd.plus(watchedAfter), () -> watchAndLinkFromNode1(sender));
+    cluster.simulation().runFor(beforeTheEnd);
+    Network network = cluster.simulation().network();
+    List<Machine> own = List.of(cluster.machine(0));
+    var _ = network.cut(List.of(own, IntStream.range(2, 7).mapToObj(cluster::machine).toList()));
+
+    sender.send("end");
+    cluster.simulation().runFor(ofMillis(3_400));
+    Network.Damage cut = network.cut(List.of(own, List.of(cluster.machine(1))));
+    cluster.simulation().after(ofCut, cut::heal);
+    cluster.simulation().runFor(ofMillis(1_600 + Math.max(0, watchedAfter.toMillis())));
+
+    assertThat(heard).as("the monitor and the link").containsExactly(reason, reason);
+    cluster.simulation().runFor(ofSeconds(5));
+    assertThat(heard).hasSize(2);
+  }
+
+  private void watchAndLinkFromNode1(Pid<?> sender) {
     var remote = cluster.node(1).simulated().part(SimulatedProcesses.class).remote();
     Pid<?> target = remote.pidOf(sender.node(), sender.number());
     cluster
@@ -349,20 +376,6 @@ class OrderStoriesTest {
                 heard.add(exit.reason());
               }
             });
-    cluster.simulation().runFor(ofSeconds(1));
-    Network network = cluster.simulation().network();
-    List<Machine> own = List.of(cluster.machine(0));
-    var _ = network.cut(List.of(own, IntStream.range(2, 7).mapToObj(cluster::machine).toList()));
-
-    sender.send("end");
-    cluster.simulation().runFor(ofMillis(3_400));
-    Network.Damage cut = network.cut(List.of(own, List.of(cluster.machine(1))));
-    cluster.simulation().after(ofCut, cut::heal);
-    cluster.simulation().runFor(ofMillis(1_600));
-
-    assertThat(heard).as("the monitor and the link").containsExactly(reason, reason);
-    cluster.simulation().runFor(ofSeconds(5));
-    assertThat(heard).hasSize(2);
   }
 
   @Test
