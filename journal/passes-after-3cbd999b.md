@@ -19,14 +19,29 @@ Each pass is a model's test on real nodes, by one that did not write the code. I
 | `4b56f2de` | The second fixes of names, types and Spring | S920, C921, and more of N762 and D951 | The first two |
 | `4b56f2de` | The second fixes of the chat | W880, and more of W691 | |
 | `f3a5f60f` | The fixes of those finds, for 20 minutes | W957 | |
+| `0c4e54b5` | The core, with a record of requests | S1030, N1070, S1071, S1072, N1073 | |
+| `0c4e54b5` | Clients and connectors | C1060, W1061, D1062, W1012 | Not compared |
+| `0c4e54b5` | The operator's tools | S1022, S1023, D1081 | |
+| `946714a9` | The third fixes of retention, and S413's | S1054 | |
+| `854d2120` | The third fixes of the chat | W1013, W1014, W1015 | W1015 |
+| `d95e20f5` | The third fixes of the core and of types, for 20 minutes | Seven, on the pages of N1052, S1030, S673, C910 and C913 | Four; S673's fix was undone again |
+| `4067b37d` | The fixes of Spring and the JavaScript client, for 20 minutes | W1014 again, a post that was given up too soon, and two more of D1062's kind | The second |
 
 The record of the first pass covered P0 to P5, F2, F3 and about 35 further promises, some only in part. It did not cover F1, messages, streams, supervisors, operations, security or the chat. That at `9ef7ab0e` added F1, messages and supervisors. Of 166 promises, 29 held, 41 held as far as they were checked, 4 were broken, and 92 were not checked.
 
 No pass ran these fixes, though some were read: R753, C757, R758, D755, D759, D760, C725 to C727, C732, D602, D605, D607, W638, W642, W663, T636, T637, those of reminders, D780 to D792, and W695 to W697. D615, T680 to T682, W700 to W704, W766 and the last fix of N762 were only read, which found W769 and the rest of N762. N770, N955 and N956 had no pass, nor had the last fixes of N950 and D951. R850, S44 and D952 were only read.
 
+D1053, S1054, R1055, N1056, W1013, W1014 and the fixes of the last two rows' finds had no pass. C731, T1020 and D1081 were only read.
+
 ## Leads that are not traced
 
-- Four entities that stopped themselves as a cut or pause began ran again (N751).
+- Of 300 saves of 1 MB at once on saturated cores, up to 272 ended with `NAME_LOST`. A restart with that data and one empty disk was not ready after 90 s.
+- Two reruns of the cases of restores passed, but one printed 13 torn values, and the other a `complete` list that lacked three members for up to a minute.
+- A new client that replays old posts gets a gap with `invalid_position`.
+- A client that retries an accepted key while its topic refuses keys is published twice once the key has expired (T1021).
+- After two wiped disks under load, `status` was well although they were not handed over. Two restarts then left agreed reads unsure, as in S414.
+- `RollingRestartTest`'s workload still has failed posts on four cores, as at `3cbd999b`: nodes shed load for over 10 s.
+- The benchmark's `Crowd.onDismissed` throws if a starved node sends its clients away unplanned.
 - A restart of all nodes with 1.2 GB of saved state stalled once in two runs, and a drain took seven minutes on saturated cores. Both were before S810.
 - A burst of 12,000 saves of 100 KB ended 97% of their entities with `NAME_LOST`. All were back in 54 s.
 - One failing disk and one dead node failed half of the agreed reads.
@@ -59,6 +74,12 @@ A separate model read each. Those not listed were judged as strict as before, or
 | `ViewHistory` (N460) | Weaker by one step, which is sound | Kept |
 | `StateTest`'s slow constructor | It also blocked the writer's own reading back, which C722 needs | Only that thread is exempt |
 | Scenario `upgrade` | Narrower, which follows from C727 | Kept |
+| `Audit.mayBeUnentered` (W812) | Weaker: it had no lower bound in time | Bounded at 30 s |
+| `PostAudit` (W852, W1051) | Weaker where a ledger is missing | It asks for all of the user's changes |
+| `FaultCheckTest` (W1050) | Any further complaint passed | It demands five |
+| `PostInAPauseTest` (W663) | It holds a post for 20 s in place of 10, which a key outlasts | Kept |
+| The case `patient-post-appears-twice` (W1061) | As strict on repeats, but it does not check when the post is given up | Kept |
+| Scenario `records` | One clock is off by a day, in place of many by an hour, so it no longer has a wrong majority | Kept |
 | `WaitingInLineTest` | The same assertion, with a fair precondition | Kept. Why it passed before is not traced |
 
 ## What the fixes cost
@@ -102,5 +123,8 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 | At `022f8a8d`: the library's checker with seed 140202, and `bin/verify faults` on 15 cores with 140203 | Both passed |
 | At `022f8a8d`: the chat's checker with seed 140201 | **Failed** its rules `members` and `recovery`. All nodes were killed, and one came back with an old disk, which is S414 |
 | The suite at `c65c3990` | **Two failures on saturated cores,** probably O4 and W855: `FaultRunTest` had late signals and writes and a stretch without progress, and `everyKindOfEventMayOverlap` fell 22 s behind. Other classes took a fifth longer then than at `0ac733af`. Neither failure is traced |
+| CI at `0c4e54b5` | **One failure:** a count of 1 in `RollingRestartTest`. With five times its joins and leaves, six of eight runs had a gap (W1011) or a missed post (W1050), and none of four after those fixes |
+| The known cases at `0c4e54b5` | Kept: 29 of 31 passed, and two could not run, and passed later. Rights: 20 of 21, and one passed later. Answers: 23 of 25; one needs `@RemovedFields`, and one showed N1080. Back was not run |
+| The suite on 22 cores, before R1055 | Three failures: R1055, D1053 and N1056. 3,875 passed |
 
-The simulator's seeds ran beside both, at the lowest priority. A loop on one core did 330, 364 and 566 rounds beside them, and 362, 636 and 674 while they were stopped. Running them last was built and undone, since a separate review found that it only eases the two tests.
+The simulator's seeds ran beside both failures at `c65c3990`, at the lowest priority. A loop on one core did 330, 364 and 566 rounds beside them, and 362, 636 and 674 while they were stopped. Running them last was built and undone, since a separate review found that it only eases the two tests.

@@ -535,7 +535,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D759](D759-spring-stops-beans-before-the-node.md). Spring stops the beans that `onStop` needs before the node
 - [D760](D760-a-command-asks-for-a-garbled-name.md). Without a UTF-8 locale, a command asks for a garbled name
 - [N761](N761-a-supervisor-waits-for-each-outbox-in-turn.md). Beside a cut, a supervisor waits 3.5 s for each child in turn
-- [N762](N762-a-close-retires-linked-entities.md). A closing node retires entities that pass its shutdown on
+- [N762](N762-a-close-retires-linked-entities.md). A closing node retires entities that pass its shutdown on (*open*)
 - [L763](L763-thirty-machines-counted-losses.md). Thirty machines collapsed, and their counted losses are not traced (*open*)
 - [W765](W765-an-unseen-removal-is-never-told.md). A client is told nothing of a room that its user was added to and removed from while it was away
 - [W766](W766-a-join-under-way-undoes-a-ban.md). A join that is under way undoes a ban
@@ -610,7 +610,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1010](W1010-a-second-stay-without-an-end-passes-for-told.md). A second stay without an end passes for one that was told
 - [W1011](W1011-a-restart-gives-a-gap-for-mere-doubt.md). A restart of one node gives a client a gap for mere doubt
 - [W1012](W1012-a-pruned-stay-is-not-told.md). An unseen stay whose span has been pruned is not told (*open*)
-- [W1013](W1013-a-search-beyond-a-cut-passes-for-complete.md). A search that cannot reach a stay's disks passes for complete
+- [W1013](W1013-a-search-beyond-a-cut-passes-for-complete.md). A search that cannot reach a stay's disks passes for complete (*open*)
 - [W1014](W1014-a-held-retry-is-published-twice.md). A retry that is sent in time and then held up is published twice
 - [W1015](W1015-a-mark-outlasts-what-a-client-remembers.md). A mark outlasts what a client remembers, and gives a needless gap (*open*)
 - [T1020](T1020-history-shows-what-a-second-restore-brought-back.md). History shows messages from before a join, once a second restore has brought them back
@@ -632,4 +632,4 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S1072](S1072-a-step-back-stops-a-periodic-reminder.md). A step back stops a periodic reminder
 - [N1073](N1073-an-entity-that-ends-in-a-fault-runs-again.md). An entity that ends itself in a fault runs again (*open*)
 - [N1080](N1080-a-few-of-a-crowd-run-again.md). A few of a crowd of ended entities still run again
-- [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start
+- [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start (*open*)

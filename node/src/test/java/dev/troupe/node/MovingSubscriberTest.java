@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,7 +33,10 @@ class MovingSubscriberTest {
 
   @Test
   void anEntityThatAwaitsTheEndOfItsOwnSubscriptionHasNoWorkLeft() {
-    nodes.init(folder, 3).startAll(node -> node.messages(Message.class)).awaitReady(PATIENCE);
+    nodes
+        .init(folder.resolve("open"), 3)
+        .startAll(node -> node.messages(Message.class))
+        .awaitReady(PATIENCE);
     List<Kept<Message>> handles =
         nodes.stream()
             .map(node -> node.<Message>keepAlive("fan", _ -> subscriber(node)).get("ada"))
@@ -47,6 +51,36 @@ class MovingSubscriberTest {
         .until(() -> fan.moveTo(home.equals("n1") ? "n2" : "n1").exceptionally(_ -> true).join());
 
     assertThat(end).succeedsWithin(PATIENCE).isEqualTo(Kept.MOVED);
+  }
+
+  @Test
+  void butItHasOnceThatSubscriptionIsClosed() {
+    nodes
+        .init(folder.resolve("closed"), 3)
+        .startAll(node -> node.messages(Message.class))
+        .awaitReady(PATIENCE);
+    List<Kept<Message>> handles =
+        nodes.stream()
+            .map(node -> node.<Message>keepAlive("fan", _ -> leaver(node)).get("ada"))
+            .toList();
+    Kept<Message> fan = handles.getFirst();
+
+    CompletableFuture<String> reply = fan.ask(Subscribe::new, PATIENCE);
+    var _ = fan.stop();
+
+    assertThat(reply).succeedsWithin(PATIENCE).isEqualTo("closed");
+  }
+
+  private static Behavior<Message> leaver(Node node) {
+    return (self, message) -> {
+      if (message instanceof Subscribe(var reply)) {
+        Subscription subscription =
+            node.state().set("news", String.class).subscribe(self.pid(), _ -> new Changed());
+        var later = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
+        self.onComplete(subscription.ended().thenApplyAsync(_ -> "closed", later), reply::send);
+        subscription.close();
+      }
+    };
   }
 
   private static Behavior<Message> subscriber(Node node) {

@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 public interface Subscription extends AutoCloseable {
   /**
    * Completes with this subscription when it is closed or its process is gone. It fails if the key
-   * holds another type, a value cannot be decoded, or the listener failed. A move or a stop of that
-   * process does not wait for its callbacks on this.
+   * holds another type, a value cannot be decoded, or the listener failed. While the subscription
+   * runs, a move or a stop of that process does not wait for its callbacks on this.
    */
   CompletableFuture<Subscription> ended();
 

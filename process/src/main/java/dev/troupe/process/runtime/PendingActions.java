@@ -6,7 +6,9 @@ import dev.troupe.process.spi.Pause;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,8 @@ final class PendingActions {
 
   /** The one of those that is in the mailbox. The next follows when this has been handled. */
   private @Nullable MailboxEntry nextCallback;
+
+  private @Nullable Set<PendingCallback> afterOwnEnd;
 
   private boolean idleArmed;
   private long idleDeadline;
@@ -297,5 +301,11 @@ final class PendingActions {
       remainingWork.add(entry);
     }
     return kept;
+  }
+
+  /** See {@link PendingCallback#countOnceFree}. */
+  Set<PendingCallback> afterOwnEnd() {
+    afterOwnEnd = afterOwnEnd == null ? HashSet.newHashSet(1) : afterOwnEnd;
+    return afterOwnEnd;
   }
 }

@@ -1,7 +1,9 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.spi.AfterOwnEnd;
 import dev.troupe.process.spi.MailboxTask;
 import java.util.Objects;
+import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /** The callback of an {@code ask} or {@code onComplete}, which counts as work until it has run. */
@@ -11,6 +13,7 @@ final class PendingCallback implements MailboxTask {
 
   private final Process<?> process;
   private @Nullable MailboxTask body;
+  private @Nullable CompletionStage<?> afterOwnEnd;
   private boolean counted;
   private boolean isIdleWork;
 
@@ -29,6 +32,17 @@ final class PendingCallback implements MailboxTask {
     }
   }
 
+  /** In place of {@link #count}, for a stage that is an {@link AfterOwnEnd} of the process. */
+  void countOnceFree(CompletionStage<?> stage) {
+    afterOwnEnd = stage;
+    process.pendingActions().afterOwnEnd().add(this);
+  }
+
+  /** Whether that stage can now complete while the process lives. */
+  boolean isFree() {
+    return afterOwnEnd != null && !AfterOwnEnd.awaitsEndOf(process, afterOwnEnd);
+  }
+
   /** From any thread. */
   void post(MailboxTask body) {
     this.body = body;
@@ -42,6 +56,8 @@ final class PendingCallback implements MailboxTask {
   public void run() throws Exception {
     if (counted) {
       process.pendingCallbacks--;
+    } else if (afterOwnEnd != null) {
+      process.pendingActions().afterOwnEnd().remove(this);
     }
     if (isIdleWork) {
       process.pendingActions().idleCallbacks--;

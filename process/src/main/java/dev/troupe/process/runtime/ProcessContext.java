@@ -101,7 +101,9 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
                 failure == null
                     ? () -> inTrace.accept(() -> onValue.accept(value))
                     : () -> inTrace.accept(() -> onFailure.accept(cause(failure)))));
-    if (!AfterOwnEnd.awaitsEndOf(process, stage)) {
+    if (AfterOwnEnd.awaitsEndOf(process, stage)) {
+      callback.countOnceFree(stage);
+    } else {
       callback.count();
     }
   }

@@ -42,7 +42,9 @@ final class RemainingWork {
   }
 
   int count() {
-    return owed.size() + process.pendingCallbacks;
+    long freed =
+        process.pendingActions().afterOwnEnd().stream().filter(PendingCallback::isFree).count();
+    return owed.size() + process.pendingCallbacks + (int) freed;
   }
 
   void startTimer() {

@@ -3,6 +3,7 @@ package dev.troupe.process.spi;
 import dev.troupe.process.Pid;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BooleanSupplier;
 
 /**
  * A future that may well succeed only once a certain process has ended, such as that of its own
@@ -12,14 +13,22 @@ import java.util.concurrent.CompletionStage;
  */
 public final class AfterOwnEnd<T> extends CompletableFuture<T> {
   private final Pid<?> process;
+  private final BooleanSupplier isStillSo;
 
-  private AfterOwnEnd(Pid<?> process) {
+  private AfterOwnEnd(Pid<?> process, BooleanSupplier isStillSo) {
     this.process = process;
+    this.isStillSo = isStillSo;
   }
 
   /** A future that completes as {@code source} does. */
   public static <T> CompletableFuture<T> of(Pid<?> process, CompletableFuture<T> source) {
-    var marked = new AfterOwnEnd<T>(process);
+    return of(process, () -> true, source);
+  }
+
+  /** The same for one that no longer needs that end once {@code isStillSo} is false. */
+  public static <T> CompletableFuture<T> of(
+      Pid<?> process, BooleanSupplier isStillSo, CompletableFuture<T> source) {
+    var marked = new AfterOwnEnd<T>(process, isStillSo);
     var _ =
         source.whenComplete(
             (value, failure) -> {
@@ -34,11 +43,13 @@ public final class AfterOwnEnd<T> extends CompletableFuture<T> {
 
   /** Whether a stage is such a future, of this process. */
   public static boolean awaitsEndOf(Pid<?> process, CompletionStage<?> stage) {
-    return stage instanceof AfterOwnEnd<?> marked && marked.process == process;
+    return stage instanceof AfterOwnEnd<?> marked
+        && marked.process == process
+        && marked.isStillSo.getAsBoolean();
   }
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    return new AfterOwnEnd<>(process);
+    return new AfterOwnEnd<>(process, isStillSo);
   }
 }

@@ -189,7 +189,7 @@ final class StateSubscriber<C, M>
 
   @Override
   public CompletableFuture<Subscription> ended() {
-    return AfterOwnEnd.of(process, future().copy());
+    return AfterOwnEnd.of(process, () -> !closed, future().copy());
   }
 
   @Override
