@@ -1,6 +1,10 @@
 package dev.troupe.cluster.codec;
 
 import dev.troupe.process.Pid;
+import dev.troupe.process.Recipient;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.lang.reflect.WildcardType;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +25,38 @@ final class PidTypes {
 
   private PidTypes() {}
 
+  /** Like {@link Expected#of}, but a {@code Pid<? super T>} counts as a {@code Pid<T>}. */
+  static Expected withLowerBounds(Type type, String field) {
+    if (type instanceof WildcardType wildcard) {
+      return withLowerBounds(wildcard.getUpperBounds()[0], field);
+    } else if (type instanceof ParameterizedType generic
+        && generic.getRawType() instanceof Class<?> raw) {
+      return new Expected(
+          raw,
+          Stream.of(generic.getActualTypeArguments())
+              .map(each -> withLowerBounds(isPid(raw) ? lowerBoundOf(each) : each, field))
+              .toList(),
+          field);
+    }
+    return Expected.of(type, field);
+  }
+
+  private static Type lowerBoundOf(Type type) {
+    return type instanceof WildcardType wildcard && wildcard.getLowerBounds().length > 0
+        ? wildcard.getLowerBounds()[0]
+        : type;
+  }
+
+  private static boolean isPid(Class<?> type) {
+    return type == Recipient.class || Pid.class.isAssignableFrom(type);
+  }
+
   /**
    * The names of the types within what the pids take. That of a whole message counts only if it is
    * a whole number: no other can pass for another type.
    */
   static Stream<String> namesIn(Expected field) {
-    if (!Pid.class.isAssignableFrom(field.type())) {
+    if (!isPid(field.type())) {
       return field.arguments().stream().flatMap(PidTypes::namesIn);
     }
     Expected message = field.argument(0);
@@ -40,7 +70,7 @@ final class PidTypes {
   }
 
   private static Stream<String> namesWithin(Expected part) {
-    return Pid.class.isAssignableFrom(part.type())
+    return isPid(part.type())
         ? namesIn(part)
         : part.arguments().stream().flatMap(PidTypes::namesOf);
   }
@@ -51,7 +81,7 @@ final class PidTypes {
    */
   static Optional<UnaryOperator<Object>> conversionFor(Expected field) {
     Expected reply = field.argument(0);
-    return field.type() == Pid.class && isOfContainers(reply)
+    return isPid(field.type()) && isOfContainers(reply)
         ? Optional.of(value -> convert(value, reply))
         : Optional.empty();
   }

@@ -1,5 +1,6 @@
 package dev.troupe.cluster.codec;
 
+import dev.troupe.process.Bytes;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.message.Component;
 import dev.troupe.process.message.Flaw;
@@ -10,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,19 +67,43 @@ final class ReadBack {
     }
     if (copy.equals(again)) {
       throw changed();
-    } else if (!arePaired) {
-      compareBytes(codec, value, copy);
+    } else if (!arePaired && !Arrays.equals(codec.encode(value), codec.encode(copy))) {
+      compareLikenesses(codec, value, copy);
     }
   }
 
-  private static void compareBytes(Codec codec, Object value, Object copy) {
-    byte[] bytes = codec.encode(value);
-    if (!Arrays.equals(bytes, codec.encode(copy))) {
-      throw Arrays.equals(bytes, codec.encode(value))
+  private static void compareLikenesses(Codec codec, Object value, Object copy) {
+    Object likeness = likenessOf(codec, value);
+    if (!likeness.equals(likenessOf(codec, copy))) {
+      throw likeness.equals(likenessOf(codec, value))
           ? changed()
           : new Flaw(
               "cannot be compared with what would be read; a class whose codec varies its bytes needs an equals");
     }
+  }
+
+  /** Stands for a value whose parts cannot be paired. Those without an equals become bytes. */
+  private static Object likenessOf(Codec codec, @Nullable Object value) {
+    if (value == null) {
+      return List.of();
+    } else if (value instanceof Set<?> set) {
+      return List.of(Set.class, tally(codec, set.stream()));
+    } else if (value instanceof Map<?, ?> map) {
+      Stream<?> pairs = map.entrySet().stream().map(it -> List.of(it.getKey(), it.getValue()));
+      return List.of(Map.class, tally(codec, pairs));
+    }
+    Shape shape = Shape.of(value.getClass());
+    if (shape instanceof Shape.Coded coded) {
+      byte[] bytes = codec.encode(value);
+      boolean isEqual = codec.decode(bytes, Object.class).equals(value);
+      return List.of(coded.codec().type(), isEqual ? value : Bytes.copyOf(bytes));
+    }
+    List<Object> parts = partsOf(value).values().stream().map(it -> likenessOf(codec, it)).toList();
+    return List.of(shape, parts.isEmpty() ? value : parts);
+  }
+
+  private static Map<Object, Long> tally(Codec codec, Stream<?> items) {
+    return items.collect(Collectors.groupingBy(it -> likenessOf(codec, it), Collectors.counting()));
   }
 
   private static Map<?, ?> partsOf(Object value) {

@@ -7,10 +7,8 @@ import dev.troupe.process.message.Shape;
 import dev.troupe.process.spi.AnyPid;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -38,7 +36,12 @@ final class ValueClassMarks {
 
   private static final String CHANGED = " has changed its type to, from or between value classes";
 
-  private record Reply(Component field, UnaryOperator<Object> conversion) {}
+  private record Reply(Component field, UnaryOperator<Object> conversion, List<Integer> tags) {
+    /** Has the call in this field convert its reply. False if the field holds anything else. */
+    boolean convertIn(Object record) {
+      return field.of(record) instanceof AnyPid<?> pid && pid.convertReply(conversion);
+    }
+  }
 
   private record Mark(int content, String property, boolean isOfPid) {}
 
@@ -56,7 +59,6 @@ final class ValueClassMarks {
   ValueClassMarks(Shape.Composite shape) {
     Map<Integer, Class<?>> classes =
         shape.isKotlins() ? KotlinValueClasses.in(shape.type()) : Map.of();
-    var ofReplies = new HashSet<Integer>();
     for (int index = 0; index < shape.components().size(); index++) {
       Component field = shape.components().get(index);
       String property = shape.type().getSimpleName() + "." + field.name();
@@ -66,23 +68,22 @@ final class ValueClassMarks {
         wrapped.put(ValueKind.tag(field.name()), property);
       }
       add(field.name(), id, property, false);
-      Expected declared = Expected.of(field.genericType(), property);
+      Expected declared = PidTypes.withLowerBounds(field.genericType(), property);
       String taken = PidTypes.namesIn(declared).collect(Collectors.joining(" "));
       if (!taken.isEmpty()) {
         List<Integer> tags = add(field.name() + " takes", idOf(taken), property, true);
-        PidTypes.conversionFor(declared)
-            .ifPresent(
-                conversion -> {
-                  replies.add(new Reply(field, conversion));
-                  ofReplies.addAll(tags);
-                });
+        // A call may take more than a lower bound says, so its reply cannot be converted to that.
+        if (declared.equals(Expected.of(field.genericType(), property))) {
+          PidTypes.conversionFor(declared)
+              .ifPresent(conversion -> replies.add(new Reply(field, conversion, tags)));
+        }
       }
     }
     isKotlins = shape.isKotlins();
     written = new TreeMap<>(byTag);
     written.values().removeIf(mark -> !isKotlins && !mark.isOfPid);
-    encoded = encodeWithout(Set.of());
-    withoutReplies = encodeWithout(ofReplies);
+    encoded = encodeWithout(List.of());
+    withoutReplies = encodeWithout(replies);
   }
 
   /** The first byte is zero only for a property without a value class. */
@@ -103,11 +104,11 @@ final class ValueClassMarks {
     return tags;
   }
 
-  private Bytes encodeWithout(Set<Integer> tags) {
+  private Bytes encodeWithout(List<Reply> calls) {
     var out = new Output();
     written.forEach(
         (tag, mark) -> {
-          if (!tags.contains(tag)) {
+          if (calls.stream().noneMatch(call -> call.tags.contains(tag))) {
             out.writeInt(tag << Byte.SIZE | ValueKind.DEFAULT).writeByte(mark.content);
           }
         });
@@ -118,21 +119,24 @@ final class ValueClassMarks {
     return tag >= FIRST_TAG;
   }
 
-  /** Has the calls in a record convert their replies. False if such a field holds anything else. */
-  private boolean convertReplies(Object record) {
+  /** Has the calls in a record convert their replies, and returns the marks of all else. */
+  private Bytes convertReplies(Object record) {
+    int calls = 0;
     for (Reply reply : replies) {
-      if (!(reply.field.of(record) instanceof AnyPid<?> pid
-          && pid.convertReply(reply.conversion))) {
-        return false;
-      }
+      calls += reply.convertIn(record) ? 1 : 0;
     }
-    return true;
+    if (calls == replies.size()) {
+      return withoutReplies;
+    }
+    return calls == 0
+        ? encoded
+        : encodeWithout(replies.stream().filter(reply -> reply.convertIn(record)).toList());
   }
 
   /** Writes what follows the fields of a record. */
   void writeRest(Output out, Object record) {
     if (encoded.length() > 0) {
-      out.write(!out.isKey && convertReplies(record) ? withoutReplies : encoded);
+      out.write(out.isKey ? encoded : convertReplies(record));
     }
     out.writeByte(isKotlins ? ValueKind.END : ValueKind.END_OF_JAVA);
   }

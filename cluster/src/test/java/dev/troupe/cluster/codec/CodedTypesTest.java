@@ -212,6 +212,28 @@ class CodedTypesTest {
     assertThat(codec.register(Rule.class).encodeStored(value).length()).isPositive();
   }
 
+  /** C1031. */
+  @Test
+  void soMayThePartsOfASetOrOfAMapWhoseKeysHaveNoEquals() {
+    var rule = new Rule(Year.of(2000), Pattern.compile("a"));
+    var twin = new Rule(Year.of(2000), Pattern.compile("a"));
+    var value = List.of(Set.of(rule, twin), Map.of(rule.filter, rule.since));
+
+    assertThat(codec.register(Rule.class).encodeStored(value).length()).isPositive();
+  }
+
+  @Test
+  void aSetOrMapHidesNoChangedPart() {
+    codec.register(Login.class, Rule.class, Vault.class);
+
+    assertThatThrownBy(() -> codec.encodeStored(Set.of(new Login(Year.of(2000), "a"))))
+        .hasMessageContaining("would be read as another value");
+    assertThatThrownBy(() -> codec.encodeStored(Map.of(Pattern.compile("a"), Year.of(1999))))
+        .isInstanceOf(InvalidMessageException.class);
+    assertThatThrownBy(() -> codec.encodeStored(Set.of(new Vault(new Secret()))))
+        .hasMessageContaining("cannot be compared");
+  }
+
   @Test
   void itCountsInAMailboxWithItsSize() {
     assertThat(Messages.weigh(List.of(new Fragile(1 << 20)))).isBetween(1 << 20, (1 << 20) + 200);

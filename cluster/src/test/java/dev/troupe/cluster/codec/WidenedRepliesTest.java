@@ -1,0 +1,96 @@
+package dev.troupe.cluster.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Recipient;
+import dev.troupe.process.TypeName;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.EngineSettings;
+import dev.troupe.process.time.ManualClock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Later versions call one that answers with a set of integers. */
+class WidenedRepliesTest {
+  @TypeName("test.Ask")
+  record Narrow(@Nullable Pid<List<Integer>> listener, Pid<Set<Integer>> reply) {}
+
+  @TypeName("test.Ask")
+  record Wide(@Nullable Pid<List<Integer>> listener, Pid<Set<Long>> reply) {}
+
+  @TypeName("test.Ask")
+  record BothWide(@Nullable Pid<List<Long>> listener, Pid<Set<Long>> reply) {}
+
+  @TypeName("test.Ask")
+  record ToRecipient(Recipient<Set<Long>> reply) {}
+
+  @TypeName("test.Ask")
+  record ToWildcard(Pid<? super Set<Long>> reply) {}
+
+  @TypeName("test.Ask")
+  record Either(Pid<? super Set<Integer>> reply, Pid<? super Set<String>> errors) {}
+
+  private final Engine engine =
+      Engine.start(EngineSettings.of(new NodeId("a", 1)), new ManualClock());
+
+  @AfterEach
+  void close() {
+    engine.close();
+  }
+
+  /** C1032. */
+  @Test
+  void aReplyToARecipientIsConverted() {
+    assertThat(call(ToRecipient::new)).isEqualTo(Set.of(7L));
+  }
+
+  /** C1032. */
+  @Test
+  void aWildcardNeverGetsTheOldNumbers() {
+    assertThatThrownBy(() -> this.<Set<Long>>call(ToWildcard::new))
+        .hasMessageContaining("Narrow.reply is a pid that takes values of another type");
+  }
+
+  @Test
+  @KnownBug("C1032")
+  void aReplyToAWildcardIsConverted() {
+    assertThatCode(() -> assertThat(this.<Set<Long>>call(ToWildcard::new)).isEqualTo(Set.of(7L)))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void aWildcardDoesNotNarrowWhatItsCallTakes() {
+    assertThat(this.<Object>call(reply -> new Either(reply, reply))).isEqualTo(Set.of(7));
+  }
+
+  /** C1033. */
+  @Test
+  void eachPidOfARequestIsJudgedAlone() {
+    assertThat(this.<Set<Long>>call(reply -> new Wide(null, reply))).isEqualTo(Set.of(7L));
+    assertThatThrownBy(() -> this.<Set<Long>>call(reply -> new BothWide(null, reply)))
+        .hasMessageContaining("Narrow.listener");
+  }
+
+  private <R> Object call(Function<Pid<R>, Object> request) {
+    var replies = new ArrayList<Pid<R>>();
+    CompletableFuture<R> answer =
+        engine.<Object>spawn((_, _) -> {}).<R>ask(replies::add, Duration.ofMinutes(1));
+    PidMapping mapping = (_, _) -> replies.getFirst();
+    Object sent = request.apply(replies.getFirst());
+    byte[] bytes = new Codec(mapping).register(sent.getClass()).encode(sent);
+    new Codec(mapping).register(Narrow.class).decode(bytes, Narrow.class).reply.send(Set.of(7));
+    return answer.join();
+  }
+}
