@@ -633,7 +633,6 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N1073](N1073-an-entity-that-ends-in-a-fault-runs-again.md). An entity that ends itself in a fault runs again (*open*)
 - [N1080](N1080-a-few-of-a-crowd-run-again.md). A few of a crowd of ended entities still run again
 - [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start (*open*)
-- [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start
 - [C1031](C1031-a-set-of-coded-parts-is-refused.md). A set is refused although each class in it can be compared
 - [C1032](C1032-a-wildcard-reply-cannot-be-widened.md). A reply to a wildcard or a `Recipient` cannot be widened (*open*)
 - [C1033](C1033-another-pid-spoils-a-widened-reply.md). A call with a widened reply is unreadable beside another pid
