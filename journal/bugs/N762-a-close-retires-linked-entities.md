@@ -14,6 +14,6 @@ So has one that the close stops. Each passes that on to the local pids that it s
 
 **Test.** `StoppingBesideOthersTest#anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain`, in twelve ways.
 
-**Limits.** A message by name, through a topic, from a plain thread or from another node is an ordinary request. An entity that stops at it stays stopped, as it would on a node that is not closing.
+**Open.** `#soDoesOneThatHearsOfItFromAPlainThread` is marked. A message by name, through a topic, from a plain thread or from another node is an ordinary request. An entity that stops at it stays stopped, as it would on a node that is not closing.
 
 **Cost.** An entity that ends in a callback, or after it has heard of the close, while its node closes without a drain runs once more, as at `3cbd999b`. A process has one more flag, which each send reads. Speed was not measured.

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -44,6 +45,8 @@ class StoppingBesideOthersTest {
 
   private Way way = Way.WITH_THE_EXITS_REASON;
   private Runnable lastWord = () -> {};
+
+  private boolean isRelayed;
 
   private final SimulatedCluster cluster =
       SimulatedCluster.start(1, 3, node -> node.names().keepAlive("room", _ -> new Follower()));
@@ -87,6 +90,13 @@ class StoppingBesideOthersTest {
     cluster.simulation().runFor(ofSeconds(10));
 
     assertThat(cluster.await(cluster.node(1).kept("room", "second").whereIs())).isPresent();
+  }
+
+  @Test
+  @KnownBug("N762")
+  void soDoesOneThatHearsOfItFromAPlainThread() {
+    isRelayed = true;
+    anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain(Way.AT_THE_OTHERS_LAST_WORD);
   }
 
   private Kept<Pid<?>> room(String id) {
@@ -134,7 +144,8 @@ class StoppingBesideOthersTest {
           }
           case AT_THE_OTHERS_LAST_WORD -> {
             Pid<Pid<?>> entity = self.pid();
-            lastWord = () -> entity.send(entity);
+            Runnable tell = () -> entity.send(entity);
+            lastWord = isRelayed ? () -> cluster.simulation().after(ofMillis(1), tell) : tell;
           }
           case ONCE_THE_OTHER_IS_NOT_ALIVE -> {
             while (self.processes().isAlive(other)) {
