@@ -482,7 +482,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S670](S670-a-reminder-is-early.md). A reminder is early by under a millisecond
 - [S671](S671-a-reminder-publishes-twice.md). A reminder that joins `whenDurable()` publishes twice
 - [S672](S672-a-clock-that-is-set-back-delays-a-reminder.md). A clock that is set back delays a reminder (*open*)
-- [S673](S673-joining-all-of-a-save-waits-for-ever.md). Joining `allOf` of a save waits for ever
+- [S673](S673-joining-all-of-a-save-waits-for-ever.md). Joining `allOf` of a save waits for ever (*open*)
 - [T680](T680-large-handlers-wait-for-each-other.md). Two handlers that publish 300 KB wait for each other
 - [T681](T681-old-keys-refuse-new-ones.md). After a restart, old keys leave no room for new ones
 - [T682](T682-a-stamp-ahead-stops-the-size-limit.md). A key that was stamped ahead stops the size limit
@@ -618,6 +618,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S1022](S1022-lost-blocks-are-given-up-in-silence.md). Blocks that no seat has are given up in silence
 - [S1023](S1023-a-slow-backup-lacks-old-data.md). A slow backup of stopped nodes lacks old data (*open*)
 - [S1030](S1030-a-callback-lets-messages-overtake-another.md). One callback of a save lets messages overtake another
+- [S1034](S1034-a-slow-request-ends-a-handler.md). A slow request ends a handler that has combined its save
+- [S1035](S1035-a-callbacks-own-save-is-not-answered.md). A callback's own save is not answered if the next callback stops
 - [D1053](D1053-status-is-well-before-third-copies-are-recorded.md). After a `down`, the logs count as repaired before a view records it
 - [S1054](S1054-a-removed-nodes-retention-ends-too-easily.md). A removed node's retention ends too easily
 - [R1055](R1055-a-process-that-fills-the-heap-never-ends.md). A process that fills the heap never ends

@@ -6,11 +6,10 @@
 
 **Cause.** A save begins when its handler returns, or when its own future is joined. `allOf` makes a plain future, and calls no method of its arguments.
 
-**Fix.** The wait ends in a crash that names the cause (`DeadlockWatch`). A process is ended if something has combined the future of its unwritten save or publish, and its handler stays for 5 s in one join without a timeout. Nothing of that handler is written.
+**Fix.** **Open.** Beginning the write after a delay, or whenever the thread blocks, would commit half of a handler that only waits for something else, as in S667. One attempt failed the future after 5 s if its handler was blocked and something combined it. A model's attempt to break that showed a save that was reported as failed and yet stored, when the handler waited for something else. A wrong answer is worse than the hang, so it was undone.
 
-**What failed on the way.** Beginning the write after a delay, or whenever the thread blocks, would commit half of a handler that only waits for something else, as in S667.
-One attempt failed only the future. A model's attempt to break that showed a save that was reported as failed and yet stored, when the handler waited for something else and went on. It was undone.
+A second attempt ended the process instead, if something had combined the future and the handler stayed in one join for 5 s. The JDK does not say which future a thread joins, so it also ended correct handlers ([S1034](S1034-a-slow-request-ends-a-handler.md)). And it missed a handler that passes its save on to a future of its own, as by `save.thenAccept(own::complete)`, and joins that. It was undone too.
 
-**Test.** `SavedStateTest#aHandlerThatWaitsForAllOfItsSavesIsEndedAndSavesNothing`, whose handler swallows the failure, and `oneThatWaitsAsLongForSomethingElseGoesOn`. They replace a marked test that expected the join to succeed.
+**Test.** `SavedStateTest#aHandlerMayWaitForAllOfItsSaves`, marked.
 
-**Cost.** The JDK does not say which future a thread joins. So a handler that combines its save, and then joins an unrelated future for over 5 s, is ended too. Each handler that saves sets and cancels one alarm. Speed was not measured.
+**Cost.** Only that entity hangs. Nothing is lost.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.Saved;
 import dev.troupe.log.SavedStateException;
 import dev.troupe.names.KeepAlive;
@@ -100,33 +101,36 @@ class SavedStateTest {
     }
   }
 
-  /** S673. */
   @Test
-  void aHandlerThatWaitsForAllOfItsSavesIsEndedAndSavesNothing() {
+  @KnownBug("S673")
+  void aHandlerMayWaitForAllOfItsSaves() {
     try (Node node = start()) {
       Kept<Run> ada = declare(node, Long.class, 0L).get("ada");
       Task<Long> waiting =
           saved ->
               CompletableFuture.completedFuture(
-                  CompletableFuture.allOf(saved.save(1L)).handle((_, _) -> "went on").join());
+                  CompletableFuture.allOf(saved.save(1L))
+                      .thenApply(_ -> "saved")
+                      .completeOnTimeout("still waiting", 2, TimeUnit.SECONDS)
+                      .join());
 
-      assertThatThrownBy(() -> run(ada, waiting)).hasMessageContaining("allOf");
-      assertThat(read(ada)).isEqualTo("0");
+      assertThat(run(ada, waiting)).isEqualTo("saved");
     }
   }
 
+  /** S1034. */
   @Test
-  void oneThatWaitsAsLongForSomethingElseGoesOn() {
+  void oneThatCombinesItsSaveMayWaitLongForSomethingElse() {
     try (Node node = start()) {
       Kept<Run> ada = declare(node, Long.class, 0L).get("ada");
       Task<Long> waiting =
           saved -> {
-            var stage = saved.save(1L).thenApply(it -> it + 1);
+            var all = CompletableFuture.allOf(saved.save(1L)).thenApply(_ -> "saved");
             new CompletableFuture<>().completeOnTimeout("", 7, TimeUnit.SECONDS).join();
-            return stage;
+            return all;
           };
 
-      assertThat(run(ada, waiting)).isEqualTo("2");
+      assertThat(run(ada, waiting)).isEqualTo("saved");
     }
   }
 

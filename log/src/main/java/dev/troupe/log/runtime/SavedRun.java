@@ -205,7 +205,7 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   }
 
   private CompletableFuture<S> confirmation() {
-    CompletableFuture<S> future = StagedFuture.of(this::takeNow);
+    var future = new StagedFuture<S>(this::takeNow);
     Objects.requireNonNull(staged).saves.add(new Save<>(future, value.state()));
     return future;
   }

@@ -1,9 +1,6 @@
 package dev.troupe.log.runtime;
 
-import dev.troupe.process.spi.StagedResult;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -12,34 +9,17 @@ import java.util.concurrent.TimeoutException;
  * The future of a write that begins when the running handler returns. A handler that joins it, or
  * one of its stages, has the write begun at once.
  */
-public final class StagedFuture<T> extends CompletableFuture<T> implements StagedResult {
+public final class StagedFuture<T> extends CompletableFuture<T> {
   private final Runnable writeNow;
-  private final Queue<StagedFuture<?>> stages = new ConcurrentLinkedQueue<>();
 
-  private StagedFuture(Runnable writeNow) {
+  /** {@code writeNow} is called by whoever joins it. */
+  public StagedFuture(Runnable writeNow) {
     this.writeNow = writeNow;
-  }
-
-  /** One for the running handler. {@code writeNow} is called by whoever joins it. */
-  public static <T> CompletableFuture<T> of(Runnable writeNow) {
-    var future = new StagedFuture<T>(writeNow);
-    StagedResult.watch(future);
-    return future;
-  }
-
-  @Override
-  public boolean isCombined() {
-    return getNumberOfDependents() > stages.size()
-        || stages.stream().anyMatch(StagedFuture::isCombined);
   }
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    var stage = new StagedFuture<U>(writeNow);
-    if (!isDone()) {
-      stages.add(stage);
-    }
-    return stage;
+    return new StagedFuture<>(writeNow);
   }
 
   @Override

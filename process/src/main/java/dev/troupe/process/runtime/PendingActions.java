@@ -45,7 +45,12 @@ final class PendingActions {
   /** The callbacks that the end of a pause has set off so far. */
   private @Nullable List<MailboxEntry> ahead;
 
-  /** Those of pauses that have ended. They go ahead of what any handler has put first. */
+  /** Those of the latest handler's pauses, in the order in which these ended. */
+  private @Nullable List<MailboxEntry> newCallbacks;
+
+  /**
+   * Those that wait, the latest handler's first. They go ahead of what any handler has put first.
+   */
   private @Nullable Deque<MailboxEntry> dueCallbacks;
 
   /** The one of those that is in the mailbox. The next follows when this has been handled. */
@@ -164,12 +169,25 @@ final class PendingActions {
       continuations.reversed().forEach(process::putFirst);
       continuations = null;
     }
-    if (dueCallbacks != null && nextCallback == null && !dueCallbacks.isEmpty()) {
-      nextCallback = dueCallbacks.removeFirst();
-      process.putFirst(nextCallback);
+    if (nextCallback == null) {
+      releaseNextCallback();
     }
-    if (dueCallbacks != null && dueCallbacks.isEmpty()) {
-      dueCallbacks = null;
+  }
+
+  private void releaseNextCallback() {
+    if (newCallbacks instanceof List<MailboxEntry> latest) {
+      newCallbacks = null;
+      if (dueCallbacks == null) {
+        dueCallbacks = new ArrayDeque<>(latest.size());
+      }
+      latest.reversed().forEach(dueCallbacks::addFirst);
+    }
+    if (dueCallbacks instanceof Deque<MailboxEntry> due) {
+      nextCallback = due.removeFirst();
+      process.putFirst(nextCallback);
+      if (due.isEmpty()) {
+        dueCallbacks = null;
+      }
     }
   }
 
@@ -185,10 +203,10 @@ final class PendingActions {
       }
     } finally {
       ahead = outer;
-      if (dueCallbacks == null) {
-        dueCallbacks = new ArrayDeque<>(callbacks);
-      } else {
-        dueCallbacks.addAll(callbacks);
+      if (newCallbacks != null) {
+        newCallbacks.addAll(callbacks);
+      } else if (!callbacks.isEmpty()) {
+        newCallbacks = callbacks;
       }
     }
   }

@@ -16,7 +16,6 @@ import dev.troupe.process.spi.Observed;
 import dev.troupe.process.spi.Pause;
 import dev.troupe.process.spi.SenderOutbox;
 import dev.troupe.process.spi.StagedEffects;
-import dev.troupe.process.spi.StagedResult;
 import dev.troupe.process.spi.TrackedMessage;
 import dev.troupe.process.time.Clock;
 import java.lang.invoke.MethodHandles;
@@ -67,8 +66,6 @@ final class Turn extends Caller {
 
   private int nextLookAtClock;
   private long overtimeSince;
-
-  private @Nullable DeadlockWatch deadlockWatch;
 
   private volatile boolean acting;
   private int depth;
@@ -235,23 +232,6 @@ final class Turn extends Caller {
     staging = effects;
   }
 
-  @Override
-  protected void onStaged(StagedResult future) {
-    if (process != null) {
-      if (deadlockWatch == null) {
-        deadlockWatch = new DeadlockWatch(process);
-      }
-      deadlockWatch.add(future);
-    }
-  }
-
-  private void closeDeadlockWatch() {
-    if (deadlockWatch != null) {
-      deadlockWatch.close();
-      deadlockWatch = null;
-    }
-  }
-
   /** Whether {@link #flush} has anything to do. */
   boolean hasUnwritten() {
     return staging != null || (process != null && process.pause() != null);
@@ -284,7 +264,6 @@ final class Turn extends Caller {
 
   /** Between {@link #enter} and {@link #leave}. */
   private void releaseInAnEffect() {
-    closeDeadlockWatch();
     if (staging instanceof StagedEffects staged) {
       staging = null;
       staged.release();
@@ -292,7 +271,6 @@ final class Turn extends Caller {
   }
 
   void discardStaged() {
-    closeDeadlockWatch();
     if (staging instanceof StagedEffects staged) {
       staging = null;
       staged.discard();

@@ -99,9 +99,6 @@ public abstract class Caller {
   /** See {@link TrackedMessage#deliverer}. */
   protected abstract Runnable delivererOf(TrackedMessage message);
 
-  /** The running handler has been given the future of what it has staged. */
-  protected abstract void onStaged(StagedResult future);
-
   /** See {@link TrackedMessage#deliverIn}. */
   protected abstract Timer deliverIn(Duration delay, TrackedMessage message);
 }

@@ -126,6 +126,18 @@ class PauseTest {
     assertThat(events).containsExactly("save and branch", "begin", "saved", "go on", "go on");
   }
 
+  /** S1035. */
+  @Test
+  void aSaveThatACallbackMakesIsAnsweredBeforeTheNextCallbackStops() {
+    send("save twice");
+
+    finishSave();
+    finishSave();
+
+    assertThat(events)
+        .containsExactly("save twice", "begin", "saved", "save", "begin", "saved", "stop hook");
+  }
+
   private void send(String... messages) {
     List.of(messages).forEach(saver::send);
     testbed.settle();
@@ -137,6 +149,7 @@ class PauseTest {
   }
 
   private final class Saver extends Pause implements Behavior<String> {
+    private final CompletableFuture<String> savedBeside = new CompletableFuture<>();
     private CompletableFuture<String> saved = new CompletableFuture<>();
 
     @Override
@@ -148,9 +161,18 @@ class PauseTest {
         if (message.endsWith("branch")) {
           self.onComplete(saved, _ -> self.continueWith("go on"));
         }
-        self.onComplete(saved, events::add);
+        self.onComplete(
+            saved,
+            result -> {
+              events.add(result);
+              if (message.endsWith("twice")) {
+                onMessage(self, "save");
+              }
+            });
         if (message.endsWith("branch")) {
           self.onComplete(saved, _ -> self.continueWith("go on"));
+        } else if (message.endsWith("twice")) {
+          self.onComplete(savedBeside, _ -> self.stop());
         }
       }
       if (message.endsWith("throw")) {
@@ -185,6 +207,7 @@ class PauseTest {
     @Override
     public void end() {
       saved.complete("saved");
+      savedBeside.complete("saved");
     }
 
     @Override

@@ -88,7 +88,7 @@ final class EntityPublisher<E> implements Publisher<E> {
     }
     return whenDurable(
         outlet,
-        outlet == topic ? new CompletableFuture<>() : StagedFuture.of(StagedEffects::flush));
+        outlet == topic ? new CompletableFuture<>() : new StagedFuture<>(StagedEffects::flush));
   }
 
   /** A rejection waits too, since it may rest on what is staged or pending. */
