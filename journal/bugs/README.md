@@ -629,6 +629,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1061](W1061-a-patient-client-posts-twice.md). The JavaScript client posts twice if it outwaits the room's keys
 - [D1062](D1062-spring-closes-the-node-under-awaited-jobs.md). Spring closes the node under jobs that it waits for
 - [D1063](D1063-the-node-does-not-wait-for-a-jdk-executor.md). In Spring, the node does not wait for the jobs of a bare `ExecutorService` (*open*)
+- [W1064](W1064-a-queued-post-is-not-retried.md). The JavaScript client does not retry a post that waited for the frame limit
 - [N1070](N1070-where-is-misses-an-entity-that-was-reached.md). `whereIs` misses an entity that was reached
 - [S1071](S1071-a-step-ahead-leaves-a-reminder-unfired.md). A step ahead leaves a reminder unfired
 - [S1072](S1072-a-step-back-stops-a-periodic-reminder.md). A step back stops a periodic reminder

@@ -86,9 +86,10 @@ export class Connection {
    * Always resolves, if need be to an answer of its own making.
    * @param {object} request
    * @param {Expiry} [expiry]
+   * @param {() => void} [onLeaving] Runs as the frame is sent, which may be long after this call.
    * @returns {Promise<Message>}
    */
-  ask(request, expiry) {
+  ask(request, expiry, onLeaving) {
     const id = ++this.#lastId;
     return new Promise(resolve => {
       /** @type {(() => void) | undefined} */
@@ -104,6 +105,7 @@ export class Connection {
           settle(expiry.answer);
           return false;
         }
+        onLeaving?.();
         cancelTimeout = this.after(ANSWER_MILLIS, () => settle({type: "unconfirmed", reason: "timeout"}));
         return true;
       };

@@ -101,12 +101,13 @@ export class Requests {
         await this.#wait(Math.min(deadline - Date.now(), LONGEST_TIMER_MILLIS), true);
         continue;
       }
-      const keptUntil = request.key === undefined ? Infinity : Date.now() + this.#keysMs;
-      const answer = await this.once(request, expiry);
+      const keptFor = request.key === undefined ? Infinity : this.#keysMs;
+      let leftAt = Date.now();
+      const answer = await this.once(request, expiry, () => (leftAt = Date.now()));
       const {type, id, ...fields} = answer;
       if (answer.reason === undefined) return fields;
       mayTakeEffect ||= type === "unconfirmed";
-      if (type === "unconfirmed") keyLastsUntil = Math.min(keyLastsUntil, keptUntil);
+      if (type === "unconfirmed") keyLastsUntil = Math.min(keyLastsUntil, leftAt + keptFor);
       deadline = Math.min(deadline, keyLastsUntil);
       expiry = {at: keyLastsUntil, answer};
       const delay = retryDelay(answer);
@@ -121,10 +122,11 @@ export class Requests {
   /**
    * @param {object} request
    * @param {Expiry} [expiry]
+   * @param {() => void} [onLeaving]
    * @returns {Promise<Message>}
    */
-  async once(request, expiry) {
-    return this.#connection?.ask(request, expiry) ?? {type: "refused", reason: "no_connection"};
+  async once(request, expiry, onLeaving) {
+    return this.#connection?.ask(request, expiry, onLeaving) ?? {type: "refused", reason: "no_connection"};
   }
 
   /**

@@ -242,6 +242,30 @@ for (const [wait, text] of Object.entries({"its next try": "a", "the frame limit
     assert.equal(stage.sentOf("post").length, 1);
   });
 
+// W1064.
+for (const [away, expected, tries] of [
+  [0, "ok", 2],
+  [21_000, "no_connection?", 1],
+])
+  test(`a key's time begins as the post leaves, after any wait for the frame limit: ${away}`, async context => {
+    const stage = new Stage(context, {patienceMs: 300_000, framesPerSecond: 20});
+    const sent = () => stage.sentOf("post").filter(post => post.room === "hall");
+    stage.answer = ({room}) => (room !== "hall" || stage.sockets.length > 1) && {type: "accepted"};
+    await settle();
+    for (let i = 0; i < 9; i++) outcome(stage.chat.post(`room ${i}`, "a".repeat(60_000)));
+    const posted = outcome(stage.chat.post("hall", "a"));
+    await stage.pass(30_000);
+    assert.ok(sent()[0].at > stage.keysMs);
+    stage.isReachable = false;
+    stage.drop();
+    await stage.pass(away);
+    stage.isReachable = true;
+    await stage.pass(30_000);
+
+    assert.equal(await posted, expected);
+    assert.equal(sent().length, tries);
+  });
+
 test("a message that would end the connection is not sent", async context => {
   const stage = new Stage(context);
 
