@@ -1,6 +1,8 @@
-# D1063. In Spring, the node does not wait for the jobs of a bare `ExecutorService`
+# D1063. In Spring, the node does not wait for three kinds of jobs
 
-**Open. Found by** a model's search for other forms of [D1062](D1062-spring-closes-the-node-under-awaited-jobs.md).
+**Open. Found by** a model's search for other forms of [D1062](D1062-spring-closes-the-node-under-awaited-jobs.md), and an attempt to break its fix on real nodes.
+
+## Jobs of a bare `ExecutorService`
 
 **How it shows.** A bean is `Executors.newVirtualThreadPerTaskExecutor()`. Spring destroys it with `close`, which waits for its jobs, but the node has closed by then.
 
@@ -9,3 +11,23 @@
 **Considered, not built.** Closing it before the node takes it from every `onStop`, and hangs for ever on a job that runs until the node ends. Wrapping the bean to count its jobs has no limit to wait by either.
 
 **Test.** `StarterTest#aJobOfTheJdksOwnExecutorKeepsTheNode`, which is marked as a known bug.
+
+## Periodic jobs of a scheduler that waits for its jobs
+
+**How it shows.** With platform threads and `spring.task.scheduling.shutdown.await-termination`, the call of a `@Scheduled` method fails with `SHUTDOWN` after SIGTERM. With a fixed delay, the node closes between two runs. With a fixed rate that leaves no pause, it waits for the whole limit, and closes under the last run. Without that setting no job failed.
+
+**Cause.** Such a scheduler begins new runs until it is destroyed, which is after the node has closed.
+
+**Considered, not built.** Cancelling the scheduler's periodic jobs before the wait also ends those that processes still rely on. Cancelling only the `@Scheduled` ones, through `ScheduledTaskHolder`, is left to try.
+
+**Test.** `StarterTest#aSchedulerThatWaitsForItsJobsRunsNoPeriodicOneWithoutTheNode`, which is marked too. On real nodes it is the case `conn-fixes-3/spring-periodic-job-loses-node`.
+
+## Jobs of a pool that has only `setAwaitTerminationSeconds`
+
+**How it shows.** A job ignores interrupts, and outlasts Spring's 30 seconds for a phase. Spring waits for it, but its call fails with `SHUTDOWN`. With `setWaitForTasksToCompleteOnShutdown(true)` it succeeds.
+
+**Cause.** `AwaitedJobs` waits only for a pool that has this flag.
+
+**Considered, not built.** Without the flag, Spring interrupts the jobs before it waits. A node that simply waited would spend the whole limit on a job that runs until it is interrupted.
+
+**Test.** `StarterTest#aJobThatItsPoolInterruptsInVainAndThenWaitsForKeepsTheNode`, which is marked too. On real nodes it is the case `conn-fixes-3/spring-limit-alone-loses-node`.

@@ -628,7 +628,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [C1060](C1060-a-kotlin-default-list-drops-old-messages.md). A Kotlin default of `listOf(a, b)` makes old messages unreadable
 - [W1061](W1061-a-patient-client-posts-twice.md). The JavaScript client posts twice if it outwaits the room's keys
 - [D1062](D1062-spring-closes-the-node-under-awaited-jobs.md). Spring closes the node under jobs that it waits for
-- [D1063](D1063-the-node-does-not-wait-for-a-jdk-executor.md). In Spring, the node does not wait for the jobs of a bare `ExecutorService` (*open*)
+- [D1063](D1063-the-node-does-not-wait-for-a-jdk-executor.md). In Spring, the node does not wait for three kinds of jobs (*open*)
 - [W1064](W1064-a-queued-post-is-not-retried.md). The JavaScript client does not retry a post that waited for the frame limit
 - [N1070](N1070-where-is-misses-an-entity-that-was-reached.md). `whereIs` misses an entity that was reached
 - [S1071](S1071-a-step-ahead-leaves-a-reminder-unfired.md). A step ahead leaves a reminder unfired

@@ -71,6 +71,14 @@ class StarterTest {
     }
 
     @Bean
+    @ConditionalOnProperty(name = "executor", havingValue = "interrupting")
+    ThreadPoolTaskExecutor interruptingPool() {
+      var executor = new ThreadPoolTaskExecutor();
+      executor.setAwaitTerminationSeconds(120);
+      return executor;
+    }
+
+    @Bean
     @ConditionalOnProperty(name = "executor", havingValue = "jdk")
     ExecutorService ownThreads() {
       return Executors.newVirtualThreadPerTaskExecutor();
@@ -227,6 +235,48 @@ class StarterTest {
   @KnownBug("D1063")
   void aJobOfTheJdksOwnExecutorKeepsTheNode() {
     aJobThatIsRunningKeepsTheNode("--executor=jdk");
+  }
+
+  @Test
+  @KnownBug("D1063")
+  void aSchedulerThatWaitsForItsJobsRunsNoPeriodicOneWithoutTheNode() {
+    var ranWithoutNode = new CompletableFuture<Boolean>();
+    try (var context = run("--executor=scheduler")) {
+      Node node = context.getBean(Node.class);
+      Runnable job =
+          () -> {
+            if (node.whenStopped().isDone()) {
+              ranWithoutNode.complete(true);
+            }
+          };
+      var scheduler = context.getBean(ThreadPoolTaskScheduler.class);
+      var _ = scheduler.scheduleWithFixedDelay(job, Duration.ofMillis(100));
+      context.getBean(Pool.class).onStop =
+          () -> ranWithoutNode.completeOnTimeout(false, 1, TimeUnit.MINUTES).join();
+    }
+
+    assertThat(ranWithoutNode).isCompletedWithValue(false);
+  }
+
+  @Test
+  @KnownBug("D1063")
+  void aJobThatItsPoolInterruptsInVainAndThenWaitsForKeepsTheNode() {
+    var hadNodeStopped = new CompletableFuture<Boolean>();
+    try (var context =
+        run("--executor=interrupting", "--spring.lifecycle.timeout-per-shutdown-phase=100ms")) {
+      var _ =
+          context.getBean(Node.class).whenStopped().thenRun(() -> hadNodeStopped.complete(true));
+      var begun = new CompletableFuture<Boolean>();
+      var executor = context.getBean(Executor.class);
+      executor.execute(
+          () -> {
+            begun.complete(true);
+            hadNodeStopped.completeOnTimeout(false, 100, TimeUnit.SECONDS).join();
+          });
+      begun.join();
+    }
+
+    assertThat(hadNodeStopped.join()).isFalse();
   }
 
   /** D951, D1062. */
