@@ -80,6 +80,8 @@ A separate model read each. Those not listed were judged as strict as before, or
 | `PostInAPauseTest` (W663) | It holds a post for 20 s in place of 10, which a key outlasts | Kept |
 | The case `patient-post-appears-twice` (W1061) | As strict on repeats, but it does not check when the post is given up | Kept |
 | Scenario `records` | One clock is off by a day, in place of many by an hour, so it no longer has a wrong majority | Kept |
+| `DiskFaults` and topics' `Excuses` (D1053) | Less strict, until a view records the third copies | Kept; that window is listed as open |
+| Five tests of keys (W1014) | As strict. T664's test does not check the longer life | Kept |
 | `WaitingInLineTest` | The same assertion, with a fair precondition | Kept. Why it passed before is not traced |
 
 ## What the fixes cost
@@ -126,5 +128,6 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 | CI at `0c4e54b5` | **One failure:** a count of 1 in `RollingRestartTest`. With five times its joins and leaves, six of eight runs had a gap (W1011) or a missed post (W1050), and none of four after those fixes |
 | The known cases at `0c4e54b5` | Kept: 29 of 31 passed, and two could not run, and passed later. Rights: 20 of 21, and one passed later. Answers: 23 of 25; one needs `@RemovedFields`, and one showed N1080. Back was not run |
 | The suite on 22 cores, before R1055 | Three failures: R1055, D1053 and N1056. 3,875 passed |
+| The suite on 22 cores at `d85475dd` | Passed |
 
 The simulator's seeds ran beside both failures at `c65c3990`, at the lowest priority. A loop on one core did 330, 364 and 566 rounds beside them, and 362, 636 and 674 while they were stopped. Running them last was built and undone, since a separate review found that it only eases the two tests.

@@ -8,6 +8,8 @@
 
 **Fix.** A home counts as being repaired until that step. The judge reads the same figure, so it now destroys a second disk one view later.
 
+**Open.** A separate review judged that less strict: in that window a false loss can still be recorded, and topics' `Excuses` reads the same figure. To close it, a seat would have to store that it has merged since the step. That was not built. `#norAsSoonAsAllSeatsHaveMerged` is marked.
+
 **Test.** `CopiesStoriesTest#norAreTheyOnceNoSeatSaysThatItIsMerging` failed without the fix.
 
 **Cost.** `status` is well one view later.

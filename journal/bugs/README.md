@@ -620,7 +620,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S1030](S1030-a-callback-lets-messages-overtake-another.md). One callback of a save lets messages overtake another
 - [S1034](S1034-a-slow-request-ends-a-handler.md). A slow request ends a handler that has combined its save
 - [S1035](S1035-a-callbacks-own-save-is-not-answered.md). A callback's own save is not answered if the next callback stops
-- [D1053](D1053-status-is-well-before-third-copies-are-recorded.md). After a `down`, the logs count as repaired before a view records it
+- [D1053](D1053-status-is-well-before-third-copies-are-recorded.md). After a `down`, the logs count as repaired before a view records it (*open*)
 - [S1054](S1054-a-removed-nodes-retention-ends-too-easily.md). A removed node's retention ends too easily
 - [R1055](R1055-a-process-that-fills-the-heap-never-ends.md). A process that fills the heap never ends
 - [N1056](N1056-a-late-watcher-is-not-warned-of-an-end.md). A watcher that comes late is not warned of an end

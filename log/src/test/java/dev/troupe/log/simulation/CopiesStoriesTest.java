@@ -15,6 +15,7 @@ import dev.troupe.state.disk.MemoryStorage.Condition;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -166,6 +167,16 @@ class CopiesStoriesTest extends RecordsStories {
   /** D1053. */
   @Test
   void norAreTheyOnceNoSeatSaysThatItIsMerging() {
+    assertThirdCopiesAreRecordedOnceAll(it -> it.status().seatsMerging() == 0);
+  }
+
+  @Test
+  @KnownBug("D1053")
+  void norAsSoonAsAllSeatsHaveMerged() {
+    assertThirdCopiesAreRecordedOnceAll(_ -> true);
+  }
+
+  private void assertThirdCopiesAreRecordedOnceAll(Predicate<LogService> isDone) {
     start(5);
     Machine dead = cluster.machine(4);
     dead.retire();
@@ -179,9 +190,7 @@ class CopiesStoriesTest extends RecordsStories {
 
     simulation.runUntil(
         ofMinutes(1),
-        () ->
-            logs.stream()
-                .allMatch(it -> it.settledView() >= dropped && it.status().seatsMerging() == 0));
+        () -> logs.stream().allMatch(it -> it.settledView() >= dropped && isDone.test(it)));
 
     assertThat(view().groups()).allMatch(it -> it.formerSize() == 4);
   }
