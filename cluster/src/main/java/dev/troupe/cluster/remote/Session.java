@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,9 @@ final class Session implements Receiver, HeldFrames.Owner {
   private final Stream stream;
   private final WatcherTable watchers;
   private final UnreadableMessages problems;
+
+  /** The ends that the other node has warned of, and has yet to signal. */
+  private final Set<SessionControl.Ending> untoldEnds = ConcurrentHashMap.newKeySet();
 
   // The network's thread only.
   private final Input value = new Input();
@@ -262,8 +267,10 @@ final class Session implements Receiver, HeldFrames.Owner {
     switch (control) {
       case SessionControl.Watch(long to) -> watchers.add(to, peers.local(to));
       case SessionControl.Unwatch(long to) -> watchers.remove(to);
-      case SessionControl.Down(long from, Reason reason) ->
-          signal(() -> watched.onDown(remote(from), reason));
+      case SessionControl.Down(long from, Reason reason) -> {
+        untoldEnds.remove(new SessionControl.Ending(from, 0));
+        signal(() -> watched.onDown(remote(from), reason));
+      }
       case SessionControl.Link(long from, long to) ->
           whileOpen(() -> links.onLink(peers.local(to), remote(from)));
       case SessionControl.Unlink(long from, long to, long id) ->
@@ -272,8 +279,10 @@ final class Session implements Receiver, HeldFrames.Owner {
           whileOpen(() -> links.onSever(to, from, id));
       case SessionControl.Unlinked(long from, long to, long id) ->
           whileOpen(() -> links.onUnlinked(to, from, id));
-      case SessionControl.LinkBroken(long from, long to, Reason reason, boolean loss) ->
-          whileOpen(() -> links.onBroken(to, from, reason, loss));
+      case SessionControl.LinkBroken(long from, long to, Reason reason, boolean loss) -> {
+        untoldEnds.remove(new SessionControl.Ending(from, to));
+        whileOpen(() -> links.onBroken(to, from, reason, loss));
+      }
       case SessionControl.Exit(long from, long to, Reason reason) ->
           peers.local(to).exitFrom(remote(from), reason);
       case SessionControl.Terminate(long to, Reason reason) -> peers.local(to).terminate(reason);
@@ -288,18 +297,26 @@ final class Session implements Receiver, HeldFrames.Owner {
       case SessionControl.Overdraft(long to, int messages, long bytes) ->
           peers.local(to).overdraw(messages, bytes);
       case SessionControl.Dropped dropped -> onDropped(dropped);
-      case SessionControl.Ending(long from, long to) -> signalInTime(from, to);
+      case SessionControl.Ending ending -> signalInTime(ending);
     }
   }
 
-  /** Stands in for the true signal if a cut holds that up. Otherwise it finds nothing to fire. */
-  private void signalInTime(long from, long to) {
+  /** Stands in for the true signal if a cut holds that up. */
+  private void signalInTime(SessionControl.Ending ending) {
     SessionControl signal =
-        to == 0
-            ? new SessionControl.Down(from, Reason.NO_CONNECTION)
-            : new SessionControl.LinkBroken(from, to, Reason.NO_CONNECTION, false);
+        ending.to() == 0
+            ? new SessionControl.Down(ending.from(), Reason.NO_CONNECTION)
+            : new SessionControl.LinkBroken(
+                ending.from(), ending.to(), Reason.NO_CONNECTION, false);
+    Runnable standIn =
+        () -> {
+          if (untoldEnds.contains(ending)) {
+            onControl(signal);
+          }
+        };
+    untoldEnds.add(ending);
     long left = Math.max(0, DUE_AFTER_ENDING - stream.lag());
-    peers.engine.clock().after(left, () -> peers.engine.execute(() -> onControl(signal)));
+    peers.engine.clock().after(left, () -> peers.engine.execute(standIn));
   }
 
   private void onDropped(SessionControl.Dropped dropped) {

@@ -1,5 +1,6 @@
 package dev.troupe.cluster.simulation.processes;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +57,22 @@ class DeliveryCheckTest {
     assertThatThrownBy(
             () -> history.signals.onFired(monitorOfSender(bystander), Reason.NO_CONNECTION))
         .hasMessageContaining("without a fault");
+  }
+
+  /** N1130. */
+  @Test
+  void aKilledSendersMessageIsACauseOnlyOnceItsWaitIsOver() {
+    Participant killed = spawnOn(sender.node);
+    Watch early = history.signals.open(Watch.Kind.MONITOR, holder, new Target.ByPid(killed));
+    Watch late = history.signals.open(Watch.Kind.MONITOR, holder, new Target.ByPid(killed));
+    var _ = history.deliveries.onSend(killed, new Target.ByName("desk"));
+    killed.node.execute(() -> killed.node.part(SimulatedProcesses.class).engine().kill(killed.pid));
+
+    simulation.runFor(ofMillis(3400));
+    assertThatThrownBy(() -> history.signals.onFired(early, Reason.NO_CONNECTION))
+        .hasMessageContaining("without a fault");
+    simulation.runFor(ofMillis(100));
+    history.signals.onFired(late, Reason.NO_CONNECTION);
   }
 
   private Watch monitorOfSender(Participant watcher) {

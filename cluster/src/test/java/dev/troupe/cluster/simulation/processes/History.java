@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>P3 is checked here: once a process has acted under a name, no earlier holder ever acts again.
  */
 public final class History {
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
+  static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
 
   /** For a process that has been blocked to work through its mailbox. */
   private static final long TO_CATCH_UP = Duration.ofMillis(100).toNanos();

@@ -63,6 +63,11 @@ public final class Participant {
     return node.isRunning() && node.part(SimulatedProcesses.class).engine().isAlive(pid);
   }
 
+  /** When it had surely ended, by its stop hook or by a kill, which runs none. */
+  long endedBy() {
+    return hasBegunToStop || isAlive() ? stoppedAt : aliveAt + History.BETWEEN_LOOKS.toNanos();
+  }
+
   boolean is(Pid<?> seenAnywhere) {
     return seenAnywhere.node().equals(node.id()) && seenAnywhere.number() == pid.number();
   }

@@ -317,7 +317,41 @@ class OrderStoriesTest {
     assertEndIsToldInTime(ofMillis(500), ofSeconds(4), Reason.NO_CONNECTION);
   }
 
+  /** N1131. */
+  @Test
+  void theDeadlineOfAnEndThatWasToldFiresNoLaterWatch() {
+    Pid<Object> sender = endWithALookUpOpen(ofSeconds(-1));
+    cluster.simulation().runFor(ofSeconds(4));
+    assertThat(heard).containsExactly(Reason.NORMAL, Reason.NORMAL);
+    heard.clear();
+
+    for (int i = 0; i < 2000; i++) {
+      watchAndLinkFromNode1(sender);
+      cluster.simulation().runFor(Duration.ofNanos(500_000));
+    }
+    cluster.simulation().runFor(ofMillis(100));
+
+    assertThat(heard).hasSize(4000).containsOnly(Reason.NO_PROCESS);
+  }
+
   private void assertEndIsToldInTime(Duration watchedAfter, Duration ofCut, Reason reason) {
+    var _ = endWithALookUpOpen(watchedAfter);
+    cluster.simulation().runFor(ofMillis(3_400));
+    Network.Damage cut =
+        cluster
+            .simulation()
+            .network()
+            .cut(List.of(List.of(cluster.machine(0)), List.of(cluster.machine(1))));
+    cluster.simulation().after(ofCut, cut::heal);
+    cluster.simulation().runFor(ofMillis(1_600 + Math.max(0, watchedAfter.toMillis())));
+
+    assertThat(heard).as("the monitor and the link").containsExactly(reason, reason);
+    cluster.simulation().runFor(ofSeconds(5));
+    assertThat(heard).hasSize(2);
+  }
+
+  /** A process on n0 sends by name and ends, just as n0 loses all nodes but that of its watcher. */
+  private Pid<Object> endWithALookUpOpen(Duration watchedAfter) {
     var room = cluster.node(0).kept("room", "a");
     Pid<Object> sender =
         cluster
@@ -338,14 +372,7 @@ class OrderStoriesTest {
     var _ = network.cut(List.of(own, IntStream.range(2, 7).mapToObj(cluster::machine).toList()));
 
     sender.send("end");
-    cluster.simulation().runFor(ofMillis(3_400));
-    Network.Damage cut = network.cut(List.of(own, List.of(cluster.machine(1))));
-    cluster.simulation().after(ofCut, cut::heal);
-    cluster.simulation().runFor(ofMillis(1_600 + Math.max(0, watchedAfter.toMillis())));
-
-    assertThat(heard).as("the monitor and the link").containsExactly(reason, reason);
-    cluster.simulation().runFor(ofSeconds(5));
-    assertThat(heard).hasSize(2);
+    return sender;
   }
 
   private void watchAndLinkFromNode1(Pid<?> sender) {
