@@ -1,6 +1,6 @@
 # Promises and checks, settled
 
-Between `54a85b3e` and `3cbd999b`, 25 promises were weakened or left unsaid, and many checks were loosened after they had failed. A model read each against the code and its tests. The last column is a separate model's review, which ran nothing. "Agreed" rests on the manual and on parts of the code or the tests, and "Reason sound" on the argument alone.
+Between `54a85b3e` and `3cbd999b`, 25 promises were weakened or left unsaid, and many checks were loosened after they had failed. A model read each against the code and its tests. The last column is a separate model's review, which ran nothing. [A second review](#a-second-review) has the checks and promises that changed after `3cbd999b`. "Agreed" rests on the manual and on parts of the code or the tests, and "Reason sound" on the argument alone.
 
 | Outcome | Meaning |
 | --- | --- |
@@ -33,8 +33,8 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | X15 | Replacing a machine that still runs, also from a snapshot | Said again: `ReplacementStoriesTest`, `ReplacedMachineTest` | Agreed. Only the simulated test has a snapshot |
 | X16 | Three folders that are put back lose writes without a warning | Open: D5. D603 and D604 made more such losses noticed | Agreed. Three disks are beyond the brief's two crashes |
 | X17 | An upgrade needs a stop of all nodes | Right only where the wire version changes: nodes that disagree on a quorum's rules must not serve together, and they refuse each other. Within a version, `RollingRestartTest` holds. A rolling upgrade across versions was never built | **In part.** The refusal is right, and the brief asks no more. But the promise stays weaker: wire versions 7 and 8 each needed a stop of all, and the test upgrades only the application |
-| X18 | Strangers, floods and garbage harm nobody | Said again: `HandshakeFloodTest`, `FuzzTest`, `LimitsTest`. W781, W782 and D783 had broken it, and are mended | The manual has it. Tests not read |
-| X19 | Private files, and the demo's guard against other sites | Said again: `PrivacyTest`, `InitTest#everyKeyAndTokenIsItsOwnersAlone`, `DemoTest#otherSitesCanNeitherKillNodesNorGetTokens` | The manual has it. Tests not read |
+| X18 | Strangers, floods and garbage harm nobody | Said again: `HandshakeFloodTest`, `FuzzTest`, `LimitsTest`. W781, W782 and D783 had broken it, and are mended | The manual has it. `HandshakeFloodTest` bounds what strangers hold, and demands that a node gets in. The other two were not read |
+| X19 | Private files, and the demo's guard against other sites | Said again: `PrivacyTest`, `InitTest#everyKeyAndTokenIsItsOwnersAlone`, `DemoTest#otherSitesCanNeitherKillNodesNorGetTokens` | Agreed. The three tests demand the modes and the 403s |
 | X20 | Eight short promises were unsaid | Said again. A signal before any later message: `RemoteSignalsTest`, `UnfoundHolderTest`. Signals need no room: `BackPressureTest`. Linked before it runs: `RemoteStartTest`. No name lost without a fault, and idle holders: `bin/verify faults`. A mended disk: `RealStateTest`. Overload: `OverloadTest`, `BusyNodeTest`; open are N37 and O4. Status 70 without memory was mended as D780 | Agreed, from a sample of the tests. That of status 70 is `OutOfMemoryExitTest` |
 | X21 | A key lasts a minute, and not as long as its message | T210 and T660 to T664 mended what broke the minute; open is W663. The rest is right: messages were retained for a minute then, so no retry has less time than it had. Keys for a year of posts would need an index on disk. The promises and `openapi.yaml` give the time | Agreed for the default retention. W663 leaves the promise broken |
 | X22 | A send by a registered name fails at once if its replicas are out of reach | Right, and in the manual. Its holder may be any process, so all later sends of that sender must wait behind it to keep their order. It comes back, and fires the monitors. `UnfoundHolderTest`, `OutboxStoriesTest#namesThatAreOutOfReachHoldNoRouterBack` | **In part.** The reason is sound. The second test sends to entities whose node died, so it does not test this. The first has the signal |
@@ -64,7 +64,7 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | The audit: a late signal | It is not also a loss | Right. The run fails for that very signal. `LateSignalVerdictsTest` | Reason sound |
 | The audit: `TIMEOUT` | It is no late signal of a death | Right. The owner is in reach. It still needs a fault or an overload to explain it, and still fails if it comes 5 s after a missed post | Agreed. A slow client explains it too |
 | The audit: `INVALID_POSITION` | One in an omitted room is excused | Right. The sign-in had said that the user was out, so the next join must deny the old position. Its posts are still judged against the membership | Agreed. It is excused once for each omission |
-| The audit: a killed node | Repeats in its last moment, and clients that it had not saved, are not judged | Open: W812. The record died with the node, and `BenchTest` demands that no delivery is `unaudited`. **Not settled** until clients record outside the nodes | Agreed: not settled |
+| The audit: a killed node | Repeats in its last moment, and clients that it had not saved, are not judged | W812 mended the false repeats. The record died with the node, and `BenchTest` demands that no delivery is `unaudited`. **Not settled** until clients record outside the nodes | Agreed: not settled |
 | `workloads/small/sick-machine.json` | A quarter of the load, after two failed audits | Open: [L931](bugs/L931-sign-ins-are-slow-after-lost-packets.md). **Not settled:** the first load was not run again | **Not put back.** The file still has the load that was cut to pass, and L931 has no marked test |
 | The library's outside judge | Excuses a killed sender's burst, and a bridged cut after 6.5 s | The first hid N750, which is mended: `UnfoundHolderTest#aKillDoesNotDropTheLastWords`. The second is right, as X3. That judge is not in this repository | Reason sound |
 | The chat's outside judge | Excuses a resting node's closes, and the `left` of an old leave | Right. A close with 1001 loses nothing. A `left` with `rejoined` is the only signal of the hole between two stays. Stays that were never told are mended: W705, W765, W769 | Reason sound |
@@ -80,7 +80,8 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | `ChallengeTest` | A first change waits for a pong | Right, as X23 | Reason sound |
 | `DoorTest` | It asks fifty times as often | Right. It had demanded L211: refusing a trickle that causes no queue. The fault and the limits are the same | Agreed. Its workload changed with the design, and L211 gives the cost |
 | `DeferredTasksTest` | Overdue recovery may take every idle worker | Right. It takes only a worker that would sleep, and live tasks must still get their share | Agreed. A new case pins the narrower rule |
-| `bin/plant` | One bug was no longer caught, and three were missed on real nodes | Each of the four also names a quick test, which catches it. **Not settled:** the simulator still misses `log-smaller-group-counted`, so `bin/plant` fails. The three were not run again on real nodes | Agreed: not settled |
+| `bin/plant` | One bug was no longer caught, and three were missed on real nodes | Each of the four also names a quick test, which catches it. `logs` still misses `log-smaller-group-counted`, and [a new scenario](#log-smaller-group-counted-settled-later) catches it. **Not settled:** the three were not run again on real nodes, and no passing run of the whole of `bin/plant` is on record | Agreed: not settled |
+| The outside judges | They missed planted lies, and some subjects had no run | **Not settled.** No new planting is on record. [The passes](passes-after-3cbd999b.md) say what has been run since | Not settled |
 | `RemindersScenario` | Changed after `3cbd999b`, in `5760e00c` | Owed reminders are judged in every seed | Stricter. The old one was wrong: it skipped checks after two lost disks, which hid D601 in `logs` |
 | `SavedScenario` | The same | Loads, saves and reads are judged in every seed | Stricter, for the same reason. No assertion changed |
 | `VersionsScenario` | The same | Final values are judged in every seed | Stricter, for the same reason. The old one counted a key as checked even when it had skipped it |
@@ -92,7 +93,7 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 
 - **The refusal weakens no promise.** Such a reply had arrived with the wrong type. Unchanged types, stored keys and values of `3cbd999b` read as before.
 - **It can break a program** that read "Widen `int` to `long`: Works" as covering a pid, and only monitored that pid or left it null. The changelog does not say so.
-- **The manual's new sentence turns a bug into a limit.** It confines changes to fields, but a bare `Set<Integer>` that is sent to a name still reaches a `Set<Long>` as a wrong value. So does the reply once `Pid<Set<Integer>>` becomes `Pid<Set<String>>`, since only one side has a mark, although the table calls that unreadable. Neither is a known issue. Both are from reading the code.
+- **The manual's new sentence turns a bug into a limit.** It confines changes to fields, but a bare `Set<Integer>` that is sent to a name still reaches a `Set<Long>` as a wrong value. So does the reply once `Pid<Set<Integer>>` becomes `Pid<Set<String>>`, since only one side has a mark, although the table calls that unreadable. Both are from reading the code. The README has since listed the first.
 
 ## The runs
 
@@ -114,3 +115,73 @@ All had two cores.
 ## `log-smaller-group-counted`, settled later
 
 Since a seat is dismissed before it is dropped, a group of five shrinks with commits on the dropped seat only by `down`. The new scenario `shrinking` brings that about beside a second lost disk, and the patch names it in place of `logs`, which is unchanged. It caught the bug at seed 3, by a lost commit. Without the patch, its first form failed seed 139 of 160, where it destroyed a founder before there was a cluster. It now spares those.
+
+## A second review
+
+This is a model's review of `3cbd999b` against `1d249065b`. It wrote none of the changes, read the differences, and ran no test for them. It agrees with the verdicts on X1 to X25 as they stand above, having compared them with the manual and the known issues, but not with the product's code. X2, X11, X17 and X22 are settled only in part, and every row that says "not settled" still is.
+
+No file in `workloads` changed, nor did `FaultRunTest`, `BenchTest`, `Talker`, `bin/verify faults` or `.ci/run`. No older test got more cores, or a mark that lets it fail.
+
+### Less strict, and not put back
+
+| Check | What is looser | What would make it as strict |
+| --- | --- | --- |
+| `Person` (W870) | Every test of the chat sends a slow first join again, for 30 s | Demand `done` as the first answer |
+| `NotesTest`, `OrderOfAnswersTest` (W870, W871) | The same for leaves | The same |
+| `JoinInACutTest` (W874) | The homes have 30 s more to agree, and each 10,000 writes have the time that all had | Read once |
+| `PostAudit` (W852) | A stranger's post that gets no answer needs no fault to explain it | Remove that branch of `isAStrangers`. Since W1051 the count is right without it |
+| Scenario `records`, by `RetentionFaults` | Most clocks are never wrong at once. It is stricter on one clock, on limits and on stamps | Keep the old clocks and the old judgement in some seeds |
+| Scenario `upgrade`, by `Release` (C727) | No field that the old version knows gets a new constant | Keep one in some seeds, allow the refusal, and demand that nothing is erased |
+| Topics' `Excuses` (D1053) | It reads a figure that now stays up until a view records the repair, so it excuses for longer | Leave those seats out of its figure |
+| `DiskFaults.isWhole` (D1053) | It loses no further disk in that window. That is looser than `5f6c23252`, but not than `3cbd999b` | Lose it, and excuse only the false record of a loss |
+| `Network`, with `--detours` | One node's word for a detour counts, beside any third node | Ask both, and about the bridge in use |
+| `WaitingInLineTest` | One case got a precondition after it failed. A missed member without a lease has no test | Keep the old set-up as a second case |
+| The plant `log-smaller-group-counted` | It names a scenario that was made for it | Make `logs` catch it |
+
+### Less strict, and rightly so
+
+| Check | Why |
+| --- | --- |
+| `ViewHistory`, `log.pml` (N460) | Three steady seats meet every majority of six, and of the five that include them |
+| `DeliveryAudit` (W812) | A client that signs in without a position asks for the room from its join |
+| `Audit.mayBeUnentered`, with `StoredAudit` and `Bench` (W812) | It excuses only an intact post that is stored once, from the 30 s before its node was killed. The rest of the reading back is stricter |
+| `PostAudit.hasFailed` (W1051) | A post by somebody who was surely outside must not be accepted |
+| `PowerCutTest`, `SavedStoriesTest`, `MembershipStoriesTest` (D600) | Four of five need `down`, because going on lost writes. New cases demand the wait |
+| `UnfoundHolderTest`, `UnwantedSearchTest` (N750) | A killed sender's `Down` has 3 s for 100 ms, since its last words must come first |
+| `ChangedKeysTest`, `SpellingsTest` (S726) | Without `@RemovedFields` the old version may be refused, where it had erased an entry |
+| The join in `OrderOfAnswersTest` (W871) | A refused join must have no effect. The order is demanded as before |
+| The case `patient-post-appears-twice` (W1061) | The post may be given up as one that may take effect. Its control still allows none after 30 s |
+
+### The others
+
+| Verdict | Checks | Why |
+| --- | --- | --- |
+| Stricter | `MembershipScenario`, `LogsScenario`, `Readers`, `RemindersScenario`, `SavedScenario`, `VersionsScenario`, and the rest of `DiskFaults` | No seed is voided, and no history begins anew |
+| Stricter | `ScalingJudge`, `LateNodes`, `GivenUpSeats`, `Transcript`, the model's `power-cut`, `SimulateTest`, `TimingTest`, `bin/plant` | New faults, or new demands |
+| Stricter | `Tally` and `Slots` (W1050), `JoinCheckTest`, `RemaindersTest` | Posts before `live` are judged, and a removed user is owed a gap |
+| Stricter | `NewConstantsTest`, `SparedValuesTest`, `UnknownPartsTest`, `TopicLogTest`, `PauseTest` | They had demanded a partial value, a forgotten key or half a handler, and now forbid it |
+| Stricter | `AliasesTest`, `LateLedgerTest`, `OrderStoriesTest`, `LostZoneStoriesTest`, `ObservationsTest`, `OldFoldersTest`, `SettingsTest`, `DocumentsTest`, `Installation` | The old cases stay, beside new ones |
+| As strict | `RollingRestartTest` | Only labels changed. Its audit is above |
+| As strict | `RaceDrill`, `Racers` | The paused node must hold a name. No limit changed |
+| As strict | `FaultCheckTest`, `ChatTest`, `ForwarderTest`, `ProtocolTest`, `RestartInDoubtTest`, `CodecTest`, `UpgradeTest`, `KotlinMessagesTest` | Each demands the new answer as exactly as the old |
+| As strict | `RecordsStoriesTest` | The old case is `keysBeforeASilenceAreNotReadBack`, unmarked |
+| As strict | `StateTest` | Only the writer's own reading back is exempt from the block |
+| As strict | `Recorder` and the other clients of the benchmark, `StallingServers`, `ServerApiTest`, `CrowdsTest`, `CursorTest`, `KeyLookupTest` and the other unit tests | They follow a changed interface |
+
+### Promises that are weaker than at `3cbd999b`
+
+Each is the cost of a fix, and is in the manual or the changelog. None is among the known issues.
+
+| Promise | What is weaker | Review |
+| --- | --- | --- |
+| The JavaScript client tries for `patienceMs` (W1061) | It gives up an unconfirmed post after a minute, after 20 s with posts in memory, and after 15 s against an older server | Sending no more is right. Giving up is not needed: it could wait for its own post to be delivered, which has the key |
+| A retry in the chat is recognised for a minute | With posts in memory it is 20 s, where it was a minute unless memory was short. The client must also have answered a ping in that time | Weaker, and safe |
+| Four of five resume after a power cut (D600) | They wait for the fifth, or for `down` | Right |
+| Three nodes go on with two (D601) | Three that are left of five need all three | Right |
+| A killed process is dead to all at once (N750) | Its `Down` and its names wait for up to 3.5 s | Right, but `processes.md` still says "at once" |
+| A type may change by the table | A removed field must be declared. A widened pid makes a request unreadable, and an old version's removal can be refused | Right: each had given a wrong value or erased one |
+| Only age and size delete messages | Most clocks must be right. Keyed messages stay for 135 s, and a removed node's limit stays | Right |
+| Topics take what is published | Keys and a handler's publications have budgets. Export and history stop at what they cannot decode | Right: a refusal replaces a repeat, a crash or a hole |
+| A leave or a removal is answered once it is on disk | It waits up to 3 s beside a silent node, and every node must run the chat | Right |
+
+The review corrected the verdicts on durable topics, the chat's posts and recovery in [the promises](../docs/promises.md), and added one on changed types. L763, W1013, S768, S962, D1081, W855 and L931 are open and have no marked test.
