@@ -136,6 +136,7 @@ No file in `workloads` changed, nor did `FaultRunTest`, `BenchTest`, `Talker`, `
 | `DiskFaults.isWhole` (D1053) | It loses no further disk in that window. That is looser than `5f6c23252`, but not than `3cbd999b` | Lose it, and excuse only the false record of a loss |
 | `Network`, with `--detours` | One node's word for a detour counts, beside any third node | Ask both, and about the bridge in use |
 | `WaitingInLineTest` | One case got a precondition after it failed. A missed member without a lease has no test | Keep the old set-up as a second case |
+| `DeliveryCheck` (N1130, in `db6f653c`) | The old judge was wrong: it called a signal false that P1 demands. But the new excuse asks for no fault, and `checkProgress` skips killed senders. So a killed sender's message that is dropped in calm now passes | Excuse a killed sender's drop only if `isInexcusable` is false for it |
 | The plant `log-smaller-group-counted` | It names a scenario that was made for it | Make `logs` catch it |
 
 ### Less strict, and rightly so
