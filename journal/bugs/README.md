@@ -637,6 +637,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N1080](N1080-a-few-of-a-crowd-run-again.md). A few of a crowd of ended entities still run again
 - [N1130](N1130-the-judge-does-not-see-a-kill-as-an-end.md). The simulator's judge does not see a kill as an end
 - [N1131](N1131-the-deadline-of-an-end-hits-a-later-watch.md). The deadline of an end hits a later watch
+- [W1132](W1132-a-patient-post-is-given-up-early.md). A patient post is given up early (open)
 - [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start (*open*)
 - [C1031](C1031-a-set-of-coded-parts-is-refused.md). A set is refused although each class in it can be compared
 - [C1032](C1032-a-wildcard-reply-cannot-be-widened.md). A reply to a wildcard or a `Recipient` cannot be widened (*open*)

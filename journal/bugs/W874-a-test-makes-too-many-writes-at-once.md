@@ -6,7 +6,7 @@
 
 **Cause.** The test began them all at once, so all had the same 30 s. It also demanded that six nodes on shared cores repair them in 9 s, which is not its subject.
 
-**Fix.** It makes the same writes, 10,000 at a time. It repeats a read that says "try again", and judges the first answer as before.
+**Fix.** It makes the same writes, 10,000 at a time. For a time it also repeated a read that said "try again". A review found that looser, since repair has a deadline, and the single read is back.
 
 **Test.** `JoinInACutTest`.
 

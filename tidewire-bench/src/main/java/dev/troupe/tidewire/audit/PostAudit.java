@@ -51,10 +51,6 @@ record PostAudit(
       return members.mayBeAStrangers(post);
     }
     Membership poster = members.membership(post.user());
-    if (post.answer() == Answer.NONE && post.setback().first() == Answer.NONE) {
-      // A client that changes nodes takes its open posts along, but not the refusals they have had.
-      return members.isSurelyAStrangers(post);
-    }
     // A user's other clients hear of a join a moment after the one that asked for it.
     long until = post.answer() == Answer.ACCEPTED ? post.answered() : post.due();
     return post.setback().first() == Answer.UNAVAILABLE

@@ -72,7 +72,8 @@ class NotesTest {
     Person ada = inTheHallSinceLongAgo();
     awaitTheEndOfUnknownLeases();
     homesMissLeaves = true;
-    ada.insist(List.of("hall"), Request.Leave::new);
+    ada.send(new Request.Leave(1, "hall"));
+    ada.next(Notice.Done.class);
 
     areRemoved = true;
     restartHerUser();

@@ -44,7 +44,8 @@ class OrderOfAnswersTest {
                 it -> host.send(new Request.Say(7, "hall", "post " + it, null, chat.nanoTime())));
         IntStream.range(0, 20).forEach(_ -> host.next(Notice.Answer.class));
       }
-      laptop.insist(List.of("attic"), Request.Leave::new);
+      laptop.send(new Request.Leave(1, "attic"));
+      laptop.next(Notice.Done.class);
 
       long sentAt = System.nanoTime();
       phone.send(new Request.Join(2, "attic"));

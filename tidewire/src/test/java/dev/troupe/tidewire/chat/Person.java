@@ -52,7 +52,8 @@ final class Person implements Client {
     this.left = left;
     signIn(chat);
     for (String room : rooms) {
-      insist(List.of(room), Request.Join::new);
+      send(new Request.Join(0, room));
+      next(Notice.Done.class);
     }
   }
 
