@@ -68,7 +68,7 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | `workloads/small/sick-machine.json` | A quarter of the load, after two failed audits | Open: [L931](bugs/L931-sign-ins-are-slow-after-lost-packets.md). **Not settled:** the first load was not run again | **Not put back.** The file still has the load that was cut to pass, and L931 has no marked test |
 | The library's outside judge | Excuses a killed sender's burst, and a bridged cut after 6.5 s | The first hid N750, which is mended: `UnfoundHolderTest#aKillDoesNotDropTheLastWords`. The second is right, as X3. That judge is not in this repository | Reason sound |
 | The chat's outside judge | Excuses a resting node's closes, and the `left` of an old leave | Right. A close with 1001 loses nothing. A `left` with `rejoined` is the only signal of the hole between two stays. Stays that were never told are mended: W705, W765, W769 | Reason sound |
-| `Talker` | It repeats an unconfirmed first join | **Not settled.** The slow first join is not traced. `Person.insist` has since given the chat's tests a like retry (W870, W871) | **Not put back,** and `Person.insist` is a new loosening: it repeats a slow join or leave for as long as the test waits |
+| `Talker` | It repeats an unconfirmed first join | **Not settled.** The slow first join is not traced. | **Not put back** |
 | `SlowCrowdTest` | Four cores for two, and it waits out `unavailable` | The wait is right: a host that lacks posts must be told, and the limit is the same. The cores are **not settled**. `AudienceTest` pins W280 without a clock | Agreed on both. The wait needs the host's `Suspended` |
 | `RollingRestartTest` | Eight cores for four | **Not settled.** Its failure on four shared cores may be O4, and is not traced | Agreed: not settled |
 | `WritesTest` | A remove beside a dead home has 3 s more | Right, as X12. Only removes before the stream's end get that time, and adds keep their limit | Agreed. The case's name still promises a quarter of a second for every write |
@@ -126,18 +126,24 @@ No file in `workloads` changed, nor did `FaultRunTest`, `BenchTest`, `Talker`, `
 
 | Check | What is looser | What would make it as strict |
 | --- | --- | --- |
-| `Person` (W870) | Every test of the chat sends a slow first join again, for 30 s | Demand `done` as the first answer |
-| `NotesTest`, `OrderOfAnswersTest` (W870, W871) | The same for leaves | The same |
-| `JoinInACutTest` (W874) | The homes have 30 s more to agree, and each 10,000 writes have the time that all had | Read once |
-| `PostAudit` (W852) | A stranger's post that gets no answer needs no fault to explain it | Remove that branch of `isAStrangers`. Since W1051 the count is right without it |
+| `NotesTest` (W870) | A leave among the 2,000 that fill the notes is sent again if it takes over 3 s | Demand `done` as the first answer. Nothing promises 100 leaves in 3 s |
+| `JoinInACutTest` (W874) | In its set-up, each 10,000 writes have the time that all had | Begin all at once. They are not its subject |
 | Scenario `records`, by `RetentionFaults` | Most clocks are never wrong at once. It is stricter on one clock, on limits and on stamps | Keep the old clocks and the old judgement in some seeds |
 | Scenario `upgrade`, by `Release` (C727) | No field that the old version knows gets a new constant | Keep one in some seeds, allow the refusal, and demand that nothing is erased |
 | Topics' `Excuses` (D1053) | It reads a figure that now stays up until a view records the repair, so it excuses for longer | Leave those seats out of its figure |
 | `DiskFaults.isWhole` (D1053) | It loses no further disk in that window. That is looser than `5f6c23252`, but not than `3cbd999b` | Lose it, and excuse only the false record of a loss |
 | `Network`, with `--detours` | One node's word for a detour counts, beside any third node | Ask both, and about the bridge in use |
 | `WaitingInLineTest` | One case got a precondition after it failed. A missed member without a lease has no test | Keep the old set-up as a second case |
-| `DeliveryCheck` (N1130, in `db6f653c`) | The old judge was wrong: it called a signal false that P1 demands. But the new excuse asks for no fault, and `checkProgress` skips killed senders. So a killed sender's message that is dropped in calm now passes | Excuse a killed sender's drop only if `isInexcusable` is false for it |
 | The plant `log-smaller-group-counted` | It names a scenario that was made for it | Make `logs` catch it |
+
+### Put back after this review
+
+| Check | What was done, as the review proposed |
+| --- | --- |
+| `Person`, and the single leaves of `NotesTest` and `OrderOfAnswersTest` (W870) | Each is sent once, and must be `done` |
+| `JoinInACutTest` (W874) | It reads once |
+| `PostAudit` (W852) | A post without an answer needs an explanation, whoever made it |
+| `DeliveryCheck` (N1130) | The old judge was wrong. The new one excuses a killed sender's drop only in a fault |
 
 ### Less strict, and rightly so
 
@@ -171,15 +177,14 @@ No file in `workloads` changed, nor did `FaultRunTest`, `BenchTest`, `Talker`, `
 
 ### Promises that are weaker than at `3cbd999b`
 
-Each is the cost of a fix, and is in the manual or the changelog. None is among the known issues.
+Each is the cost of a fix, and is in the manual or the changelog. The first is now the known issue W1132. The review also listed the chat's minute for retries with posts in memory. That still holds, and the manual says it again.
 
 | Promise | What is weaker | Review |
 | --- | --- | --- |
 | The JavaScript client tries for `patienceMs` (W1061) | It gives up an unconfirmed post after a minute, after 20 s with posts in memory, and after 15 s against an older server | Sending no more is right. Giving up is not needed: it could wait for its own post to be delivered, which has the key |
-| A retry in the chat is recognised for a minute | With posts in memory it is 20 s, where it was a minute unless memory was short. The client must also have answered a ping in that time | Weaker, and safe |
 | Four of five resume after a power cut (D600) | They wait for the fifth, or for `down` | Right |
 | Three nodes go on with two (D601) | Three that are left of five need all three | Right |
-| A killed process is dead to all at once (N750) | Its `Down` and its names wait for up to 3.5 s | Right, but `processes.md` still says "at once" |
+| A killed process is dead to all at once (N750) | Its `Down` and its names wait for up to 3.5 s | Right |
 | A type may change by the table | A removed field must be declared. A widened pid makes a request unreadable, and an old version's removal can be refused | Right: each had given a wrong value or erased one |
 | Only age and size delete messages | Most clocks must be right. Keyed messages stay for 135 s, and a removed node's limit stays | Right |
 | Topics take what is published | Keys and a handler's publications have budgets. Export and history stop at what they cannot decode | Right: a refusal replaces a repeat, a crash or a hole |

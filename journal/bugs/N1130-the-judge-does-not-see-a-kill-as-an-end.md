@@ -12,6 +12,8 @@ The judge takes such a drop as a cause 3.4 s after its sender has ended. But it 
 
 **Fix.** The judge counts a killed process's 3.4 s from the first look that finds it dead, which is never before the kill. The message must still be one by name for this very watcher, and must not have arrived. The seed, the workload and the limits are unchanged.
 
-**Test.** `DeliveryCheckTest#aKilledSendersMessageIsACauseOnlyOnceItsWaitIsOver`, and the seed.
+A separate model agreed that the old judge was wrong, but found the first replacement less strict: it let such a drop pass in calm. As it proposed, a fault must now excuse the drop too.
+
+**Test.** `DeliveryCheckTest#aKilledSendersMessageIsACauseOnlyOnceItsWaitIsOverAndInAFault`, and the seed.
 
 **Cost.** None.

@@ -202,7 +202,9 @@ final class DeliveryCheck {
 
   private boolean mayHaveExpired(Send send) {
     return simulation.now() - LEAST_WAIT > send.sentAt
-        || simulation.now() - LEAST_WAIT_AFTER_THE_END > send.sender.endedBy()
+        || simulation.now() - LEAST_WAIT_AFTER_THE_END > send.sender.stoppedAt
+        || (simulation.now() - LEAST_WAIT_AFTER_THE_END > send.sender.endedBy()
+            && !isInexcusable(send))
         || (send.target instanceof Target.ByName(String name)
             && history.world.mayComeBackAtOnce(send.sender.node, name, send.sentAt));
   }

@@ -15,7 +15,16 @@ import org.junit.jupiter.api.Test;
 /** Made-up histories, in which a send by name comes back while its holder monitors the sender. */
 class DeliveryCheckTest {
   private final Simulation simulation = new Simulation(1);
-  private final History history = new History(simulation, new World() {});
+  private boolean isCalm;
+  private final History history =
+      new History(
+          simulation,
+          new World() {
+            @Override
+            public boolean mustHaveWorked(SimulatedNode user, String name, long since) {
+              return isCalm;
+            }
+          });
   private Participant sender;
   private Participant holder;
   private Participant bystander;
@@ -61,10 +70,11 @@ class DeliveryCheckTest {
 
   /** N1130. */
   @Test
-  void aKilledSendersMessageIsACauseOnlyOnceItsWaitIsOver() {
+  void aKilledSendersMessageIsACauseOnlyOnceItsWaitIsOverAndInAFault() {
     Participant killed = spawnOn(sender.node);
     Watch early = history.signals.open(Watch.Kind.MONITOR, holder, new Target.ByPid(killed));
     Watch late = history.signals.open(Watch.Kind.MONITOR, holder, new Target.ByPid(killed));
+    Watch inCalm = history.signals.open(Watch.Kind.MONITOR, holder, new Target.ByPid(killed));
     var _ = history.deliveries.onSend(killed, new Target.ByName("desk"));
     killed.node.execute(() -> killed.node.part(SimulatedProcesses.class).engine().kill(killed.pid));
 
@@ -73,6 +83,9 @@ class DeliveryCheckTest {
         .hasMessageContaining("without a fault");
     simulation.runFor(ofMillis(100));
     history.signals.onFired(late, Reason.NO_CONNECTION);
+    isCalm = true;
+    assertThatThrownBy(() -> history.signals.onFired(inCalm, Reason.NO_CONNECTION))
+        .hasMessageContaining("without a fault");
   }
 
   private Watch monitorOfSender(Participant watcher) {
