@@ -10,4 +10,4 @@
 
 **Test.** `DoubtedSpansTest`. The longer patience with failed reads has none of its own.
 
-**Cost.** While a home is away, such a client's `left` or later stay comes about 5 s later, and at most 20 s. It makes four agreed reads a second meanwhile.
+**Cost.** While a home is away, such a client's `left` or later stay comes about 5 s later, and at most 20 s. It makes four agreed reads a second meanwhile. Since [W1100](W1100-a-new-room-waits-while-a-home-is-dead.md), one dead home seldom causes that wait.

@@ -12,4 +12,8 @@
 
 **Cost.** While a home is away, a search takes a second read, and a room that is new to the client waits for it for about 6 s. While three nodes are away, such a room begins with a gap, even if nothing was lost.
 
-**Not covered.** A new room does not wait for former members that have not handed over, or the removal of one dead node would cause gaps. By reading, an earlier stay in that room is then missed if all three disks of its span have just been removed. The search for other rooms does wait.
+The wait for a single home was [W1100](W1100-a-new-room-waits-while-a-home-is-dead.md).
+
+**Second fix.** At first a new room did not wait for former members, since the chat could not count them, and the removal of one dead node would have caused gaps. So an earlier stay in that room was missed if all three disks of its span had been removed. `State.formerHolders` now names them, and `Absences` counts them together with the members that are away.
+
+`AbsentHomeTest#aNewRoomBeginsWithAGapIfAllDisksOfAStayMayHaveBeenRemoved` failed without it. A new room now also begins with a gap while three removed nodes are listed, which is until one returns or an operator gives them up.

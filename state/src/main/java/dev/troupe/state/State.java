@@ -2,6 +2,7 @@ package dev.troupe.state;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -111,6 +112,14 @@ public interface State {
    * That is due after 3 s, so work that can wait should, and all the more if it is late.
    */
   boolean isRepairing();
+
+  /**
+   * The names of the nodes that have been removed and have not handed over. Like members that are
+   * out of reach, three of them may have the only copies of a write.
+   */
+  default Set<String> formerHolders() {
+    return Set.of();
+  }
 
   /** This node's figures. */
   StateMetrics metrics();

@@ -19,6 +19,7 @@ import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.write.Mutation;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +116,11 @@ public final class NodeState implements State {
   @Override
   public boolean isRepairing() {
     return gateway.protocol().isRepairing();
+  }
+
+  @Override
+  public Set<String> formerHolders() {
+    return gateway.protocol().formerHolders();
   }
 
   @Override

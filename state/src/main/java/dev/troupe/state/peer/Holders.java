@@ -98,7 +98,7 @@ public final class Holders {
   private long heardByAll;
 
   /** The names of the former members. The copies of a write are under distinct names. */
-  private Set<String> former = Set.of();
+  private volatile Set<String> former = Set.of();
 
   private int formerRunning;
   private List<Long> ownWriters = List.of();
@@ -260,8 +260,13 @@ public final class Holders {
 
   /** These former members have not handed over, and some of them may still run. */
   public void onFormerMembers(List<NodeId> all, List<NodeId> running) {
-    former = all.stream().map(NodeId::name).collect(Collectors.toSet());
+    former = all.stream().map(NodeId::name).collect(Collectors.toUnmodifiableSet());
     formerRunning = (int) running.stream().map(NodeId::name).distinct().count();
+  }
+
+  /** The names of the former members that have not handed over. Thread-safe. */
+  public Set<String> former() {
+    return former;
   }
 
   /** Whether a member has a copy of each acknowledged write that a former member has. */

@@ -67,6 +67,7 @@ import dev.troupe.state.write.WriteCoordinator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -352,6 +353,11 @@ public final class StateProtocol implements Protocol<StateMessage> {
   /** See {@link dev.troupe.state.State#isRepairing}. Thread-safe. */
   public boolean isRepairing() {
     return antiEntropyClient.isRepairing();
+  }
+
+  /** See {@link dev.troupe.state.State#formerHolders}. Thread-safe. */
+  public Set<String> formerHolders() {
+    return holders.former();
   }
 
   /** Thread-safe. */

@@ -24,6 +24,7 @@ import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
+import dev.troupe.tidewire.lease.End;
 import dev.troupe.tidewire.lease.Leases;
 import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.EntityTopics;
@@ -116,6 +117,8 @@ public final class Chat {
   private final Backend backend;
   private final KeepAlive<UserMessage> users;
   private final Forwarders forwarders;
+  private final RecentEnds recentEnds;
+  private final Absences absences;
   private final Leases leases;
   private final Announcements announcements;
   private final MemberLists memberLists;
@@ -164,7 +167,9 @@ public final class Chat {
     attendance = new Attendance(node, this::presenceOf);
     pastMemberships = new PastMemberships(this, keepPosts);
     forwarders = new Forwarders(node, this, limit);
-    leases = new Leases(node, USER + "/", forwarders::onEnd);
+    recentEnds = new RecentEnds(node.nanoTime());
+    absences = new Absences(node);
+    leases = new Leases(node, USER + "/", this::onEnd);
     announcements = new Announcements(node.cluster(), forwarders);
     users =
         node.keepWithNotes(
@@ -175,6 +180,7 @@ public final class Chat {
             options.withoutRebalancing().withRevival());
     announcements.serve(node);
     forwarders.watchNodes();
+    absences.watch();
     leases.start();
     sessions = node.supervise(sessionSupervisor(limit));
     node.spawn(new Backfill(this));
@@ -445,6 +451,19 @@ public final class Chat {
 
   Forwarders forwarders() {
     return forwarders;
+  }
+
+  private boolean onEnd(End end) {
+    recentEnds.add(end, nanoTime());
+    return forwarders.onEnd(end);
+  }
+
+  RecentEnds recentEnds() {
+    return recentEnds;
+  }
+
+  Absences absences() {
+    return absences;
   }
 
   Leases leases() {

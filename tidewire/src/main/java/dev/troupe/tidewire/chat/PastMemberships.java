@@ -4,11 +4,14 @@ import dev.troupe.process.TypeName;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.WriteOutcome;
+import dev.troupe.tidewire.lease.End;
+import dev.troupe.tidewire.lease.Lease;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 record PastMemberships(Chat chat, Duration keepPosts) {
   private static final Duration TO_FIND_THE_END = Duration.ofSeconds(1);
+
+  /** A write reaches the homes within 3 s, and a cut that ends that is noticed within 4. */
+  private static final long TO_SPREAD = Duration.ofSeconds(7).toNanos();
 
   /**
    * The user may read the room's posts after {@code from}, up to {@code until}.
@@ -57,6 +63,10 @@ record PastMemberships(Chat chat, Duration keepPosts) {
 
     boolean mayHavePosts() {
       return mayBeLonger || !until.equals(from);
+    }
+
+    boolean isEndedBy(End end) {
+      return room.equals(end.room()) && leftAtMillis == end.leftAtMillis();
     }
 
     boolean mayFollow(Span other) {
@@ -104,6 +114,24 @@ record PastMemberships(Chat chat, Duration keepPosts) {
 
   CompletableFuture<Agreed<Set<Span>>> of(String user) {
     return setOf(user).readAgreed();
+  }
+
+  /**
+   * Whether a read that began then lacks no span, although a home may not have answered. An old
+   * span has had time to reach the other homes, unless all its disks were absent. A recent one's
+   * end has been revoked, so this node has heard of it, or its lease does not cover that time.
+   */
+  boolean areAllIn(Set<Span> read, String user, long began) {
+    long recently = began - TO_SPREAD;
+    Lease lease = chat.leases().of(user);
+    Predicate<End> isRead =
+        end ->
+            end.leftAtMillis() == End.OF_NO_MEMBERSHIP
+                || read.stream().anyMatch(span -> span.isEndedBy(end));
+    return lease.isHeldAt(chat.nanoTime())
+        && lease.covers(recently)
+        && chat.recentEnds().of(user).allSince(recently, isRead)
+        && !chat.absences().mayHaveHiddenAWriteSince(recently);
   }
 
   /** A span is worth more than its posts, since it spares a client that has them all a gap. */

@@ -159,8 +159,7 @@ final class Remainders {
 
   private boolean mayBecomeSure(Remainder rest, long now) {
     rest.doubtedSince = Objects.requireNonNullElse(rest.doubtedSince, now);
-    return now - rest.doubtedSince < OUTLASTS_A_RESTART
-        && !chat.mayMissWritesSince(chat.viewNumber());
+    return now - rest.doubtedSince < OUTLASTS_A_RESTART && !chat.absences().mayHideAWrite();
   }
 
   private boolean isOutOfReach(Remainder rest, long now) {
@@ -207,12 +206,16 @@ final class Remainders {
     self.onComplete(
         chat.pastMemberships().of(client.user()),
         all -> {
+          boolean isWhole =
+              all.byAllHomes()
+                  || (!chat.mayMissWritesSince(0)
+                      && chat.pastMemberships().areAllIn(all.value(), client.user(), began));
           asked.forEach(
               (each, outdatings) -> {
                 if (each.outdatings == outdatings) {
                   each.spans =
                       all.value().stream().filter(it -> it.room().equals(each.room)).toList();
-                  each.hasAllSpans = each.writes.areMetBy(chat, began) || all.byAllHomes();
+                  each.hasAllSpans = each.writes.areMetBy(chat, began) || isWhole;
                 }
               });
           isReadingSpans = false;

@@ -20,8 +20,9 @@ import java.util.function.BiConsumer;
  * in rooms for which it therefore has no position. It runs inside that session.
  *
  * <p>Invariant: such a room begins only after the search, or after a gap. Whatever ends while it
- * waits is owed like what the search finds. The search goes on until all homes agree, or a read has
- * met all {@link WritesInReach}. A room does not wait for what former members may hold.
+ * waits is owed like what the search finds. The search goes on until all homes agree, or a read
+ * {@linkplain PastMemberships#areAllIn lacks nothing} or has met all {@link WritesInReach}. A room
+ * waits for the {@link Absences}, but not for the horizon, which any restart holds up.
  */
 final class UnseenMemberships {
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
@@ -48,7 +49,7 @@ final class UnseenMemberships {
   record Due(int search, Step step) implements SessionMessage {}
 
   enum Step {
-    /** The first search, unless it has begun or can wait. */
+    /** The first search, unless it can wait, or a further one for a room that has come. */
     BEGIN,
     SEARCH,
     /** After a read that may have missed a write. */
@@ -133,12 +134,14 @@ final class UnseenMemberships {
     }
   }
 
-  /** Those of these rooms that are new to the client wait for the search. */
+  /** Those of these rooms that are new to the client wait for the search, until that has told. */
   void onListed(Map<String, Position> joinedAt) {
     boolean wasEmpty = waiting.isEmpty();
     joinedAt.forEach(
         (room, join) -> {
-          if (!seen.contains(room)) {
+          if (hasMetMembers) {
+            seen.add(room);
+          } else if (!seen.contains(room)) {
             waiting.computeIfAbsent(
                 room, _ -> new Waiting(left.laterOf(room, join), new HashSet<>()));
           }
@@ -194,12 +197,16 @@ final class UnseenMemberships {
 
   private void look() throws Exception {
     if (++looks >= (isInDoubt ? MOST_LOOKS_IN_DOUBT : MOST_LOOKS)
-        || ((failures > 0 || isInDoubt) && chat.mayMissWritesSince(chat.viewNumber()))) {
+        || ((failures > 0 || isInDoubt) && chat.absences().mayHideAWrite())) {
       giveUp();
       return;
     }
     lookLater();
-    if (!isHurrying && (chat.reachesAllNodes() || !writesOnMembers.isTooSoon(chat.nanoTime()))) {
+    hurry();
+  }
+
+  private void hurry() {
+    if (!isHurrying) {
       isHurrying = true; // The other search may stand in line behind a crowd's.
       search(WorkClass.LIVE, _ -> isHurrying = false);
     }
@@ -213,7 +220,7 @@ final class UnseenMemberships {
   }
 
   private void repeatUnlessInVain() throws Exception {
-    if (chat.mayMissWritesSince(hasMetMembers ? 0 : chat.viewNumber())) {
+    if (hasMetMembers ? chat.mayMissWritesSince(0) : chat.absences().mayHideAWrite()) {
       writes.beginAnew();
       repeatLater();
     } else if (putsOff()) {
@@ -239,9 +246,10 @@ final class UnseenMemberships {
 
   private void beginUnlessPutOff() throws Exception {
     if (hasBegun) {
-      return;
-    }
-    if (putsOff()) {
+      if (isInDoubt && !waiting.isEmpty()) {
+        hurry();
+      }
+    } else if (putsOff()) {
       self.sendAfter(
           PUT_OFF.delay(timesPutOff, ThreadLocalRandom.current()), new Due(number, Step.BEGIN));
     } else {
@@ -267,7 +275,11 @@ final class UnseenMemberships {
 
   private void onRead(Agreed<Set<Span>> spans, long began) throws Exception {
     isOver = writes.areMetBy(chat, began) || spans.byAllHomes();
-    hasMetMembers = writesOnMembers.areMetBy(chat, began, chat.viewNumber());
+    if (!isOver) {
+      boolean isWhole = chat.pastMemberships().areAllIn(spans.value(), client.user(), began);
+      hasMetMembers |= isWhole || writesOnMembers.areMetBy(began, chat.absences().mayHideAWrite());
+      isOver = isWhole && !chat.mayMissWritesSince(0);
+    }
     if (!isOver) {
       isInDoubt = true;
       isHurrying = false;

@@ -13,18 +13,13 @@ final class WritesInReach {
 
   /** Whether the read that began then has met a disk of every write from before the series. */
   boolean areMetBy(Chat chat, long began) {
-    return areMetBy(chat, began, 0);
+    return areMetBy(began, chat.mayMissWritesSince(0));
   }
 
-  /** The same for the writes that began in that view or later. */
-  boolean areMetBy(Chat chat, long began, long view) {
-    since = chat.mayMissWritesSince(view) ? null : Objects.requireNonNullElse(since, began);
-    return since != null && !isTooSoon(began);
-  }
-
-  /** Whether the series has begun, and a read at that time would add nothing to it. */
-  boolean isTooSoon(long time) {
-    return since != null && time - since <= Memberships.OUTLASTS_A_CUT;
+  /** The same, by the caller's word on whether all disks of a write may be absent now. */
+  boolean areMetBy(long began, boolean mayMissOne) {
+    since = mayMissOne ? null : Objects.requireNonNullElse(since, began);
+    return since != null && began - since > Memberships.OUTLASTS_A_CUT;
   }
 
   void beginAnew() {
