@@ -1,5 +1,6 @@
 package dev.troupe.spring;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.springframework.aop.framework.AopProxyUtils;
@@ -17,6 +19,7 @@ import org.springframework.beans.BeansException;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.config.SingletonBeanRegistry;
 import org.springframework.core.task.SimpleAsyncTaskExecutor;
+import org.springframework.scheduling.TaskScheduler;
 import org.springframework.scheduling.concurrent.ExecutorConfigurationSupport;
 
 /**
@@ -24,24 +27,42 @@ import org.springframework.scheduling.concurrent.ExecutorConfigurationSupport;
  * node, which closes before that. The executor cannot be destroyed early, since processes may use
  * it until their last {@code onStop}. So the node waits in its place, by the executor's own limit.
  */
-record AwaitedJobs(long limitMillis, BooleanSupplier areLeft) {
+record AwaitedJobs(long began, long limitMillis, BooleanSupplier areLeft) {
   private static final long BETWEEN_LOOKS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final AwaitedJobs NONE = new AwaitedJobs(0, () -> false);
 
-  static void awaitAllIn(SingletonBeanRegistry beans) {
-    List<AwaitedJobs> all =
-        Arrays.stream(beans.getSingletonNames())
-            .map(beans::getSingleton)
-            .filter(Objects::nonNull)
-            .map(AwaitedJobs::of)
-            .toList();
-    long began = System.nanoTime();
-    while (all.stream().anyMatch(jobs -> jobs.areStillAwaited(began))) {
+  private AwaitedJobs(long limitMillis, BooleanSupplier areLeft) {
+    this(System.nanoTime(), limitMillis, areLeft);
+  }
+
+  /**
+   * {@code endPeriodicJobs} runs after the executors' jobs, which may rely on periodic ones, and
+   * before the wait for the schedulers, which would go on beginning new runs.
+   */
+  static void awaitAllIn(SingletonBeanRegistry beans, Runnable endPeriodicJobs) {
+    var all = new ArrayList<>(in(beans, bean -> !(bean instanceof TaskScheduler)));
+    await(all);
+    endPeriodicJobs.run();
+    all.addAll(in(beans, TaskScheduler.class::isInstance));
+    await(all);
+  }
+
+  private static List<AwaitedJobs> in(SingletonBeanRegistry beans, Predicate<Object> isWanted) {
+    return Arrays.stream(beans.getSingletonNames())
+        .map(beans::getSingleton)
+        .filter(Objects::nonNull)
+        .filter(isWanted)
+        .map(AwaitedJobs::of)
+        .toList();
+  }
+
+  private static void await(List<AwaitedJobs> all) {
+    while (all.stream().anyMatch(AwaitedJobs::areStillAwaited)) {
       LockSupport.parkNanos(BETWEEN_LOOKS);
     }
   }
 
-  private boolean areStillAwaited(long began) {
+  private boolean areStillAwaited() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began) < limitMillis
         && areLeft.getAsBoolean();
   }

@@ -3,7 +3,8 @@ package dev.troupe.spring;
 import dev.troupe.node.Node;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,7 @@ import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.context.event.ContextClosedEvent;
 import org.springframework.core.Ordered;
+import org.springframework.scheduling.annotation.ScheduledAnnotationBeanPostProcessor;
 
 /**
  * Keeps a node in step with its application. The node drains while the web server still serves, and
@@ -97,7 +99,7 @@ final class NodeLifecycle
   @Override
   public void stop() {
     if (closing) {
-      AwaitedJobs.awaitAllIn(context.getBeanFactory());
+      AwaitedJobs.awaitAllIn(context.getBeanFactory(), this::cancelScheduledMethodsOfUsers);
       node.close();
     }
   }
@@ -132,16 +134,34 @@ final class NodeLifecycle
   private void stopUsersOfTheNodeFirst() {
     var beans = context.getBeanFactory();
     String own = beans.getBeanNamesForType(NodeLifecycle.class, false, false)[0];
-    var users = new HashSet<>(Set.of(own));
-    var open = new ArrayDeque<>(List.of(beans.getBeanNamesForType(Node.class, false, false)));
-    while (open.poll() instanceof String used) {
-      for (String user : beans.getDependentBeans(used)) {
-        if (users.add(user)) {
-          beans.registerDependentBean(own, user);
-          open.add(user);
-        }
+    usersOfTheNode().stream()
+        .filter(user -> !user.equals(own))
+        .forEach(user -> beans.registerDependentBean(own, user));
+  }
+
+  /**
+   * A scheduler that waits for its jobs would run these until it is destroyed. A run that has begun
+   * goes on. So do the methods of other beans, which a stop hook may rely on.
+   */
+  private void cancelScheduledMethodsOfUsers() {
+    var beans = context.getBeanFactory();
+    var processors = beans.getBeansOfType(ScheduledAnnotationBeanPostProcessor.class, false, false);
+    for (String user : usersOfTheNode()) {
+      if (beans.getSingleton(user) instanceof Object bean) {
+        processors.values().forEach(it -> it.postProcessBeforeDestruction(bean, user));
       }
     }
+  }
+
+  /** The names of the beans that depend on the node, directly or not. */
+  private Set<String> usersOfTheNode() {
+    var beans = context.getBeanFactory();
+    var users = new LinkedHashSet<String>();
+    var open = new ArrayDeque<>(List.of(beans.getBeanNamesForType(Node.class, false, false)));
+    while (open.poll() instanceof String used) {
+      Arrays.stream(beans.getDependentBeans(used)).filter(users::add).forEach(open::add);
+    }
+    return users;
   }
 
   private void setDraining(boolean now) {

@@ -22,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,6 +42,8 @@ import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.support.GenericApplicationContext;
+import org.springframework.scheduling.annotation.EnableScheduling;
+import org.springframework.scheduling.annotation.Scheduled;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler;
 
@@ -53,6 +56,36 @@ class StarterTest {
   private static final String VIRTUAL = AWAITING + " --spring.threads.virtual.enabled=true";
 
   record Greet(Pid<String> reply) {}
+
+  @EnableScheduling
+  static class Periodic {
+    private final Node node;
+    private volatile boolean ranWithoutNode;
+
+    Periodic(Node node) {
+      this.node = node;
+    }
+
+    @Scheduled(fixedDelay = 10)
+    void run() {
+      ranWithoutNode = node.whenStopped().isDone();
+    }
+  }
+
+  /** Like a writer of batches, it knows no node, and a stop hook may wait for it. */
+  static class Flusher {
+    private final Semaphore flushes = new Semaphore(0);
+
+    @Scheduled(fixedDelay = 10)
+    void flush() {
+      flushes.release();
+    }
+
+    void awaitTwoMore() {
+      flushes.drainPermits();
+      await().atMost(PATIENCE).until(() -> flushes.tryAcquire(2));
+    }
+  }
 
   @EnableAutoConfiguration
   static class Application {
@@ -229,6 +262,26 @@ class StarterTest {
     }
 
     assertThat(hadNodeStopped).isCompletedWithValue(false);
+  }
+
+  /** D1063. The scheduler has one thread, so the two jobs would take turns. */
+  @Test
+  void onlyTheScheduledMethodsOfBeansThatUseTheNodeEndBeforeIt() {
+    Periodic periodic;
+    var flushed = new CompletableFuture<Boolean>();
+    Class<?>[] sources = {Application.class, Periodic.class, Flusher.class};
+    try (var context = SpringApplication.run(sources, new String[] {"--executor=scheduler"})) {
+      periodic = context.getBean(Periodic.class);
+      Flusher flusher = context.getBean(Flusher.class);
+      context.getBean(Pool.class).onStop =
+          () -> {
+            flusher.awaitTwoMore();
+            flushed.complete(true);
+          };
+    }
+
+    assertThat(flushed).isCompleted();
+    assertThat(periodic.ranWithoutNode).isFalse();
   }
 
   @Test
