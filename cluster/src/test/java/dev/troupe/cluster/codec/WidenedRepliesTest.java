@@ -75,6 +75,20 @@ class WidenedRepliesTest {
     assertThat(this.<Object>call(reply -> new Either(reply, reply))).isEqualTo(Set.of(7));
   }
 
+  /** Its one wildcard is all that the request shows, but a local process has the pid as well. */
+  @Test
+  void norDoesItNarrowWhatOthersMayAnswer() {
+    var replies = new ArrayList<Pid<Object>>();
+    CompletableFuture<Object> answer =
+        engine.<Object>spawn((_, _) -> {}).<Object>ask(replies::add, Duration.ofMinutes(1));
+    Pid<Object> reply = replies.getFirst();
+    var _ = new Codec((_, _) -> reply).register(ToWildcard.class).encode(new ToWildcard(reply));
+
+    reply.send(Set.of(7));
+
+    assertThat(answer.join()).isEqualTo(Set.of(7));
+  }
+
   /** C1033. */
   @Test
   void eachPidOfARequestIsJudgedAlone() {

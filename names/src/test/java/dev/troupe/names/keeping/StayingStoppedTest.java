@@ -82,6 +82,16 @@ class StayingStoppedTest {
     assertThatNoneStartsAgain();
   }
 
+  /** The twin of N1073's test. The other nodes hear the same in both. */
+  @Test
+  void butThoseThatHaveNotEndedRunAgainDuringThatCut() {
+    cluster.simulation().runFor(ofMillis(800));
+    cluster.simulation().network().isolate(cluster.machine(0));
+    cluster.simulation().runFor(ofSeconds(20));
+
+    assertThat(starts).isEqualTo(2 * JOBS);
+  }
+
   private void endTheJobs(Reason reason) {
     cluster.run(0, _ -> jobs.forEach(job -> job.send(reason)));
   }

@@ -99,6 +99,25 @@ class StoppingBesideOthersTest {
     anEntityThatPassesOnTheShutdownOfItsClosingNodeRunsAgain(Way.AT_THE_OTHERS_LAST_WORD);
   }
 
+  /** N752, and the twin of the test above: here the thread has its own reason for the message. */
+  @Test
+  void butOneThatAPlainThreadStopsDuringTheCloseStaysStopped() {
+    way = Way.AT_THE_OTHERS_LAST_WORD;
+    Pid<?> first = cluster.await(room("first").start(Placement.on("n0")));
+    Pid<Pid<?>> second = cluster.await(room("second").start(Placement.on("n0")));
+    second.send(first);
+    cluster.simulation().runFor(ofMillis(100));
+    lastWord = () -> {};
+
+    var closed = cluster.node(0).stopKeptProcesses();
+    cluster.simulation().after(ofMillis(100), () -> second.send(second));
+    cluster.await(closed);
+    cluster.machine(0).crash();
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(cluster.await(cluster.node(1).kept("room", "second").whereIs())).isEmpty();
+  }
+
   private Kept<Pid<?>> room(String id) {
     return cluster.node(0).kept("room", id);
   }

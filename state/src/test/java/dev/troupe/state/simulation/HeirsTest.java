@@ -303,6 +303,16 @@ class HeirsTest {
   @Test
   @KnownBug("S48")
   void anOwnerThatAClearHasSeenStaysAwayThoughNoHomeAnswersTheNextSet() {
+    assertThat(afterASetWithoutHomes(true)).containsOnly(owned("last", ""));
+  }
+
+  /** The twin of the test above. The side without homes hears the same in both. */
+  @Test
+  void withoutTheClearThatSetKeepsTheOwner() {
+    assertThat(afterASetWithoutHomes(false)).containsOnly(owned("last", "bob"));
+  }
+
+  private static Set<Object> afterASetWithoutHomes(boolean isCleared) {
     var cluster = new Cluster(new Simulation(0));
     cluster.start(MACHINES);
     List<Machine> side = IntStream.range(0, 3).mapToObj(cluster.world::machine).toList();
@@ -320,13 +330,14 @@ class HeirsTest {
     cluster.world.runUntil(Duration.ofSeconds(30), () -> !told.get().isEmpty());
 
     heal = cluster.cut(side);
-    cluster.outcome(cluster.register(4, key).clear());
+    if (isCleared) {
+      cluster.outcome(cluster.register(4, key).clear());
+    }
     cluster.set("", 1, key, "last", "");
     heal.run();
     cluster.world.runFor(Duration.ofSeconds(5));
 
-    assertThat(cluster.await(cluster.register(0, key).readAgreed()).value())
-        .containsOnly(owned("last", ""));
+    return cluster.await(cluster.register(0, key).readAgreed()).value();
   }
 
   private static Object owned(String title, String owner) {
