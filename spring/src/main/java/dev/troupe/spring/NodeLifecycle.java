@@ -13,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.boot.ApplicationArguments;
 import org.springframework.boot.ApplicationRunner;
 import org.springframework.boot.availability.AvailabilityChangeEvent;
@@ -147,8 +148,13 @@ final class NodeLifecycle
     var beans = context.getBeanFactory();
     var processors = beans.getBeansOfType(ScheduledAnnotationBeanPostProcessor.class, false, false);
     for (String user : usersOfTheNode()) {
-      if (beans.getSingleton(user) instanceof Object bean) {
-        processors.values().forEach(it -> it.postProcessBeforeDestruction(bean, user));
+      // Spring may have noted the methods under a proxy, or under the bean behind it.
+      Object bean = beans.getSingleton(user);
+      while (bean != null) {
+        for (var processor : processors.values()) {
+          processor.postProcessBeforeDestruction(bean, user);
+        }
+        bean = AopProxyUtils.getSingletonTarget(bean);
       }
     }
   }

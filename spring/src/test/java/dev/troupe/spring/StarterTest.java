@@ -42,6 +42,8 @@ import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.support.GenericApplicationContext;
+import org.springframework.scheduling.annotation.Async;
+import org.springframework.scheduling.annotation.EnableAsync;
 import org.springframework.scheduling.annotation.EnableScheduling;
 import org.springframework.scheduling.annotation.Scheduled;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
@@ -57,6 +59,8 @@ class StarterTest {
 
   record Greet(Pid<String> reply) {}
 
+  /** Its {@code @Async} method puts it behind a proxy. */
+  @EnableAsync
   @EnableScheduling
   static class Periodic {
     private final Node node;
@@ -67,8 +71,15 @@ class StarterTest {
     }
 
     @Scheduled(fixedDelay = 10)
-    void run() {
+    public void run() {
       ranWithoutNode = node.whenStopped().isDone();
+    }
+
+    @Async
+    public void runLater() {}
+
+    public boolean ranWithoutNode() {
+      return ranWithoutNode;
     }
   }
 
@@ -281,7 +292,7 @@ class StarterTest {
     }
 
     assertThat(flushed).isCompleted();
-    assertThat(periodic.ranWithoutNode).isFalse();
+    assertThat(periodic.ranWithoutNode()).isFalse();
   }
 
   @Test
