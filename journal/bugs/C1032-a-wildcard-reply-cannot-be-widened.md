@@ -8,7 +8,9 @@
 
 **Fix.** A `Recipient` is treated as a `Pid`. A wildcard has the mark of its lower bound, so the request is unreadable, and the call fails instead of giving a wrong value.
 
-**What is open.** The call with a wildcard should succeed. A conversion to the lower bound was not built, since the call may take more than that: one that fills both a `Pid<? super Set<Integer>>` and a `Pid<? super Set<String>>` would fail at a right reply, with only one version.
+**What is open.** The call with a wildcard should succeed. But the call may take more than the lower bound: one that fills both a `Pid<? super Set<Integer>>` and a `Pid<? super Set<String>>` would fail at a right reply, with only one version.
+
+**What was tried.** The reply was converted if the request has no other pid. The marked test then passed. But the caller may also have given its pid to another process, whose right reply of `7` then arrived as `7L` (`WidenedRepliesTest#norDoesItNarrowWhatOthersMayAnswer`). That is a wrong answer in place of a failed call, so it was undone.
 
 **Test.** `WidenedRepliesTest#aReplyToARecipientIsConverted` and `WidenedRepliesTest#aWildcardNeverGetsTheOldNumbers`. `WidenedRepliesTest#aReplyToAWildcardIsConverted` is marked, and shows what is open.
 

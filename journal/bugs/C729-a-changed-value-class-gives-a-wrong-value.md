@@ -12,6 +12,7 @@ A Java record has no value class, and says so by ending in another byte (`END_OF
 
 **What is open, and why no fix is possible.** A value that `3cbd999b` or an earlier build stored is not checked.
 For `Job(it: Long = 5000)` and for `Job(it: Duration = 2.5 µs)` those builds wrote the same bytes, and nothing else in the folder describes the class.
+That was checked with the codec of `3cbd999b`, which gave `0b3af5095e49ca0912904eff` for both of the test's classes.
 A reader with the `Duration` must accept the second, since stored data opens whole, and so it accepts the first. The next write of the value marks it.
 
 **Test.** `ChangedClassesTest.aChangeOfValueClassIsUnreadable` and `soIsItInAnElement` fail at `3cbd999b`, and `aJavaRecordsFieldIsUnreadableAsAValueClass` fails without the last byte. `aChangeOfValueClassIsUnreadableInAValueWithoutMarks` shows what is open.

@@ -18,6 +18,8 @@ Any other pid has the mark, which is now a hash of the names of all types within
 | Convert or check at the receiver | It has no type to go by. A lambda that is a `Behavior<Set<Long>>` can compile to the same bytes as one that is a `Behavior<Set<Integer>>`, and the same message is right for one and wrong for the other |
 | Refuse every such message between nodes | That breaks programs with only one version, whose messages the manual allows. It was not built |
 
+The first row was checked with `javac` 25: the two class files had the same SHA-256. The senders are the same too, so the whole cluster cannot tell the right program from the wrong one, and no fix is possible while such messages are allowed.
+
 **Test.** `BareCollectionsTest` has the calls, and `TypeArgumentsTest` the marks. `BareCollectionsTest#aHolderNeverGetsElementsOfAnotherType` is marked, and shows what is open.
 
 **Cost.** Twenty bytes for a field with a mark. A call takes one more reference, and walks through a reply that is a collection. An interface within a marked pid's type needs a `@TypeName` to be renamed.

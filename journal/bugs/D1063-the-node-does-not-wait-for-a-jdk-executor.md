@@ -18,9 +18,13 @@
 
 **Cause.** Such a scheduler begins new runs until it is destroyed, which is after the node has closed.
 
-**Considered, not built.** Cancelling the scheduler's periodic jobs before the wait also ends those that processes still rely on. Cancelling only the `@Scheduled` ones, through `ScheduledTaskHolder`, is left to try.
+**Fixed for `@Scheduled` methods.** The node waits for the executors, cancels the scheduled methods of the beans that depend on it, and then waits for the schedulers. A run that has begun ends first. A first fix missed beans behind a proxy, which the real nodes showed.
 
-**Test.** `StarterTest#aSchedulerThatWaitsForItsJobsRunsNoPeriodicOneWithoutTheNode`, which is marked too. On real nodes it is the case `conn-fixes-3/spring-periodic-job-loses-node`.
+**Cost.** A scheduler's limit now begins after the wait for the executors. A stop hook, or a job on a scheduler, can no longer wait for a later run of such a method.
+
+**What is open.** Periodic jobs that are given to the scheduler directly, or whose bean gets the node without depending on it, still run. Nothing shows whether they use the node, and cancelling all would also end those that stop hooks rely on.
+
+**Test.** `StarterTest#onlyTheScheduledMethodsOfBeansThatUseTheNodeEndBeforeIt` was seen to fail without the fix. On real nodes, the case `conn-fixes-3/spring-periodic-job-loses-node` now passes. `#aSchedulerThatWaitsForItsJobsRunsNoPeriodicOneWithoutTheNode` is marked, and shows what is open.
 
 ## Jobs of a pool that has only `setAwaitTerminationSeconds`
 

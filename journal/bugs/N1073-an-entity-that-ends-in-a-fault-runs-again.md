@@ -6,6 +6,8 @@
 
 **Cause.** The ledger and the replicas are told after the end. A cut-off holder's lease lasts 2.5 s more, in which it can tell no quorum. Such a stop is not confirmed, as that of `Kept.stop` is.
 
-**Open.** No code was tried, for this reason. The quorum hears the same, nothing, whether the entity has ended or still runs, and in the second case it must start it again after 3 s. So it starts it in both. Holding the `Down` back, or turning it into `NAME_LOST`, would not prevent that run, and would cost the watcher the true reason. Stopping the new run at the heal could end one that has been used since.
+**Open.** No fix is possible while entities fail over. The quorum hears the same, nothing, whether the entity has ended or still runs, and in the second case it must start it again after 3 s. So it starts it in both. Holding the `Down` back, or turning it into `NAME_LOST`, would not prevent that run, and would cost the watcher the true reason. Stopping the new run at the heal could end one that has been used since.
 
-**Test.** The marked `StayingStoppedTest#andIfTheirNodeHasJustBeenCutOff`.
+**What was tried.** `Failover` was made to start nothing while a member is out of reach. Then none of ten entities that had not ended ran again in a cut of 20 s. The ten that had ended still ran again by the end of the marked test, which was not traced.
+
+**Test.** The marked `StayingStoppedTest#andIfTheirNodeHasJustBeenCutOff`. Its twin, `#butThoseThatHaveNotEndedRunAgainDuringThatCut`, asks for the opposite after the same cut.

@@ -16,4 +16,7 @@ So has one that the close stops. Each passes that on to the local pids that it s
 
 **Open.** `#soDoesOneThatHearsOfItFromAPlainThread` is marked. A message by name, through a topic, from a plain thread or from another node is an ordinary request. An entity that stops at it stays stopped, as it would on a node that is not closing.
 
+**Tried again.** Each message from outside a process was made to count as word of the close. The marked test then passed, but N752 was back: `#butOneThatAPlainThreadStopsDuringTheCloseStaysStopped` failed.
+In both tests a plain thread sends the same message after the neighbour has begun to stop. Only its reason differs, and the node cannot see that. So no fix is possible for a plain thread. A mark on messages by name, through topics and between nodes was not built.
+
 **Cost.** An entity that ends in a callback, or after it has heard of the close, while its node closes without a drain runs once more, as at `3cbd999b`. A process has one more flag, which each send reads. Speed was not measured.

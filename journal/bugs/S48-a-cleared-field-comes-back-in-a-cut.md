@@ -21,12 +21,13 @@ If that row was replaced by one that the `set` does not see, the two are concurr
 
 **Still open.** `HeirsTest#anOwnerThatAClearHasSeenStaysAwayThoughNoHomeAnswersTheNextSet` is marked. The homes' side of a cut clears the register, and an old version on the other side then sets it. After the heal it has `owner=bob`. That `set` has not seen the `clear`, so the two count as concurrent.
 
-**Tried again.** The writer's side has the same disks and messages whether or not the other side has cleared the register. So it must do the same in both, and it has three choices.
+**Tried again.** The writer's side has the same disks and messages whether or not the other side has cleared the register. So it must do the same in both, and it has four choices.
 
 | The `set` | Result |
 | --- | --- |
 | Copies the field | The marked test fails. The outcome is that of a new version that reads the register on that side and writes it back |
 | Drops the field | Without a `clear`, an old version erases an acknowledged field, which is S22 |
+| Neither copies from the row nor replaces it, if no home answers | This was built, and the marked test passed. But without the `clear`, the overwritten value stayed beside the new one, which lacked the field. `HeirsTest#withoutTheClearThatSetKeepsTheOwner` shows that |
 | Is refused if no home answers | This was built. `SparedValuesTest#theyAreKeptByASaveThatCannotReachTheOneBefore` and `withOneVersionAClearLeavesOneValue` then fail, as a side with three nodes must take writes. Nor would it help a side that has one home |
 
 So no fix is possible at the write. Readers could drop the field later, if each copied field named the row that it came from, and each `clear` left a record until the horizon had passed it.
