@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
  * the whole agreement, so one format serves the log, the network and the disk.
  */
 public record Change(Bytes bytes) {
-  private static final byte FORMAT = 7;
+  private static final byte FORMAT = 8;
 
   // A disk may still have a view in any earlier format. These are the first to have each part.
   private static final byte WITH_LOCATIONS = 2;
@@ -40,6 +40,7 @@ public record Change(Bytes bytes) {
   private static final byte WITH_HORIZON = 5;
   private static final byte WITH_THREE_DISKS = 6;
   private static final byte WITH_LIMITS = 7;
+  private static final byte WITH_FORMER_HOMES = 8;
 
   private interface Writer<T> {
     void write(T element) throws IOException;
@@ -337,6 +338,7 @@ public record Change(Bytes bytes) {
           writeAll(out, after.group(shard).taken(), out::writeLong);
           out.writeByte(after.group(shard).formerSize());
           out.writeBoolean(after.group(shard).dismissesLast());
+          writeAll(out, after.group(shard).formerHomes(), out::writeUTF);
         });
   }
 
@@ -355,7 +357,8 @@ public record Change(Bytes bytes) {
                   since,
                   readAll(in, in::readLong),
                   in.readByte(),
-                  format >= WITH_THREE_DISKS && in.readBoolean());
+                  format >= WITH_THREE_DISKS && in.readBoolean(),
+                  format < WITH_FORMER_HOMES ? List.of() : readAll(in, in::readUTF));
       if (shard == groups.size()) {
         groups.add(group);
       } else {

@@ -1,9 +1,12 @@
 package dev.troupe.cluster.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.troupe.cluster.view.Group;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +43,65 @@ final class GroupSeats {
     return changed;
   }
 
-  /** The group in the view of that number. */
-  Group next(long number) {
+  /** The group in the view of that number. {@code members} has the nodes by name. */
+  Group next(long number, Map<String, Seatholder> members) {
     if (!changed) {
       return before;
     }
     Group next = before.step(seats.stream().map(node -> node.name).toList(), number);
+    next = next.remembering(formerHomes(next, members));
     return dismissesLast ? next.dismissingLast() : next;
+  }
+
+  /**
+   * A home that is replaced for its silence keeps its claim, and any other passes it to its heir. A
+   * stand-in that falls silent takes over the claim of a node that has not come back.
+   */
+  private List<String> formerHomes(Group next, Map<String, Seatholder> members) {
+    var former =
+        new ArrayList<>(before.formerHomes().isEmpty() ? before.homes() : before.formerHomes());
+    for (String name : before.homes()) {
+      if (next.homes().contains(name)) {
+        continue;
+      }
+      if (!requireNonNull(members.get(name)).mayReturn()) {
+        if (former.remove(name)) {
+          next.homes().stream()
+              .filter(heir -> !before.homes().contains(heir) && !former.contains(heir))
+              .forEach(former::add);
+        }
+      } else if (!former.contains(name)) {
+        former.stream()
+            .filter(it -> !members.containsKey(it))
+            .findFirst()
+            .ifPresent(absent -> former.set(former.indexOf(absent), name));
+      }
+    }
+    return former;
+  }
+
+  /** Whether the home at that position has it only because a former one fell silent. */
+  boolean isStandIn(int position) {
+    return position < Group.HOMES
+        && !before.formerHomes().isEmpty()
+        && !before.formerHomes().contains(at(position).name);
+  }
+
+  /** Makes one of {@code nodes} a home again in place of a stand-in, unless that crowds a zone. */
+  void giveBack(List<Seatholder> nodes) {
+    for (int position = 0; position < before.homes().size(); position++) {
+      if (!isStandIn(position)) {
+        continue;
+      }
+      for (Seatholder node : nodes) {
+        if (before.formerHomes().contains(node.name)
+            && !before.homes().contains(node.name)
+            && crowding(node, position) <= crowding(at(position), position)) {
+          give(position, node);
+          return;
+        }
+      }
+    }
   }
 
   /** The best of {@code nodes} to take a position, be it occupied or the first free one. */
@@ -195,7 +250,7 @@ final class GroupSeats {
 
   private void count(int amount) {
     for (int position = 0; position < Math.min(wanted, seats.size()); position++) {
-      seats.get(position).addLoad(position, amount);
+      seats.get(position).addLoad(position, isStandIn(position), amount);
     }
   }
 }

@@ -9,13 +9,19 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 
 /**
  * At most one step for each group. Repairs come first. Balancing waits until there are none and all
  * groups have settled, or it would make up for differences that are about to vanish.
  *
  * <p>Rounds come to rest, since each balancing step lowers, in this order of weight: the pairs of
- * homes in one zone, the sum of squared home counts, and the same two for the other seats.
+ * homes in one zone, the sum of squared home counts, and the same two for the other seats. Each
+ * step that gives a home back uses up a claim, and only a node's silence makes a new one.
+ *
+ * <p>A node that returns gets its former homes back, and meanwhile only their stand-ins are moved
+ * to even out its absence. So folders that are copied in turn, each while its node is away, are of
+ * one placement.
  */
 final class PlacementRound {
   private record Seat(GroupSeats group, int position) {}
@@ -24,6 +30,7 @@ final class PlacementRound {
   private final Conditions conditions;
   private final long number;
   private final int wanted;
+  private final Map<String, Seatholder> nodes = new HashMap<>();
   private final List<Seatholder> candidates = new ArrayList<>();
   private final List<GroupSeats> groups = new ArrayList<>();
 
@@ -33,7 +40,6 @@ final class PlacementRound {
     this.number = number;
     this.wanted = conditions.groupSize(view);
     Map<String, Integer> zones = new HashMap<>();
-    Map<String, Seatholder> nodes = new HashMap<>();
     for (Member member : view.members().values()) {
       String name = member.name();
       int zone = zones.computeIfAbsent(member.zone(), _ -> zones.size());
@@ -69,12 +75,13 @@ final class PlacementRound {
       atRest &= settled && !group.isChanged() && group.size() == wanted;
     }
     if (atRest) {
-      balance(0, Math.min(Group.HOMES, wanted));
-      if (groups.stream().noneMatch(GroupSeats::isChanged)) {
-        balance(Group.HOMES, wanted);
-      }
+      int homes = Math.min(Group.HOMES, wanted);
+      groups.forEach(group -> group.giveBack(candidates));
+      balance(0, homes, GroupSeats::isStandIn);
+      balance(0, homes, (_, _) -> true);
+      balance(Group.HOMES, wanted, (_, _) -> true);
     }
-    return groups.stream().map(group -> group.next(number)).toList();
+    return groups.stream().map(group -> group.next(number, nodes)).toList();
   }
 
   private boolean isSettled(Group group) {
@@ -147,12 +154,18 @@ final class PlacementRound {
     }
   }
 
-  /** Takes seats from the busiest node first, so that a seat seldom has to move twice. */
-  private void balance(int from, int to) {
+  /**
+   * Takes seats from the busiest node first, so that a seat seldom has to move twice. It does
+   * nothing if the round has taken a step already.
+   */
+  private void balance(int from, int to, BiPredicate<GroupSeats, Integer> mayMove) {
+    if (groups.stream().anyMatch(GroupSeats::isChanged)) {
+      return;
+    }
     Map<Seatholder, List<Seat>> untried = new LinkedHashMap<>();
     for (GroupSeats group : groups) {
       for (int position = from; position < to; position++) {
-        if (group.at(position).live) {
+        if (group.at(position).live && mayMove.test(group, position)) {
           untried
               .computeIfAbsent(group.at(position), _ -> new ArrayList<>())
               .add(new Seat(group, position));
@@ -179,7 +192,11 @@ final class PlacementRound {
     }
     Seatholder holder = group.at(position);
     int spread = group.crowding(holder, position) - group.crowding(rival, position);
-    if (spread > 0 || (spread == 0 && holder.load(position) - rival.load(position) >= 2)) {
+    int excess = holder.load(position) - rival.load(position);
+    if (!group.isStandIn(position)) {
+      excess = Math.min(excess, holder.ownLoad(position) - rival.ownLoad(position));
+    }
+    if (spread > 0 || (spread == 0 && excess >= 2)) {
       group.give(position, rival);
     }
   }

@@ -13,6 +13,7 @@ final class Seatholder {
   final boolean declared;
   private int homes;
   private int spares;
+  private int asStandIn;
 
   Seatholder(String name, int zone, View view, Conditions conditions) {
     this.name = name;
@@ -23,12 +24,23 @@ final class Seatholder {
     declared = conditions.declared().contains(name);
   }
 
+  /** Whether it is gone for its silence alone. */
+  boolean mayReturn() {
+    return gone && !declared;
+  }
+
   /** How many seats it has of the kind at that position: homes cost disk, the others little. */
   int load(int position) {
     return position < Group.HOMES ? homes : spares;
   }
 
-  void addLoad(int position, int amount) {
+  /** The same, less the homes that it has in place of another node. */
+  int ownLoad(int position) {
+    return position < Group.HOMES ? homes - asStandIn : spares;
+  }
+
+  void addLoad(int position, boolean isStandIn, int amount) {
+    asStandIn += isStandIn ? amount : 0;
     if (position < Group.HOMES) {
       homes += amount;
     } else {

@@ -17,9 +17,16 @@ import java.util.List;
  * @param formerSize how many seats it had before its last step, less one that it had dismissed
  * @param dismissesLast whether its last seat is about to be dropped, and so counts for no commit of
  *     a log
+ * @param formerHomes its homes from before one was replaced for its silence, until they are all
+ *     homes again. Otherwise it is empty. These need not be members
  */
 public record Group(
-    List<String> seats, long since, List<Long> taken, int formerSize, boolean dismissesLast) {
+    List<String> seats,
+    long since,
+    List<Long> taken,
+    int formerSize,
+    boolean dismissesLast,
+    List<String> formerHomes) {
   /** How many nodes keep a copy of a shard's state. */
   public static final int HOMES = 3;
 
@@ -30,11 +37,12 @@ public record Group(
   public Group {
     seats = List.copyOf(seats);
     taken = List.copyOf(taken);
+    formerHomes = List.copyOf(formerHomes);
   }
 
   /** A group whose seats were all given in one view. */
   public Group(List<String> seats, long since) {
-    this(seats, since, Collections.nCopies(seats.size(), since), seats.size(), false);
+    this(seats, since, Collections.nCopies(seats.size(), since), seats.size(), false, List.of());
   }
 
   /** The group once the view of that number has given it these seats. */
@@ -42,12 +50,19 @@ public record Group(
     List<Long> given =
         next.stream().map(seats::indexOf).map(at -> at < 0 ? number : taken.get(at)).toList();
     boolean dropsDismissed = dismissesLast && next.equals(seats.subList(0, seats.size() - 1));
-    return new Group(next, number, given, dropsDismissed ? next.size() : seats.size(), false);
+    return new Group(
+        next, number, given, dropsDismissed ? next.size() : seats.size(), false, formerHomes);
   }
 
   /** A copy whose last seat is about to be dropped. */
   public Group dismissingLast() {
-    return new Group(seats, since, taken, formerSize, true);
+    return new Group(seats, since, taken, formerSize, true, formerHomes);
+  }
+
+  /** A copy with those former homes, or with none if all of them are homes. */
+  public Group remembering(List<String> former) {
+    List<String> kept = homes().containsAll(former) ? List.of() : former;
+    return new Group(seats, since, taken, formerSize, dismissesLast, kept);
   }
 
   /** The seats that store the shard's state. */

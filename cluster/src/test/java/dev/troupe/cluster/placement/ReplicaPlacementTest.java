@@ -1,5 +1,6 @@
 package dev.troupe.cluster.placement;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.view.Address;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaPlacementTest {
@@ -56,6 +58,44 @@ class ReplicaPlacementTest {
     System.out.printf("loss %d: share %d, moved %d, steps %d%n", nodes, share, homesMoved, steps);
     assertThat(view.groups()).noneMatch(group -> group.seats().contains("n0"));
     assertThat(homesMoved).isLessThanOrEqualTo(share + share / 10);
+  }
+
+  /** S1023. */
+  @ParameterizedTest
+  @CsvSource({
+    "4, 1", "4, 3", "5, 1", "5, 3", "6, 1", "6, 2", "6, 3", "7, 3", "7, 4", "11, 4", "8, 4", "9, 3",
+    "12, 1"
+  })
+  void eachShardHasAHomeThatHadItWhenTheNodesWereStoppedAndRemovedInTurn(int nodes, int zones) {
+    for (int shards : List.of(16, 64, Shards.DEFAULT_COUNT)) {
+      List<Member> members = IntStream.range(0, nodes).mapToObj(it -> member(it, zones)).toList();
+      View view = ReplicaPlacement.first(members, shards);
+      var whenStopped = new HashMap<String, View>();
+      for (Member member : members) {
+        whenStopped.put(member.name(), view);
+        if (whenStopped.size() < nodes) {
+          view = rest(with(removed(view, member.name()), member), Set.of());
+        }
+      }
+
+      for (int shard = 0; shard < shards; shard++) {
+        int it = shard;
+        assertThat(view.group(shard).homes())
+            .anyMatch(
+                home -> requireNonNull(whenStopped.get(home)).group(it).homes().contains(home));
+      }
+    }
+  }
+
+  @Test
+  void aNodeGetsItsHomesBackThoughItStoodInForOneThatNeverReturned() {
+    View before = removed(cluster(9), "n0");
+
+    View after = rest(with(removed(before, "n3"), member(3)), Set.of());
+
+    for (int shard = 0; shard < Shards.DEFAULT_COUNT; shard++) {
+      assertThat(after.group(shard).homes()).hasSameElementsAs(before.group(shard).homes());
+    }
   }
 
   @Test
@@ -217,6 +257,14 @@ class ReplicaPlacementTest {
     throw new AssertionError("placement does not come to rest");
   }
 
+  private View removed(View view, String name) {
+    View repaired = rest(view, Set.of(name));
+    var left = new HashMap<>(view.members());
+    left.remove(name);
+    return rest(
+        repaired.followedBy(repaired.number() + 1, left, Set.of(), repaired.groups()), Set.of());
+  }
+
   private static View after(View view, Conditions conditions) {
     List<Group> groups = ReplicaPlacement.next(view, conditions);
     return view.followedBy(view.number() + 1, view.members(), view.leaving(), groups);
@@ -257,6 +305,10 @@ class ReplicaPlacementTest {
   }
 
   private static Member member(int node) {
-    return new Member(new NodeId("n" + node, 1), new Address("host" + node, 1), "z" + node % 3);
+    return member(node, 3);
+  }
+
+  private static Member member(int node, int zones) {
+    return new Member(new NodeId("n" + node, 1), new Address("host" + node, 1), "z" + node % zones);
   }
 }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.View;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
@@ -318,8 +317,8 @@ class RecordsStoriesTest extends RecordsStories {
         .isEqualTo(disks == 3);
   }
 
+  /** S1023. */
   @Test
-  @KnownBug("S1023")
   void aBackupIsWholeThoughEachNodeIsRemovedWhileItIsCopied() {
     backUpStoppedNodesAndRestore(ofSeconds(25));
   }
