@@ -240,7 +240,8 @@ public final class LogsScenario implements Scenario {
   public void boot(SimulatedNode node) {
     disks.onBoot(node);
     long anyError = simulation.pick(List.of(0, 0, 0, 2_000, -2_000, -3_600_000));
-    LongSupplier clockError = retention == null ? () -> anyError : retention.clockErrorOf(node);
+    LongSupplier clockError =
+        retention == null ? () -> anyError : retention.clockErrorOf(node, anyError);
     node.install(
         LogProtocol.NAME,
         LogMessage.class,

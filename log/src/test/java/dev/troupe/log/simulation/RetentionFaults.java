@@ -12,6 +12,8 @@ import java.util.function.LongSupplier;
  * What must delete no record early. One machine has a clock that steps by a day either way, and
  * limits that are far too low. The others' clocks are a little wrong. And from some moment on,
  * nodes start with limits that keep everything.
+ *
+ * <p>In a third of the runs any start's clock may be an hour behind instead, and so most may be.
  */
 final class RetentionFaults {
   static final long CLOCK_ERROR_MILLIS = 2_000;
@@ -20,6 +22,7 @@ final class RetentionFaults {
   private final Simulation simulation;
   private final List<Transcript> transcripts;
   private final int faultyMachine;
+  private final boolean mayMostBeBehind;
   private final List<SimulatedNode> withFirstLimits = new ArrayList<>();
   private long step;
   private boolean areRaised;
@@ -28,6 +31,10 @@ final class RetentionFaults {
     this.simulation = simulation;
     this.transcripts = transcripts;
     faultyMachine = simulation.random().nextInt(3);
+    mayMostBeBehind = simulation.random().nextInt(3) == 0;
+    if (mayMostBeBehind) {
+      transcripts.forEach(Transcript::goByStamps);
+    }
   }
 
   void start() {
@@ -36,7 +43,10 @@ final class RetentionFaults {
     simulation.every(Duration.ofMillis(simulation.pick(List.of(700, 3_000, 15_000))), this::act);
   }
 
-  LongSupplier clockErrorOf(SimulatedNode node) {
+  LongSupplier clockErrorOf(SimulatedNode node, long anyError) {
+    if (mayMostBeBehind) {
+      return () -> anyError;
+    }
     long error = simulation.pick(List.of(0L, 0L, CLOCK_ERROR_MILLIS, -CLOCK_ERROR_MILLIS));
     return () -> isFaulty(node) ? step : error;
   }

@@ -45,6 +45,7 @@ final class Transcript {
 
   private @Nullable Epoch epoch;
   private long mostBytes;
+  private boolean goesByStamps;
   private long raisedAt = Long.MAX_VALUE;
   private long bytesWhenRaised = Long.MAX_VALUE;
 
@@ -65,6 +66,11 @@ final class Transcript {
 
   void declareTo(RetentionTerms terms, KeptLimits kept) {
     terms.declare(Bytes.copyOf(name.getBytes(UTF_8)), kept);
+  }
+
+  /** Most clocks may be behind, so a block counts as being as old as it says. */
+  void goByStamps() {
+    goesByStamps = true;
   }
 
   /** What has not expired by now never may. */
@@ -90,8 +96,8 @@ final class Transcript {
     Block block = chain.newest().next(author, count, nowMillis, Bytes.copyOf(records.array()));
     if (count > 0) {
       proposed.put(block.end(), block);
-      times.put(
-          block.end(), Math.max(nowMillis, simulation.now() / 1_000_000 - CLOCK_ERROR_MILLIS));
+      long earliest = Math.max(nowMillis, simulation.now() / 1_000_000 - CLOCK_ERROR_MILLIS);
+      times.put(block.end(), goesByStamps ? block.timeMillis() : earliest);
     }
     mostBytes = Math.max(mostBytes, block.bytesBefore());
     return chain.with(block);
