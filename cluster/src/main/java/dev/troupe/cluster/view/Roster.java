@@ -59,6 +59,11 @@ public record Roster(
         || count == seats.size();
   }
 
+  /** The same, if another seat is known to have all that was committed before the last step. */
+  public boolean mayBeAllCopiesSinceStep(int count) {
+    return count >= quorum() || count == seats.size();
+  }
+
   /**
    * Whether a seat was dropped, and no view records yet that its commits are on three disks again.
    */

@@ -91,7 +91,6 @@ public final class LogProtocol implements Protocol<LogMessage> {
   private Set<String> memberNames = Set.of();
   private boolean hasView;
   private volatile long settledView;
-  private volatile int awaitingThirdCopies;
   private volatile int members;
   private volatile int shards;
   private volatile Condition condition = new Condition(0, 0, List.of());
@@ -158,12 +157,9 @@ public final class LogProtocol implements Protocol<LogMessage> {
     return shards;
   }
 
-  /**
-   * How many of its seats have blocks on their way home or a repair that no view records yet, as of
-   * a moment ago. Thread-safe.
-   */
+  /** How many of its seats have blocks on their way home, as of a moment ago. Thread-safe. */
   public int shardsInRepair() {
-    return Math.max(repairs.shardsInRepair(), awaitingThirdCopies);
+    return repairs.shardsInRepair();
   }
 
   /** Whether a name's homes are too few for more records, or one is full. Thread-safe. */
@@ -269,7 +265,6 @@ public final class LogProtocol implements Protocol<LogMessage> {
   }
 
   private void onProgress() {
-    awaitingThirdCopies = (int) seats.awaitingThirdCopies().count();
     settledView = seats.settledView();
     condition = new Condition(merges.withoutVote(), seats.fetching(), merges.awaited());
     var found = new TreeMap<>(repairs.lost());

@@ -89,13 +89,7 @@ public final class LogSeats {
     var behind = (BitSet) lacking.clone();
     behind.or(doubted);
     behind.or(owed);
-    awaitingThirdCopies().forEach(behind::set);
     return (int) behind.stream().filter(shard -> votes(shard) && isHome(shard)).count();
-  }
-
-  /** Its homes whose repair is over only once a view records it. */
-  public IntStream awaitingThirdCopies() {
-    return homes.stream().filter(shard -> roster(shard).awaitsThirdCopies());
   }
 
   /** Whether any of its homes has yet to fetch the blocks below the heads that it has merged. */
@@ -183,7 +177,7 @@ public final class LogSeats {
     return settled;
   }
 
-  private long lastStep(int shard) {
+  long lastStep(int shard) {
     return Objects.requireNonNull(view).group(shard).since();
   }
 }

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * commit, since the other two may have been rolled back unnoticed.
  *
  * <p>If so many seats are given up or known to have lost their stores that they may have had all
- * copies of a commit, it waits until the view records that.
+ * copies of a commit, it waits until the view records that. After a seat was dropped, fewer may
+ * have had all copies, unless some store says that it has merged since.
  */
 final class Merge {
   final int shard;
@@ -41,6 +42,7 @@ final class Merge {
   final Ballot sweep;
 
   private final Merges merges;
+  private final long step;
   private final Set<NodeId> answered = new LinkedHashSet<>();
   private final Set<NodeId> voters = new LinkedHashSet<>();
   private final Set<NodeId> intact = new LinkedHashSet<>();
@@ -54,24 +56,36 @@ final class Merge {
 
   private boolean hasChosen;
   private boolean hasFoundLoss;
+  private boolean hasFoundThirdCopies;
 
   Merge(Merges merges, int shard, Roster roster, Ballot sweep) {
     this.sweep = sweep;
     this.merges = merges;
     this.shard = shard;
     this.roster = roster;
+    step = merges.seats.lastStep(shard);
     agreedMillis = merges.wallMillis.getAsLong();
   }
 
   /** Asks the seats that have not said that they vote. An empty range tries their disks too. */
   void survey() {
-    onStanding(merges.self, merges.standing(shard));
+    boolean asksOwnStore = roster.awaitsThirdCopies();
+    if (!asksOwnStore) {
+      onStanding(merges.self, merges.standing(shard));
+    }
     for (Roster.Seat seat : roster.seats()) {
       NodeId node = seat.node();
-      if (!hasChosen && !voters.contains(node) && !node.equals(merges.self)) {
+      if (!hasChosen && !voters.contains(node) && (asksOwnStore || !node.equals(merges.self))) {
         var nothing = new MergePage<EntryDigest>(List.of(), Optional.of(Bytes.EMPTY));
         merges.compare(
-            this, node, Bytes.EMPTY, nothing, answer -> onStanding(node, answer.standing()));
+            this,
+            node,
+            Bytes.EMPTY,
+            nothing,
+            answer -> {
+              hasFoundThirdCopies |= answer.hasThirdCopies();
+              onStanding(node, answer.standing());
+            });
       }
     }
   }
@@ -131,7 +145,11 @@ final class Merge {
     if (voters.size() >= roster.mergeQuorum()) {
       choose(voters);
     } else if (awaited().findAny().isEmpty()) {
-      boolean isLoss = roster.mayBeAllCopies(roster.seats().size() - intact.size());
+      int emptied = roster.seats().size() - intact.size();
+      boolean isLoss =
+          hasFoundThirdCopies
+              ? roster.mayBeAllCopiesSinceStep(emptied)
+              : roster.mayBeAllCopies(emptied);
       hasFoundLoss = isLoss && roster.lostIn() < roster.number();
       if (!hasFoundLoss) {
         choose(answered);
@@ -185,6 +203,9 @@ final class Merge {
         this,
         entries -> {
           raise(entries, new Floor(sweep, sweep));
+          if (roster.awaitsThirdCopies()) {
+            entries.setMergedSince(shard, step);
+          }
           return sweep.equals(Ballot.NONE)
               ? Optional.<Bytes>empty()
               : MergePage.deleteSwept(entries, shard, after, longAgo);

@@ -206,12 +206,16 @@ public final class Merges {
     }
     Standing standing = standing(request.shard());
     long now = wallMillis.getAsLong();
+    boolean isUnrecorded = seats.roster(request.shard()).awaitsThirdCopies();
+    long step = seats.lastStep(request.shard());
     store.submit(
         entries -> {
           Floor floor = entries.floor(request.shard()).max(new Floor(request.sweep(), Ballot.NONE));
           entries.setFloor(request.shard(), floor);
           MergePage<SeatEntry> page = MergePage.ofNewer(entries, request);
-          return new Compared(request.id(), page.items(), page.through(), standing, floor, now);
+          boolean hasCopies = isUnrecorded && entries.hasMergedSince(request.shard(), step);
+          return new Compared(
+              request.id(), page.items(), page.through(), standing, floor, now, hasCopies);
         },
         answer -> host.send(from, Lane.BULK, answer),
         decline);

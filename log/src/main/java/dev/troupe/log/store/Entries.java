@@ -9,6 +9,7 @@ import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -167,6 +168,17 @@ public final class Entries {
       floors.set(shard, next);
       draft.put(LogLayout.floorKey(shard), LogLayout.rowOf(next));
     }
+  }
+
+  /** Whether {@link #setMergedSince} was last told of that very step. */
+  public boolean hasMergedSince(int shard, long step) {
+    return draft.get(LogLayout.mergedKey(shard)) instanceof byte[] row
+        && ByteBuffer.wrap(row).getLong() == step;
+  }
+
+  /** This store has all heads from before the step that the group took in that view. */
+  public void setMergedSince(int shard, long step) {
+    draft.put(LogLayout.mergedKey(shard), ByteBuffer.allocate(Long.BYTES).putLong(step).array());
   }
 
   /** Its blocks go too. If they may be many, {@linkplain Blocks#drop drop} them first. */

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * 'e' time shard name          some of the name's blocks have expired by then
  * 'f' shard                    its {@link Floor}
  * 'h' shard name               a format byte, a {@link LogSlot}'s figures, and its entry
+ * 'm' shard                    the view of the group's step since which this store has merged
  * 'p' number                   a format byte and a page of the {@link Journal}
  * 'r' time shard name          the name's first reminder is due then
  * 's' shard name last author   a stray: a block that may or may not be in the log
@@ -80,6 +81,10 @@ final class LogLayout {
 
   static byte[] floorKey(int shard) {
     return ByteBuffer.allocate(1 + Short.BYTES).put((byte) 'f').putShort((short) shard).array();
+  }
+
+  static byte[] mergedKey(int shard) {
+    return ByteBuffer.allocate(1 + Short.BYTES).put((byte) 'm').putShort((short) shard).array();
   }
 
   static byte[] rowOf(Floor floor) {

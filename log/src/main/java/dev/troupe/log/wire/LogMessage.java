@@ -41,6 +41,8 @@ public sealed interface LogMessage {
    *
    * @param through how far it has got, or none if to the end of the shard
    * @param wallMillis the answering seat's time of day
+   * @param hasThirdCopies whether its store has merged since the group has dropped a seat, while no
+   *     view records that yet
    */
   record Compared(
       long id,
@@ -48,7 +50,8 @@ public sealed interface LogMessage {
       Optional<Bytes> through,
       Standing standing,
       Floor floor,
-      long wallMillis)
+      long wallMillis,
+      boolean hasThirdCopies)
       implements LogMessage {}
 
   /**

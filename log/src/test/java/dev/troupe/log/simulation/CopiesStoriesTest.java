@@ -15,7 +15,6 @@ import dev.troupe.state.disk.MemoryStorage.Condition;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -152,9 +151,7 @@ class CopiesStoriesTest extends RecordsStories {
     HeldLog log = open(seats().getLast(), ID);
     post(log, 3, 1);
     // At most one of them votes, so that the others keep their leader.
-    var voters = cluster.machine(0).node().part(Membership.class).status().voters();
-    var byVote = Comparator.comparing((Machine it) -> voters.contains(it.node().id()));
-    for (Machine seat : seats().stream().sorted(byVote).limit(2).toList()) {
+    for (Machine seat : votersLast(seats()).subList(0, 2)) {
       seat.crash();
       seat.emptyDisk();
       seat.start();
@@ -164,35 +161,54 @@ class CopiesStoriesTest extends RecordsStories {
     assertThat(read(cluster.machine(0), log.tip())).isEqualTo(numbers(1, 3));
   }
 
-  /** D1053. */
+  /** D1053. The power is cut before a view can record the third copies. */
   @Test
-  void norAreTheyOnceNoSeatSaysThatItIsMerging() {
-    assertThirdCopiesAreRecordedOnceAll(it -> it.status().seatsMerging() == 0);
-  }
-
-  @Test
-  @KnownBug("D1053")
   void norAsSoonAsAllSeatsHaveMerged() {
-    assertThirdCopiesAreRecordedOnceAll(_ -> true);
+    HeldLog log = giveUpOneOfFiveAndAwaitItsDrop();
+    long dropped = view().number();
+    List<LogService> logs =
+        simulation.nodes().stream().map(it -> it.part(LogService.class)).toList();
+    simulation.runUntil(
+        ofMinutes(1), () -> logs.stream().allMatch(it -> it.settledView() >= dropped));
+
+    cutThePowerAndEmptyTwoDisks();
+
+    assertThat(view().logs().lostIn()).isEmpty();
+    assertThat(open(cluster.machine(0), ID).tip().epoch()).isEqualTo(log.tip().epoch());
+    assertThat(read(cluster.machine(0), log.tip())).isEqualTo(numbers(1, 3));
   }
 
-  private void assertThirdCopiesAreRecordedOnceAll(Predicate<LogService> isDone) {
+  @Test
+  void butTheyAreBeforeAnySeatHas() {
+    giveUpOneOfFiveAndAwaitItsDrop();
+
+    cutThePowerAndEmptyTwoDisks();
+
+    assertThat(view().logs().lostIn()).isNotEmpty();
+  }
+
+  private HeldLog giveUpOneOfFiveAndAwaitItsDrop() {
     start(5);
+    HeldLog log = open(cluster.machine(0), ID);
+    post(log, 3, 1);
     Machine dead = cluster.machine(4);
     dead.retire();
     simulation.runFor(ofSeconds(10));
     var _ = cluster.machine(0).node().part(Membership.class).declareDown(dead.name());
     simulation.runUntil(
         ofMinutes(1), () -> view().groups().stream().allMatch(it -> it.seats().size() == 4));
-    long dropped = view().number();
-    List<LogService> logs =
-        simulation.nodes().stream().map(it -> it.part(LogService.class)).toList();
+    return log;
+  }
 
-    simulation.runUntil(
-        ofMinutes(1),
-        () -> logs.stream().allMatch(it -> it.settledView() >= dropped && isDone.test(it)));
-
-    assertThat(view().groups()).allMatch(it -> it.formerSize() == 4);
+  private void cutThePowerAndEmptyTwoDisks() {
+    assertThat(view().roster(0).awaitsThirdCopies()).isTrue();
+    List<Machine> all = votersLast(simulation.machines());
+    all.forEach(Machine::crash);
+    all.subList(0, 2).forEach(Machine::emptyDisk);
+    all.forEach(Machine::start);
+    simulation.runFor(ofSeconds(10));
+    var _ = all.getLast().node().part(Membership.class).declareDown("n4");
+    simulation.runFor(ofSeconds(40));
   }
 
   /** D491. */
@@ -250,6 +266,12 @@ class CopiesStoriesTest extends RecordsStories {
     cluster.awaitReady();
 
     assertThat(open(cluster.machine(0), ID).tip().epoch()).isEqualTo(log.tip().epoch());
+  }
+
+  private List<Machine> votersLast(List<Machine> machines) {
+    var voters = cluster.machine(0).node().part(Membership.class).status().voters();
+    var byVote = Comparator.comparing((Machine it) -> voters.contains(it.node().id()));
+    return machines.stream().sorted(byVote).toList();
   }
 
   private View view() {
