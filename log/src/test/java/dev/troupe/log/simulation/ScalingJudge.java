@@ -5,6 +5,7 @@ import dev.troupe.cluster.simulation.Violation;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -16,14 +17,27 @@ import java.util.Set;
 final class ScalingJudge {
   private final List<SimulatedNode> undrained = new ArrayList<>();
   private Set<String> members = Set.of();
+  private long followed;
   private boolean owesThree;
 
   void onBoot(SimulatedNode node) {
     undrained.add(node);
   }
 
-  /** Views may be skipped, so nodes that have joined since the last call do not count as left. */
+  /** It first follows the views that nodes have had last, such as one just before a power cut. */
   boolean owesThreeDisks(View newest) {
+    undrained.stream()
+        .flatMap(node -> node.view().stream())
+        .filter(view -> view.number() > followed && view.number() < newest.number())
+        .sorted(Comparator.comparingLong(View::number))
+        .toList()
+        .forEach(this::follow);
+    follow(newest);
+    return owesThree;
+  }
+
+  /** Views may be skipped, so nodes that have joined since the last call do not count as left. */
+  private void follow(View newest) {
     long left = members.stream().filter(newest.members()::containsKey).count();
     boolean hasDrained = undrained.removeIf(node -> isDrained(node, newest));
     if (left - newest.declared().size() < Group.HOMES || (hasDrained && left < Group.SEATS)) {
@@ -32,7 +46,7 @@ final class ScalingJudge {
       owesThree |= newest.groups().stream().allMatch(it -> it.seats().size() >= Group.SEATS);
     }
     members = newest.members().keySet();
-    return owesThree;
+    followed = newest.number();
   }
 
   void check(View newest) {
