@@ -79,8 +79,9 @@ A separate model read each. Those not listed were judged as strict as before, or
 | `FaultCheckTest` (W1050) | Any further complaint passed | It demands five |
 | `PostInAPauseTest` (W663) | It holds a post for 20 s in place of 10, which a key outlasts | Kept |
 | The case `patient-post-appears-twice` (W1061) | As strict on repeats, but it does not check when the post is given up | Kept |
-| Scenario `records` | One clock is off by a day, in place of many by an hour, so it no longer has a wrong majority | Kept |
-| `DiskFaults` and topics' `Excuses` (D1053) | Less strict, until a view records the third copies | Kept; that window is listed as open |
+| Scenario `records` | One clock is off by a day, in place of many by an hour, so it no longer has a wrong majority | Put back in a third of the runs |
+| `ScalingJudge` | With seed 155 of that `records`, it missed the view in which a drain ended, just before a power cut. The node joined again, so the judge saw no scaling down | It also follows the last views of stopped nodes |
+| `DiskFaults` and topics' `Excuses` (D1053) | Less strict, until a view records the third copies | Put back, with another fix |
 | Five tests of keys (W1014) | As strict. T664's test does not check the longer life | Kept |
 | `WaitingInLineTest` | The same assertion, with a fair precondition | Kept. Why it passed before is not traced |
 

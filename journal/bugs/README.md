@@ -617,11 +617,11 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T1020](T1020-history-shows-what-a-second-restore-brought-back.md). History shows messages from before a join, once a second restore has brought them back
 - [T1021](T1021-keys-that-are-read-back-have-no-bound.md). Keys that are read back have no bound
 - [S1022](S1022-lost-blocks-are-given-up-in-silence.md). Blocks that no seat has are given up in silence
-- [S1023](S1023-a-slow-backup-lacks-old-data.md). A slow backup of stopped nodes lacks old data (*open*)
+- [S1023](S1023-a-slow-backup-lacks-old-data.md). A slow backup of stopped nodes lacks old data
 - [S1030](S1030-a-callback-lets-messages-overtake-another.md). One callback of a save lets messages overtake another
 - [S1034](S1034-a-slow-request-ends-a-handler.md). A slow request ends a handler that has combined its save
 - [S1035](S1035-a-callbacks-own-save-is-not-answered.md). A callback's own save is not answered if the next callback stops
-- [D1053](D1053-status-is-well-before-third-copies-are-recorded.md). After a `down`, the logs count as repaired before a view records it (*open*)
+- [D1053](D1053-status-is-well-before-third-copies-are-recorded.md). After a `down`, the logs count as repaired before a view records it
 - [S1054](S1054-a-removed-nodes-retention-ends-too-easily.md). A removed node's retention ends too easily
 - [R1055](R1055-a-process-that-fills-the-heap-never-ends.md). A process that fills the heap never ends
 - [N1056](N1056-a-late-watcher-is-not-warned-of-an-end.md). A watcher that comes late is not warned of an end

@@ -8,4 +8,4 @@
 
 **Fix.** **Open.** None was tried.
 
-**Test.** None is marked yet. Its case is in `verify/cases/openings`.
+**Test.** `SlowRecoveryStoriesTest#newEntitiesStartAndSaveWhileLargeValuesAreLoaded` is marked. With 200 values of 200 KB on links of 1 MB/s, openings are given up, and two of 40 new entities save nothing. With small values all do. That the cause is the same is not proved. The real case is in `verify/cases/openings`.

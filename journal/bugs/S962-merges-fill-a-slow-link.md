@@ -8,4 +8,4 @@
 
 **Fix.** **Open.** None was tried. Merges could take turns in `Transfers`, if a request said how many bytes it wants.
 
-**Test.** None is marked. Two simulated stories, which read history on a node that joined over a slow link, did not show it, so the cause may be another.
+**Test.** `SlowLinkStoriesTest#historyCanBeReadWhileAnAddedNodeMergesLargeHeads` is marked. With 256 shards and heads of 60 KB on a link of 600 KB/s, 57 of 120 reads fail. None does with small heads, or with 8 shards and so at most 8 merges at once. It does not show the unconfirmed post.

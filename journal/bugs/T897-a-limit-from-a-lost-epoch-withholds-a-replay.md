@@ -18,8 +18,15 @@ Both leave the same disks, with no trace of L, and the same request. In the firs
 | Considered | Why it lost |
 | --- | --- |
 | Compare the offsets | `history` did that, and gave `c` in the second story ([T1020](T1020-history-shows-what-a-second-restore-brought-back.md)) |
-| Put the time of day into an epoch's id | `notBefore` needs no clocks. A wrong one at a restore would turn this gap into messages that the reader may not see. Not built |
+| Put the time of day into an epoch's id | Built and dropped: see below |
 | Note in the log each unknown epoch that a reader names | It helps only if that reader came before the second backup, and makes a read write. Not built |
+
+**The attempt with clocks.** An epoch's id was its ballot's millisecond followed by 20 random bits. If the limit's epoch was in no list, `Cursor` read every ended epoch with a higher id. The marked test then passed, and so did the second story. But it gave messages from before the limit in two cases:
+
+- In the second story with the clocks an hour ahead while E began, the reader got `c`.
+- With a limit whose epoch is no such time, as in every position stored so far, the reader can get all ended epochs. `#aSubscriberGetsTheRestOfEachEpochButNothingUpToItsLimit` failed so.
+
+A mark in the id could mend the second case, but not the first. To show a message that `notBefore` forbids is worse than a gap that is told.
 
 With `FROM_TIME_OF_DAY`, `history` does go by the offsets, and so by the clocks. It is right in both stories unless they were behind when L began.
 

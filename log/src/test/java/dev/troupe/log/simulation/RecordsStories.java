@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Group;
@@ -32,7 +33,7 @@ abstract class RecordsStories {
   static final long START = 1000;
 
   final Simulation simulation = new Simulation(1);
-  final SlowLink link = new SlowLink(simulation);
+  final SlowLink link = new SlowLink(simulation, Lane.BULK);
   SimulatedCluster cluster = new SimulatedCluster(simulation, ofMinutes(10), this::declare);
   String clusterName = "first";
   long budgetBytes = Long.MAX_VALUE;

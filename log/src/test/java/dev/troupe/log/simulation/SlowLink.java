@@ -10,19 +10,27 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
-/** One link that all nodes' bulk messages share, each for as long as its size takes. */
+/** One link that the messages of a lane share, each for as long as its size takes. */
 final class SlowLink {
   private final Simulation simulation;
+  private final Lane lane;
+  private final Map<NodeId, Long> liveBacklogs = new HashMap<>();
   private int bytesASecond;
   private long busyUntil;
   private long carried;
 
-  SlowLink(Simulation simulation) {
+  /**
+   * One for the live lane is a single node's, and what waits in it counts as that node's backlog.
+   */
+  SlowLink(Simulation simulation, Lane lane) {
+    this.lane = lane;
     this.simulation = simulation;
   }
 
@@ -51,8 +59,13 @@ final class SlowLink {
     };
   }
 
-  private Duration carry(Object message) {
-    int bytes = simulation.codec().encodeBriefly(message).length;
+  private void addBacklog(NodeId to, long bytes) {
+    if (lane == Lane.LIVE) {
+      liveBacklogs.merge(to, bytes, Long::sum);
+    }
+  }
+
+  private Duration carry(int bytes) {
     carried += bytes;
     busyUntil = Math.max(busyUntil, simulation.now()) + bytes * 1_000_000_000L / bytesASecond;
     return Duration.ofNanos(busyUntil - simulation.now());
@@ -61,10 +74,17 @@ final class SlowLink {
   private record End<M>(SlowLink link, Host<M> host) implements Host<M> {
     @Override
     public boolean send(NodeId to, Lane lane, M message) {
-      if (link.bytesASecond == 0 || lane != Lane.BULK || to.equals(self().id())) {
+      if (link.bytesASecond == 0 || lane != link.lane || to.equals(self().id())) {
         return host.send(to, lane, message);
       }
-      schedule(link.carry(message), () -> host.send(to, lane, message));
+      int bytes = link.simulation.codec().encodeBriefly(message).length;
+      link.addBacklog(to, bytes);
+      schedule(
+          link.carry(bytes),
+          () -> {
+            link.addBacklog(to, -bytes);
+            host.send(to, lane, message);
+          });
       return true;
     }
 
@@ -85,7 +105,8 @@ final class SlowLink {
 
     @Override
     public long backlog(NodeId to, Lane lane) {
-      return host.backlog(to, lane);
+      return host.backlog(to, lane)
+          + (lane == link.lane ? link.liveBacklogs.getOrDefault(to, 0L) : 0);
     }
 
     @Override
