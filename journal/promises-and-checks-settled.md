@@ -128,10 +128,7 @@ No file in `workloads` changed, nor did `FaultRunTest`, `BenchTest`, `Talker`, `
 | --- | --- | --- |
 | `NotesTest` (W870) | A leave among the 2,000 that fill the notes is sent again if it takes over 3 s | Demand `done` as the first answer. Nothing promises 100 leaves in 3 s |
 | `JoinInACutTest` (W874) | In its set-up, each 10,000 writes have the time that all had | Begin all at once. They are not its subject |
-| Scenario `records`, by `RetentionFaults` | Most clocks are never wrong at once. It is stricter on one clock, on limits and on stamps | Keep the old clocks and the old judgement in some seeds |
 | Scenario `upgrade`, by `Release` (C727) | No field that the old version knows gets a new constant | Keep one in some seeds, allow the refusal, and demand that nothing is erased |
-| Topics' `Excuses` (D1053) | It reads a figure that now stays up until a view records the repair, so it excuses for longer | Leave those seats out of its figure |
-| `DiskFaults.isWhole` (D1053) | It loses no further disk in that window. That is looser than `5f6c23252`, but not than `3cbd999b` | Lose it, and excuse only the false record of a loss |
 | `Network`, with `--detours` | One node's word for a detour counts, beside any third node | Ask both, and about the bridge in use |
 | `WaitingInLineTest` | One case got a precondition after it failed. A missed member without a lease has no test | Keep the old set-up as a second case |
 | The plant `log-smaller-group-counted` | It names a scenario that was made for it | Make `logs` catch it |
@@ -190,4 +187,4 @@ Each is the cost of a fix, and is in the manual or the changelog. The first is n
 | Topics take what is published | Keys and a handler's publications have budgets. Export and history stop at what they cannot decode | Right: a refusal replaces a repeat, a crash or a hole |
 | A leave or a removal is answered once it is on disk | It waits up to 3 s beside a silent node, and every node must run the chat | Right |
 
-The review corrected the verdicts on durable topics, the chat's posts and recovery in [the promises](../docs/promises.md), and added one on changed types. L763, W1013, S768, S962, D1081, W855 and L931 are open and have no marked test.
+The review corrected the verdicts on durable topics, the chat's posts and recovery in [the promises](../docs/promises.md), and added one on changed types. L763, W1013, W855 and L931 are open and have no marked test.
