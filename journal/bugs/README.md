@@ -639,6 +639,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N1130](N1130-the-judge-does-not-see-a-kill-as-an-end.md). The simulator's judge does not see a kill as an end
 - [N1131](N1131-the-deadline-of-an-end-hits-a-later-watch.md). The deadline of an end hits a later watch
 - [W1132](W1132-a-patient-post-is-given-up-early.md). A patient post is given up early (open)
+- [N1133](N1133-a-freed-callback-is-no-work-for-an-idle-stop.md). A stop for idleness ignores the callback of a closed subscription
+- [S1134](S1134-a-receive-lets-a-message-overtake-a-save.md). After a joined save and a `receive`, a message overtakes the save's callback
 - [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start (*open*)
 - [C1031](C1031-a-set-of-coded-parts-is-refused.md). A set is refused although each class in it can be compared
 - [C1032](C1032-a-wildcard-reply-cannot-be-widened.md). A reply to a wildcard or a `Recipient` cannot be widened (*open*)

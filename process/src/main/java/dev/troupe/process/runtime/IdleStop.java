@@ -56,7 +56,7 @@ final class IdleStop extends PendingStop implements IdleRequest {
   void review() {
     PendingActions pendingActions = process.pendingActions();
     if (pendingActions.stopReason() == null
-        && (pendingActions.idleCallbacks == 0 || isWithdrawn())) {
+        && (!pendingActions.hasIdleCallbacks() || isWithdrawn())) {
       conclude(Optional.empty());
     }
   }

@@ -126,7 +126,20 @@ final class PendingActions {
 
   /** Whether a stop now would drop something that the process has already taken on. */
   boolean hasWork() {
-    return postponed != null || continuations != null || process.pendingCallbacks > 0;
+    return postponed != null || continuations != null || callbacks() > 0;
+  }
+
+  /** How many callbacks a stop must wait for. */
+  int callbacks() {
+    if (afterOwnEnd != null) {
+      afterOwnEnd.removeIf(PendingCallback::countIfFree);
+    }
+    return process.pendingCallbacks;
+  }
+
+  /** Whether any of those goes back to {@code onIdle}. */
+  boolean hasIdleCallbacks() {
+    return callbacks() > 0 && idleCallbacks > 0;
   }
 
   void workTowards(PendingStop request) {
@@ -169,12 +182,13 @@ final class PendingActions {
       continuations.reversed().forEach(process::putFirst);
       continuations = null;
     }
-    if (nextCallback == null) {
-      releaseNextCallback();
-    }
   }
 
-  private void releaseNextCallback() {
+  /** Call it only between handlers, or what the running one puts first would overtake it. */
+  void releaseNextCallback() {
+    if (nextCallback != null) {
+      return;
+    }
     if (newCallbacks instanceof List<MailboxEntry> latest) {
       newCallbacks = null;
       if (dueCallbacks == null) {

@@ -12,21 +12,21 @@ final class PendingCallback implements MailboxTask {
   final boolean isReply;
 
   private final Process<?> process;
+  private final boolean isIdleWork;
   private @Nullable MailboxTask body;
   private @Nullable CompletionStage<?> afterOwnEnd;
   private boolean counted;
-  private boolean isIdleWork;
 
   PendingCallback(Process<?> process, boolean isReply) {
     this.process = process;
     this.isReply = isReply;
+    isIdleWork = process.isInIdleWork();
   }
 
   /** On the process's thread, once it is certain that {@link #post} will be called. */
   void count() {
     counted = true;
     process.pendingCallbacks++;
-    isIdleWork = process.isInIdleWork();
     if (isIdleWork) {
       process.pendingActions().idleCallbacks++;
     }
@@ -38,9 +38,12 @@ final class PendingCallback implements MailboxTask {
     process.pendingActions().afterOwnEnd().add(this);
   }
 
-  /** Whether that stage can now complete while the process lives. */
-  boolean isFree() {
-    return afterOwnEnd != null && !AfterOwnEnd.awaitsEndOf(process, afterOwnEnd);
+  /** Counts it, and returns true, if that stage can now complete while the process lives. */
+  boolean countIfFree() {
+    if (afterOwnEnd != null && !AfterOwnEnd.awaitsEndOf(process, afterOwnEnd)) {
+      count();
+    }
+    return counted;
   }
 
   /** From any thread. */
@@ -60,7 +63,7 @@ final class PendingCallback implements MailboxTask {
       process.pendingActions().afterOwnEnd().remove(this);
     }
     if (isIdleWork) {
-      process.pendingActions().idleCallbacks--;
+      process.pendingActions().idleCallbacks -= counted ? 1 : 0;
       process.pendingActions().inIdleWork = true;
     }
     Objects.requireNonNull(body).run();

@@ -191,6 +191,14 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
     changedBehavior = false;
   }
 
+  /** The same once that handler has returned, with the next callback of a pause ahead of it all. */
+  private void reorderBetweenHandlers() {
+    reorder();
+    if (pendingActions instanceof PendingActions held) {
+      held.releaseNextCallback();
+    }
+  }
+
   /** Something has been taken from the mailbox and handed to the behaviour. */
   void onActivity() {
     handled++;
@@ -397,7 +405,7 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
       }
       MailboxEntry handedOver = first;
       for (mine.begin(); stopReason() == null && mine.goesOn(isBehind()); handedOver = null) {
-        reorder();
+        reorderBetweenHandlers();
         MailboxEntry entry = handedOver != null ? handedOver : take();
         if (entry == null || !mayAct()) {
           return null;
@@ -422,7 +430,7 @@ final class Process<M> extends ProcessLifecycle<M> implements OutboxOwner {
           }
         }
       }
-      reorder();
+      reorderBetweenHandlers();
       end = stopReason();
       if (end != null && !end.isOrderly() && isAlive()) {
         engine.reports.stopped(describe(), end);

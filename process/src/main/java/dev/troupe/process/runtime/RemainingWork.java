@@ -42,9 +42,7 @@ final class RemainingWork {
   }
 
   int count() {
-    long freed =
-        process.pendingActions().afterOwnEnd().stream().filter(PendingCallback::isFree).count();
-    return owed.size() + process.pendingCallbacks + (int) freed;
+    return owed.size() + process.pendingActions().callbacks();
   }
 
   void startTimer() {
@@ -77,7 +75,7 @@ final class RemainingWork {
     if ((!isLettingIn || !held.isEmpty())
         && entry.isMessage()
         && holding
-        && process.pendingCallbacks > 0
+        && process.pendingActions().callbacks() > 0
         && !owed.contains(entry)) {
       MailboxEntry own = entry.copy(); // Other receivers may share the mailbox entry.
       if (process.charge(own)) {

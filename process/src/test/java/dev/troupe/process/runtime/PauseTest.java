@@ -9,6 +9,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.spi.Pause;
 import dev.troupe.process.testing.Testbed;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -138,6 +139,16 @@ class PauseTest {
         .containsExactly("save twice", "begin", "saved", "save", "begin", "saved", "stop hook");
   }
 
+  /** S1134. */
+  @Test
+  void aReceiveAfterAJoinedSaveLetsNothingOvertakeItsCallback() {
+    send("save, join and go on");
+
+    finishSave();
+
+    assertThat(events).containsExactly("save, join and go on", "begin", "saved", "go on");
+  }
+
   private void send(String... messages) {
     List.of(messages).forEach(saver::send);
     testbed.settle();
@@ -184,6 +195,10 @@ class PauseTest {
       } else if (message.endsWith("become")) {
         self.continueWith("go on");
         self.become((_, next) -> events.add(next));
+      } else if (message.endsWith("join and go on")) {
+        takeNow();
+        var _ = self.receive(Duration.ZERO);
+        self.continueWith("go on");
       } else if (message.endsWith("receive")) {
         events.add("received " + self.receive(ofSeconds(1)).orElseThrow());
       }

@@ -1,0 +1,13 @@
+# N1133. A stop for idleness ignores the callback of a closed subscription
+
+**Found by** a model's attempt to break the fix of [N1052](N1052-a-move-waits-for-its-own-subscription.md) on real nodes. `3cbd999b` does not have it.
+
+**How it showed.** A handler put a callback on `Subscription.ended()`, and then closed the subscription. Passivation dropped that callback in 10 of 10 runs. If `onIdle` did so and stopped in the callback, 17 of 1,867 calls by name were never handled.
+
+**Cause.** That fix counted such a callback again only for moves and stops, by a sum of its own.
+
+**Fix.** A callback that no longer needs its process's end becomes an ordinary one, in the one place that all kinds of stop ask.
+
+**Test.** Two tests of `FreedCallbackTest` failed without the fix. On real nodes, the cases `idle-stop-loses-mail` and `passivation-drops-a-callback` of `verify/cases/core-4`.
+
+**Cost.** None.
