@@ -26,6 +26,6 @@ No post was gone from a room that was read. The killed nodes' disks took part in
 | Keep the nodes running during the audit | Every clean run would pay for it, and a collapsed cluster may not answer |
 | Have receivers enter each post's tag | Every delivery would pay for it, and it does not show what is stored |
 
-**Test.** None shows the collapse. `StoredCheckTest` has planted losses and repeats, and `SeparateMachinesTest#theHistoriesThatANodeReadsBackAreSetAgainstItsLedger` reads a real node.
+**Test.** None is marked. No run on one machine has shown a post that was gone, and the ledgers that could name a cause are lost, so no test can be known to show this bug. `StoredCheckTest` has planted losses and repeats, and `SeparateMachinesTest#theHistoriesThatANodeReadsBackAreSetAgainstItsLedger` reads a real node.
 
 **Cost.** A run that fails in this way starts its nodes once more and is audited twice. The disks are kept until then.

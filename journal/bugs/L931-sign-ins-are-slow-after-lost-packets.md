@@ -8,6 +8,6 @@
 
 **Fix.** None yet.
 
-**Test.** None is marked. Run `bin/tidewire bench` with that file as it was before `01a136b7`.
+**Test.** None is marked, since the cause is not known, and a test that staged a slow sign-in would show only its own staging. One later run of that load did not show it: no sign-in that began in the 30 s after the loss took over 2 s. Its only violation was [W855](W855-saturated-cores-leave-little-margin.md). To try again, run `bin/tidewire bench` with that file as it was before `01a136b7`.
 
 **Cost.** None.

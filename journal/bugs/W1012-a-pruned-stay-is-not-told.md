@@ -12,4 +12,15 @@
 
 **Cost.** A user has up to 1,000 spans in place of 400, and each search and each leave reads them. Marks do not expire.
 
-**What is open.** A user has marks of only 600 rooms, so an unseen stay is still not told once its user has left 600 to 1,000 other rooms that had posts. `PruningTest#everyRoomKeepsItsMark` shows that. A gap must name its room, so only a store without a bound would do, and clients, which remember 1,000 rooms, would get the older gaps at every sign-in. By reading, one mark also cannot show the doubt of [W1010](W1010-a-second-stay-without-an-end-passes-for-told.md).
+**What is open.** A user has marks of only 600 rooms, so an unseen stay is still not told once its user has left 600 to 1,000 other rooms that had posts. `PruningTest#everyRoomKeepsItsMark` shows that. By reading, one mark also cannot show the doubt of [W1010](W1010-a-second-stay-without-an-end-passes-for-told.md).
+
+**Attempt: keep every mark.** In the case `very-old-stays` of `verify/cases/chat-fixes-3`, a laptop misses 1,200 stays and then signs in three times. Each row is one run on real nodes.
+
+| Marks | Rooms told at the first sign-in | At the second | At the third |
+| --- | --- | --- | --- |
+| At most 600 | 995 | 0 | 0 |
+| No bound | 1,200 | 200 | 200 |
+
+A client remembers 1,000 rooms, so it is told of the rest again at every sign-in. Each search and each leave would also read a set without a bound. That was not kept.
+
+**What would do.** A gap must name its room, so the marks must all be stored, apart from the spans. And a client must bring the time up to which it has been told, which the protocol lacks: `since` is its first sign-in, and never advances.

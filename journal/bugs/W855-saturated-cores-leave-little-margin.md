@@ -16,4 +16,6 @@ With one core a node instead of its two, that workload had 4 and 6 failed posts 
 
 [W1001](W1001-a-quiet-moment-shrinks-the-heap.md), [R1000](R1000-a-worker-without-a-core-is-taken-for-stuck.md) and [S413](S413-hints-never-end-under-load.md) took more work off those cores. In three runs without their fixes, one of them profiled, the slowest signal came 3.6, 3.7 and 4.6 s after its post, and 144 to 528 posts failed. In three with them it came after 3.2, 3.4 and 3.7 s, and 5 to 257 failed. Noticing the cut takes 3.15 s of that.
 
-**Test.** `LateRoomsTest#anOverloadedNodeRefusesAPostThatHasWaitedHalfASecond`. None shows what is open.
+**Test.** `LateRoomsTest#anOverloadedNodeRefusesAPostThatHasWaitedHalfASecond`. `SlowPostInACutTest` is marked. A hook holds a post for 3.6 s in place of a saturated node, and then a cut begins. The client beyond it was told 6.8 s after the post.
+
+One run for [L931](L931-sign-ins-are-slow-after-lost-packets.md) showed it with lost packets too: a post was answered after 3.8 s, and signalled after 5.05 s.
