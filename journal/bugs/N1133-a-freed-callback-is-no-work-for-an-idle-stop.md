@@ -8,6 +8,6 @@
 
 **Fix.** A callback that no longer needs its process's end becomes an ordinary one, in the one place that all kinds of stop ask.
 
-**Test.** Two tests of `FreedCallbackTest` failed without the fix. On real nodes, the cases `idle-stop-loses-mail` and `passivation-drops-a-callback` of `verify/cases/core-4`.
+**Test.** Two tests of `IdleStopTest` failed without the fix. On real nodes, the cases `idle-stop-loses-mail` and `passivation-drops-a-callback` of `verify/cases/core-4`.
 
 **Cost.** None.

@@ -641,6 +641,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1132](W1132-a-patient-post-is-given-up-early.md). A patient post is given up early (open)
 - [N1133](N1133-a-freed-callback-is-no-work-for-an-idle-stop.md). A stop for idleness ignores the callback of a closed subscription
 - [S1134](S1134-a-receive-lets-a-message-overtake-a-save.md). After a joined save and a `receive`, a message overtakes the save's callback
+- [N1135](N1135-an-idle-stop-drops-what-was-put-back.md). A stop for idleness drops messages that have just been put back
+- [C1136](C1136-an-upgrade-moves-empty-coded-keys.md). An upgrade moves every key that holds an empty coded value
 - [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start (*open*)
 - [C1031](C1031-a-set-of-coded-parts-is-refused.md). A set is refused although each class in it can be compared
 - [C1032](C1032-a-wildcard-reply-cannot-be-widened.md). A reply to a wildcard or a `Recipient` cannot be widened (*open*)

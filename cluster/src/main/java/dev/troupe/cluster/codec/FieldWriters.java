@@ -39,7 +39,7 @@ final class FieldWriters {
    *
    * @param spellsOutZero whether a zero or an empty value is written like any other. A default may
    *     be left out on its way, and a Kotlin class would then read its default argument, and a null
-   *     {@code Collection} be empty
+   *     {@code Collection} be empty. Stored keys also have the empty bytes of a codec
    * @param isOfRecord if so it is not spelled out in a key, which has the same bytes in either
    *     language
    */
@@ -79,7 +79,7 @@ final class FieldWriters {
             "." + component.name(),
             Expected.absent(type),
             Expected.kindOfDefault(type),
-            owner.isKotlins() || type == Collection.class,
+            !owner.type().isRecord() || owner.isKotlins() || type == Collection.class,
             owner.type().isRecord());
     MethodHandle write = writerFor(type, field);
     MethodHandle getter =

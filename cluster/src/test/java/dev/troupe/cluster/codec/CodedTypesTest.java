@@ -234,6 +234,12 @@ class CodedTypesTest {
         .hasMessageContaining("cannot be compared");
   }
 
+  /** C1136. Other bytes would be another place in a stored set or map. */
+  @Test
+  void anEmptyOneIsTheKeyThatItWasInFormatSeven() {
+    assertThat(codec.encodeKey(URI.create(""))).asHexString().isEqualTo("0BEFF0726A6E9C922200FF");
+  }
+
   @Test
   void itCountsInAMailboxWithItsSize() {
     assertThat(Messages.weigh(List.of(new Fragile(1 << 20)))).isBetween(1 << 20, (1 << 20) + 200);

@@ -3,7 +3,11 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.Reason;
 import dev.troupe.process.spi.HostingEngine;
 import dev.troupe.process.spi.IdleRequest;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +19,9 @@ final class IdleStop extends PendingStop implements IdleRequest {
   private final @Nullable Reason ifUnused;
   private final Consumer<Optional<Reason>> ifAlive;
   private final int handledBefore;
+
+  /** Continuations and postponed messages that have gone back into the mailbox since its turn. */
+  private final Set<MailboxEntry> putBack = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
   /** See {@link HostingEngine#stopIfIdle}. */
   IdleStop(Process<?> process, @Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive) {
@@ -35,7 +42,7 @@ final class IdleStop extends PendingStop implements IdleRequest {
     if (pendingActions.isIdleDue()) {
       pendingActions.runIdle();
     }
-    boolean isUnused = process.handled() == handledBefore && !pendingActions.hasWork();
+    boolean isUnused = process.handled() == handledBefore && !hasWork();
     if (ifUnused != null && isUnused && accept()) {
       pendingActions.stop(ifUnused, null);
     }
@@ -43,7 +50,7 @@ final class IdleStop extends PendingStop implements IdleRequest {
 
   /** The process wants to stop for idleness. Returns false if the request has been withdrawn. */
   boolean stop(Reason reason) {
-    if (!process.pendingActions().hasWork() && accept()) {
+    if (!hasWork() && accept()) {
       process.pendingActions().stop(reason, null);
       return true;
     }
@@ -59,6 +66,18 @@ final class IdleStop extends PendingStop implements IdleRequest {
         && (!pendingActions.hasIdleCallbacks() || isWithdrawn())) {
       conclude(Optional.empty());
     }
+  }
+
+  void onPutBack(List<MailboxEntry> entries) {
+    putBack.addAll(entries);
+  }
+
+  void onHandled(MailboxEntry entry) {
+    putBack.remove(entry);
+  }
+
+  private boolean hasWork() {
+    return !putBack.isEmpty() || process.pendingActions().hasWork();
   }
 
   private void conclude(Optional<Reason> stopsLater) {

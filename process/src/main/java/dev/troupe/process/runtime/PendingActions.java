@@ -157,6 +157,9 @@ final class PendingActions {
     if (remainingWork != null) {
       remainingWork.onHandled(entry);
     }
+    if (pendingStop instanceof IdleStop request) {
+      request.onHandled(entry);
+    }
   }
 
   void afterHandler(MailboxEntry entry) {
@@ -175,12 +178,19 @@ final class PendingActions {
 
   void reorder(boolean retryPostponed) {
     if (retryPostponed && postponed != null) {
-      postponed.reversed().forEach(process::putFirst);
+      putBack(postponed);
       postponed = null;
     }
     if (continuations != null) {
-      continuations.reversed().forEach(process::putFirst);
+      putBack(continuations);
       continuations = null;
+    }
+  }
+
+  private void putBack(List<MailboxEntry> entries) {
+    entries.reversed().forEach(process::putFirst);
+    if (pendingStop instanceof IdleStop request) {
+      request.onPutBack(entries);
     }
   }
 

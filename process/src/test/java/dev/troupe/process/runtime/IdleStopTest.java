@@ -10,22 +10,29 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.spi.AfterOwnEnd;
 import dev.troupe.process.spi.Attachment;
 import dev.troupe.process.spi.IdleRequest;
+import dev.troupe.process.spi.Pause;
 import dev.troupe.process.testing.Testbed;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** N1133. A callback that no longer awaits its own process's end is work like any other. */
-class FreedCallbackTest {
+/** A stop for idleness must drop nothing that the process has taken on. */
+class IdleStopTest {
   @AutoClose private final Testbed testbed = Testbed.withVirtualTime();
   private final Engine engine = (Engine) testbed.processes();
   private final CompletableFuture<String> ended = new CompletableFuture<>();
   private volatile boolean isOpen = true;
   private volatile boolean isLetGo;
+  private volatile @Nullable Reason stopsLater;
 
+  /** N1133. */
   @Test
-  void passivationWaitsForIt() {
+  void passivationWaitsForACallbackThatNoLongerNeedsItsEnd() {
     Pid<String> pid = testbed.start((self, _) -> closeAndThenStop(self));
     pid.send("close");
     testbed.settle();
@@ -44,8 +51,8 @@ class FreedCallbackTest {
   }
 
   @Test
-  void sendersAreHeldBackUntilItHasDecidedOnAStopForIdleness() {
-    Pid<String> pid = testbed.start(new Idler());
+  void sendersAreHeldBackUntilSuchACallbackOfOnIdleHasDecided() {
+    Pid<String> pid = testbed.start(new Idler(this::closeAndThenStop));
     testbed.advance(ofSeconds(2));
 
     IdleRequest request = stopIfIdle(pid, null);
@@ -56,8 +63,46 @@ class FreedCallbackTest {
     assertThat(request.isAccepted()).isTrue();
   }
 
+  /** N1135. */
+  @Test
+  void aContinuationIsWorkThoughItIsBackInTheMailbox() {
+    assertThatItDoesNotStopAtOnce(
+        self -> {
+          self.continueWith("go on");
+          var _ = self.receive(_ -> false, Duration.ZERO);
+          self.stop();
+        });
+  }
+
+  @Test
+  void soIsAPostponedMessageThatASavesCallbackOvertakes() {
+    assertThatItDoesNotStopAtOnce(
+        self -> {
+          self.become((_, _) -> {});
+          self.onComplete(new Save().make(), _ -> self.stop());
+        },
+        "later");
+  }
+
+  private void assertThatItDoesNotStopAtOnce(
+      Consumer<Context<String>> onIdle, String... postponed) {
+    Pid<String> pid = testbed.start(new Idler(onIdle));
+    List.of(postponed).forEach(pid::send);
+    testbed.advance(ofSeconds(2));
+
+    assertThat(stopIfIdle(pid, null).isAccepted()).isFalse();
+    assertThat(stopsLater).isEqualTo(Reason.NORMAL);
+  }
+
   private IdleRequest stopIfIdle(Pid<?> pid, @Nullable Reason ifUnused) {
-    IdleRequest request = engine.stopIfIdle(pid, ifUnused, _ -> isLetGo = true);
+    IdleRequest request =
+        engine.stopIfIdle(
+            pid,
+            ifUnused,
+            reason -> {
+              isLetGo = true;
+              stopsLater = reason.orElse(null);
+            });
     request.submit();
     testbed.settle();
     return request;
@@ -68,7 +113,35 @@ class FreedCallbackTest {
     isOpen = false;
   }
 
+  private static final class Save extends Pause {
+    private final CompletableFuture<String> saved = new CompletableFuture<>();
+
+    CompletableFuture<String> make() {
+      request();
+      return saved;
+    }
+
+    @Override
+    public CompletionStage<?> begin() {
+      return CompletableFuture.completedFuture("");
+    }
+
+    @Override
+    public void end() {
+      saved.complete("");
+    }
+
+    @Override
+    public void cancel() {}
+  }
+
   private final class Idler implements Behavior<String>, Attachment {
+    private final Consumer<Context<String>> onIdle;
+
+    Idler(Consumer<Context<String>> onIdle) {
+      this.onIdle = onIdle;
+    }
+
     @Override
     public void onStart(Context<String> self) {
       engine.attach(self.pid(), this);
@@ -76,11 +149,14 @@ class FreedCallbackTest {
     }
 
     @Override
-    public void onMessage(Context<String> self, String message) {}
+    public void onMessage(Context<String> self, String message) {
+      self.postpone();
+      self.idleTimeout(ofSeconds(1));
+    }
 
     @Override
     public void onIdle(Context<String> self) {
-      closeAndThenStop(self);
+      onIdle.accept(self);
     }
 
     @Override
