@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -71,6 +72,13 @@ final class Detours {
         open(name);
       }
     }
+  }
+
+  /** The node through which a connection leads, if it is a detour. */
+  static Optional<NodeId> bridgeOf(Connection connection) {
+    return connection instanceof Detour detour
+        ? Optional.of(detour.via.stream.peer().id())
+        : Optional.empty();
   }
 
   private void open(String peer) {

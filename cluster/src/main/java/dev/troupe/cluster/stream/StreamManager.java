@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +71,13 @@ public final class StreamManager implements Streams {
   /** Has it look for {@link Detours} of its own. Call it before {@link #start}. */
   public void takeDetours() {
     takesDetours = true;
+  }
+
+  /** The node through which the stream to a peer leads, if it takes a detour. */
+  public Optional<NodeId> bridgeTo(NodeId peer) {
+    return Optional.ofNullable(openStreams.get(peer.name()))
+        .filter(stream -> stream.peer().id().equals(peer))
+        .flatMap(stream -> Detours.bridgeOf(stream.carrier().connection()));
   }
 
   /** The peers that answer, but to which packets were lost or held up since the last call. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 
@@ -123,24 +124,27 @@ public final class Network {
     if (!simulation.takesDetours || at == simulation.now()) {
       return at;
     }
-    if ((hasDetour(one, other) || hasDetour(other, one)) && canBeBridged(one, other)) {
+    if (areBridged(one, other)) {
       detouredAt.put(Set.of(one, other), simulation.now());
     }
     return Math.max(at, detouredAt.getOrDefault(Set.of(one, other), at));
   }
 
-  private static boolean hasDetour(Machine from, Machine to) {
-    return from.isRunning()
-        && from.node().tcp.streamManager.statistics().detoured().contains(to.name());
-  }
-
-  /** The nodes' word for a detour counts only while the faults allow one. */
-  private boolean canBeBridged(Machine one, Machine other) {
+  /** Both ends must name the same bridge, which must run, and be linked to each. */
+  private boolean areBridged(Machine one, Machine other) {
+    if (!one.isRunning() || !other.isRunning()) {
+      return false;
+    }
     long now = simulation.now();
     return simulation.nodes().stream()
-        .filter(node -> !node.isPaused())
+        .filter(third -> !third.isPaused())
+        .filter(third -> leadsThrough(one, third, other) && leadsThrough(other, third, one))
         .map(SimulatedNode::machine)
         .anyMatch(third -> linkedAt(one, third) == now && linkedAt(third, other) == now);
+  }
+
+  private static boolean leadsThrough(Machine from, SimulatedNode bridge, Machine to) {
+    return from.node().tcp.streamManager.bridgeTo(to.node().id()).equals(Optional.of(bridge.id()));
   }
 
   private long linkedAt(Machine one, Machine other) {
