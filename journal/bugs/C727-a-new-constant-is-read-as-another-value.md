@@ -8,6 +8,6 @@
 
 **Fix.** That code is gone. Such a read throws `DecodeException`, and a `set` over such a value is refused. A constant in a field that the reader lacks is skipped and kept with that field.
 
-**Test.** `UnknownPartsTest.aValueWithAnUnknownConstantIsNeitherReadNorReplaced`, three tests of `NewConstantsTest` and five of `SparedValuesTest` fail at `3cbd999b`. They replace those that expected the partial value. In the scenario `upgrade`, the new constant lies in a new field, so that old nodes still read and save.
+**Test.** `UnknownPartsTest.aValueWithAnUnknownConstantIsNeitherReadNorReplaced`, three tests of `NewConstantsTest` and five of `SparedValuesTest` fail at `3cbd999b`. They replace those that expected the partial value. In the scenario `upgrade`, a twin's new constant lies in a new field, so that old nodes still read and save. A lamp's lies in a field that they know.
 
 **Cost.** An old node cannot start an entity that has saved a new constant. Deploy a constant everywhere before you store it.

@@ -20,7 +20,7 @@ public interface Release {
   Release OLD = new Release1();
   Release NEW = upgraded();
 
-  /** What the two versions of the stored record have in common. */
+  /** What the two versions of a stored record have in common. */
   interface Device {
     int count();
 
@@ -34,9 +34,20 @@ public interface Release {
   /** A device with a count of zero and, in the new version, a value in each new field. */
   Device create();
 
-  @SuppressWarnings("unchecked") // Only this version's devices are put in.
+  /** A lamp with a count of zero. Both versions know its fields, but not all its constants. */
+  Device createLamp();
+
   default SharedRegister<Device> register(State state, String key) {
-    return state.register(key, (Class<Device>) create().getClass());
+    return registerOf(create(), state, key);
+  }
+
+  default SharedRegister<Device> lampRegister(State state, String key) {
+    return registerOf(createLamp(), state, key);
+  }
+
+  @SuppressWarnings("unchecked") // Only devices of that class are put in.
+  private static SharedRegister<Device> registerOf(Device sample, State state, String key) {
+    return state.register(key, (Class<Device>) sample.getClass());
   }
 
   /** The application before the upgrade. */
@@ -61,9 +72,30 @@ public interface Release {
       var sensor = new Sensor(0);
       return new Twin(0, sensor, List.of(new Sensor(1)), Map.of("roof", sensor));
     }
+
+    enum Light {
+      ON
+    }
+
+    record Lamp(int count, Light light) implements Device {
+      @Override
+      public Device withCount(int next) {
+        return new Lamp(next, light);
+      }
+
+      @Override
+      public List<String> novelties() {
+        return List.of();
+      }
+    }
+
+    @Override
+    public Device createLamp() {
+      return new Lamp(0, Light.ON);
+    }
   }
 
-  /** It adds a field to each record, and an enum. */
+  /** It adds fields to a twin and its sensors, an enum, and a constant for lamps. */
   final class Release2 implements Release {
     enum Mode {
       ON,
@@ -101,6 +133,28 @@ public interface Release {
           new Sensor(0, "volts"),
           List.of(new Sensor(0, "amperes")),
           Map.of("roof", new Sensor(0, "lux")));
+    }
+
+    enum Light {
+      ON,
+      DIMMED
+    }
+
+    record Lamp(int count, Light light) implements Device {
+      @Override
+      public Device withCount(int next) {
+        return new Lamp(next, light);
+      }
+
+      @Override
+      public List<String> novelties() {
+        return List.of(String.valueOf(light));
+      }
+    }
+
+    @Override
+    public Device createLamp() {
+      return new Lamp(0, Light.DIMMED);
     }
   }
 

@@ -14,7 +14,6 @@ import dev.troupe.state.simulation.Release.Device;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * writes each register once, and from then on old nodes read it, change it and save it, under every
  * fault but the loss of disks. In the end each register must still have all that the new node
  * wrote.
+ *
+ * <p>Beside each of these twins is a lamp, with a new constant in a field that old nodes know. They
+ * must never read that lamp. They save their own all the same, which must not replace it.
  */
 public final class UpgradeScenario extends StateCluster {
   /** Old nodes work on the newest registers, so that faults meet their first saves. */
@@ -30,6 +32,7 @@ public final class UpgradeScenario extends StateCluster {
 
   private final Clients clients;
   private final List<Attempt> creations = new ArrayList<>();
+  private final List<Attempt> lampCreations = new ArrayList<>();
   private boolean healed;
   private @Nullable CompletableFuture<?> survey;
 
@@ -45,6 +48,10 @@ public final class UpgradeScenario extends StateCluster {
 
   static SharedRegister<Device> register(SimulatedNode node, String key) {
     return releaseOf(node.machine()).register(state(node), key);
+  }
+
+  private static SharedRegister<Device> lamp(SimulatedNode node, int index) {
+    return releaseOf(node.machine()).lampRegister(state(node), "lamp/" + index);
   }
 
   @Override
@@ -64,6 +71,9 @@ public final class UpgradeScenario extends StateCluster {
     SimulatedNode node = simulation.pick(simulation.nodes());
     if (releaseOf(node.machine()) == Release.OLD) {
       node.execute(() -> save(node));
+      if (simulation.random().nextInt(4) == 0) {
+        node.execute(() -> saveLamp(node));
+      }
     } else if (simulation.random().nextInt(10) == 0) {
       node.execute(() -> create(node));
     }
@@ -72,12 +82,16 @@ public final class UpgradeScenario extends StateCluster {
   private void create(SimulatedNode node) {
     var write = register(node, "twin/" + creations.size()).set(Release.NEW.create());
     creations.add(clients.record(node, write, () -> {}));
+    var lampWrite = lamp(node, lampCreations.size()).set(Release.NEW.createLamp());
+    lampCreations.add(clients.record(node, lampWrite, () -> {}));
   }
 
-  /** Saves twice, since the second save may find the first out of reach. */
+  private int busyIndex() {
+    return creations.size() - 1 - simulation.random().nextInt(BUSY_REGISTERS);
+  }
+
   private void save(SimulatedNode node) {
-    int index = creations.size() - 1 - simulation.random().nextInt(BUSY_REGISTERS);
-    SharedRegister<Device> register = register(node, "twin/" + index);
+    SharedRegister<Device> register = register(node, "twin/" + busyIndex());
     register
         .read()
         .thenAccept(
@@ -85,13 +99,35 @@ public final class UpgradeScenario extends StateCluster {
               if (!devices.isEmpty()) {
                 // All values of a register differ only in their counts.
                 Device next = devices.iterator().next().withCount(simulation.random().nextInt());
-                Runnable save =
-                    () -> clients.record(node, register.set(next), () -> simulation.count("saves"));
-                save.run();
-                Duration pause = Duration.ofMillis(simulation.random().nextInt(6_000));
-                simulation.after(pause, () -> node.execute(save));
+                saveTwice(node, register, next, "saves");
               }
             });
+  }
+
+  /** Only a new node's lamp has a count of zero. */
+  private void saveLamp(SimulatedNode node) {
+    int index = busyIndex();
+    SharedRegister<Device> register = lamp(node, index);
+    simulation.then(
+        register.read(),
+        lamps ->
+            check(
+                lamps.stream().allMatch(lamp -> lamp.count() != 0),
+                "an old version has read a new constant of lamp/%d as another value: %s",
+                index,
+                lamps));
+    Device next = Release.OLD.createLamp().withCount(simulation.random().nextInt(1, 1_000_000));
+    saveTwice(node, register, next, "saves of lamps");
+  }
+
+  /** The second save may find the first out of reach. */
+  private void saveTwice(
+      SimulatedNode node, SharedRegister<Device> register, Device device, String countedAs) {
+    Runnable save =
+        () -> clients.record(node, register.set(device), () -> simulation.count(countedAs));
+    save.run();
+    Duration pause = Duration.ofMillis(simulation.random().nextInt(6_000));
+    simulation.after(pause, () -> node.execute(save));
   }
 
   @Override
@@ -126,19 +162,27 @@ public final class UpgradeScenario extends StateCluster {
     for (int index = 0; index < creations.size(); index++) {
       String key = "twin/" + index;
       if (creations.get(index).isAcknowledged()) {
-        reads.add(register(reader, key).read().thenAccept(devices -> checkKept(key, devices)));
+        reads.add(checkKept(key, register(reader, key), Release.NEW.create()));
+      }
+      if (lampCreations.get(index).isAcknowledged()) {
+        reads.add(checkKept("lamp/" + index, lamp(reader, index), Release.NEW.createLamp()));
       }
     }
     return Clients.all(reads);
   }
 
   /** A save that could see nothing stays beside the others, so one whole value is enough. */
-  private static void checkKept(String key, Set<Device> devices) {
-    List<String> written = Release.NEW.create().novelties();
-    check(
-        devices.stream().anyMatch(device -> device.novelties().equals(written)),
-        "an old version has erased what a new one wrote to %s: %s",
-        key,
-        devices);
+  private static CompletableFuture<?> checkKept(
+      String key, SharedRegister<Device> register, Device written) {
+    return register
+        .read()
+        .thenAccept(
+            devices ->
+                check(
+                    devices.stream()
+                        .anyMatch(device -> device.novelties().equals(written.novelties())),
+                    "an old version has erased what a new one wrote to %s: %s",
+                    key,
+                    devices));
   }
 }
