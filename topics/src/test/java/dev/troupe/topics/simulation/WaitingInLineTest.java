@@ -66,11 +66,19 @@ class WaitingInLineTest {
   @Test
   void butThoseInLineAreToldIfOnlyTheirNodeMissesAMember() {
     cluster.place(TopicName.room("lobby"), 0);
-    var sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(2)));
-    cluster.simulation().network().cut(sides);
-    cluster.simulation().runFor(ofSeconds(5));
+    partFromAMember();
+    long began = cluster.simulation().now();
 
     assertThat(suspensionsOf(90_000)).isPositive();
+    assertThat(Duration.ofNanos(cluster.simulation().now() - began)).isLessThan(ofSeconds(5));
+  }
+
+  /** That member has no lease, and so owns none of them. All must become live. */
+  @Test
+  void unlessThatMemberHoldsNoName() {
+    partFromAMember();
+
+    assertThat(suspensionsOf(90_000)).isZero();
   }
 
   @Test
@@ -100,6 +108,12 @@ class WaitingInLineTest {
     delay = ofMillis(400);
 
     assertThat(suspensionsOf(100)).isZero();
+  }
+
+  private void partFromAMember() {
+    var sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(2)));
+    cluster.simulation().network().cut(sides);
+    cluster.simulation().runFor(ofSeconds(5));
   }
 
   private int suspensionsOf(int topics) {
