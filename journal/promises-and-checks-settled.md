@@ -17,7 +17,7 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | | What had become weaker | What was done | Review |
 | --- | --- | --- | --- |
 | X1 | Every deadline assumed spare CPU | Open: O4. The assumption is gone from [the promises](../docs/promises.md) | Agreed. The promise is the brief's again, and O4 still breaks it |
-| X2 | The scale of 120 nodes was not promised, and F3 bounded no merge | Open: L763, which has no marked test. The scale is listed as not shown. F3 is said again: `OldWritersTest#aHealCostsWhatWasWrittenAndNotWhatWasWrittenLongAgo` | **In part.** That test has a cut of 7 s with two writes on one side. It bounds no merge after 30 s of writes on both |
+| X2 | The scale of 120 nodes was not promised, and F3 bounded no merge | Open: L763, which has no marked test. The scale is listed as not shown. F3 is said again: `OldWritersTest#aHealCostsWhatWasWrittenAndNotWhatWasWrittenLongAgo` and `LongCutTest`. In the second, both sides add and remove for 30 s. They wrote 0.5 MB beside 4.6 MB of older data, and all nodes sent 1.0 MB to merge it | The first test bounds no merge after 30 s of writes on both sides. The second was added for that, after the review |
 | X3 | A watch that is made late in a cut need not fire | Right. P2 speaks of an unreachable node. A detour carries the same stream, so messages and true signals arrive. The cut still ends the old stream first, and fires its watches. `DetoursTest`, `BridgedCutTest` | Agreed. `DetoursTest` demands the old stream's end in 3.5 s |
 | X4 | Waiting beside 1,000 spinning handlers was a limit | Open: R11. The manual calls it a bug, and promises isolation. `BusyHandlersTest` has the part that holds | Agreed. R11 has a marked test |
 | X5 | A move assumed that the work shrinks | Open: N94, N97. The assumption is gone | Agreed. Both have marked tests |
@@ -37,7 +37,7 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | X19 | Private files, and the demo's guard against other sites | Said again: `PrivacyTest`, `InitTest#everyKeyAndTokenIsItsOwnersAlone`, `DemoTest#otherSitesCanNeitherKillNodesNorGetTokens` | Agreed. The three tests demand the modes and the 403s |
 | X20 | Eight short promises were unsaid | Said again. A signal before any later message: `RemoteSignalsTest`, `UnfoundHolderTest`. Signals need no room: `BackPressureTest`. Linked before it runs: `RemoteStartTest`. No name lost without a fault, and idle holders: `bin/verify faults`. A mended disk: `RealStateTest`. Overload: `OverloadTest`, `BusyNodeTest`; open are N37 and O4. Status 70 without memory was mended as D780 | Agreed, from a sample of the tests. That of status 70 is `OutOfMemoryExitTest` |
 | X21 | A key lasts a minute, and not as long as its message | T210 and T660 to T664 mended what broke the minute; open is W663. The rest is right: messages were retained for a minute then, so no retry has less time than it had. Keys for a year of posts would need an index on disk. The promises and `openapi.yaml` give the time | Agreed for the default retention. W663 leaves the promise broken |
-| X22 | A send by a registered name fails at once if its replicas are out of reach | Right, and in the manual. Its holder may be any process, so all later sends of that sender must wait behind it to keep their order. It comes back, and fires the monitors. `UnfoundHolderTest`, `OutboxStoriesTest#namesThatAreOutOfReachHoldNoRouterBack` | **In part.** The reason is sound. The second test sends to entities whose node died, so it does not test this. The first has the signal |
+| X22 | A send by a registered name fails at once if its replicas are out of reach | Right, and in the manual. Its holder may be any process, so all later sends of that sender must wait behind it to keep their order. It comes back, and fires the monitors. `UnfoundHolderTest#aSendToItComesBackAtOnceAndHoldsNoLaterOneUp`, and the two cases after it | The reason is sound, but only the signal had a test. Those three cases were added after the review |
 | X23 | A first change waits for a pong. Only members may list a room | Right. The pong shows that a change is no leftover of an abandoned connection, which could undo a later one (`ChallengeTest`), and WebSocket clients must send it anyway. The second is the safe default, and `mayList` opens it | Reason sound |
 | X24 | A store from before the horizon is set aside | Right. The horizon rises only when the homes have all that was acknowledged, so only unconfirmed writes go, which may take effect never. A merge could bring removed data back. Scenario `horizon` | Reason sound, and in the manual |
 | X25 | Among three or four nodes, a durable post needs two disks | D601 and D615 mended the fall to two disks without an operator, and D491 the missing third copy. The rest is right. P4 is about shared state, which takes three disks at every size. Needing all three would stop every room at each restart, and two lost disks of three or four are beyond the assumption on voters | Agreed, since P4 is about shared state. The assumption on voters is no reason: the brief lacks it |
@@ -59,7 +59,7 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | `bin/verify faults` | A bridged cut counts only until the nodes have met | Right, as X3. It counts again whenever no third node can bridge. **Not settled:** it demands no signal when one of several bridges is lost. `DetoursTest` has a lost bridge | Agreed: not settled |
 | `StallingServers` | Detours are off | `BridgedCutTest` is new, and has the default settings. **Not settled:** the other tests of the gateway still turn detours off | Agreed: not settled |
 | `Shop` | Detours are off | **Not settled.** One case of `CommandsTest` needs a cut between two that lasts, and the others share its cluster | Agreed: not settled |
-| The simulator's defaults | No scenario took a detour or rested, and seeds of `node` failed with detours | The checks count a detour as a connection, while a node has one and the faults allow one. That traces the failed seeds: see below. `SimulateTest#itHoldsWithDetoursToo` runs four scenarios so. **Not settled:** detours are off for most seeds, and no scenario rests | **In part** (`efeba7fb`). The old check was wrong, and runs without detours are unchanged. But either node's word counts while any third could bridge. A stream that never noticed its dead bridge would pass |
+| The simulator's defaults | No scenario took a detour or rested, and seeds of `node` failed with detours | The checks count a detour as a connection, while a node has one and the faults allow one. That traces the failed seeds: see below. `SimulateTest#itHoldsWithDetoursToo` runs four scenarios so. **Not settled:** detours are off for most seeds, and no scenario rests | **In part** (`efeba7fb`). The old check was wrong, and runs without detours are unchanged. That a stream could outlive its bridge unnoticed [has been mended since](#put-back-after-this-review) |
 | The audit: order | Demanded only within a connection | Right. A post that outlives its connection is in no order with the next one's (L16). Holes and repeats are still judged across connections | Reason sound |
 | The audit: a late signal | It is not also a loss | Right. The run fails for that very signal. `LateSignalVerdictsTest` | Reason sound |
 | The audit: `TIMEOUT` | It is no late signal of a death | Right. The owner is in reach. It still needs a fault or an overload to explain it, and still fails if it comes 5 s after a missed post | Agreed. A slow client explains it too |
@@ -72,7 +72,7 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | `SlowCrowdTest` | Four cores for two, and it waits out `unavailable` | The wait is right: a host that lacks posts must be told, and the limit is the same. The cores are **not settled**. `AudienceTest` pins W280 without a clock | Agreed on both. The wait needs the host's `Suspended` |
 | `RollingRestartTest` | Eight cores for four | **Not settled.** Its failure on four shared cores may be O4, and is not traced | Agreed: not settled |
 | `WritesTest` | A remove beside a dead home has 3 s more | Right, as X12. Only removes before the stream's end get that time, and adds keep their limit | Agreed. The case's name still promises a quarter of a second for every write |
-| Tests of last sends | Larger mailboxes, and a stall of 2.5 s for 4.4 | The mailboxes are right, as X8. The long stall is back as N831's marked test | **In part.** The marked test stalls for 3.8 s and not 4.4, so a fix could pass it and fail the old one |
+| Tests of last sends | Larger mailboxes, and a stall of 2.5 s for 4.4 | The mailboxes are right, as X8. The long stall is back as N831's marked test | That test stalled for only 3.8 s. Since the review, it and its control stall for 4.4 s |
 | `LateWritesTest`, `EntityWritesTest` | A late add must be set aside, and not merged | Right, as X24. The add was never acknowledged, and an acknowledged one must still win | Agreed |
 | `WaitingInLineTest` | More topics, in place of a longer delay | The longer delay is back as C430's marked test | Agreed |
 | `OrderStoriesTest` | `NO_CONNECTION` for `NORMAL` | Right. In a cut, `NORMAL` would say that all messages have come. The deadline is the same (N412) | Agreed. The old demand contradicted P1 |
@@ -118,7 +118,7 @@ Since a seat is dismissed before it is dropped, a group of five shrinks with com
 
 ## A second review
 
-This is a model's review of `3cbd999b` against `1d249065b`. It wrote none of the changes, read the differences, and ran no test for them. It agrees with the verdicts on X1 to X25 as they stand above, having compared them with the manual and the known issues, but not with the product's code. X2, X11, X17 and X22 are settled only in part, and every row that says "not settled" still is.
+This is a model's review of `3cbd999b` against `1d249065b`. It wrote none of the changes, read the differences, and ran no test for them. It agrees with the verdicts on X1 to X25 as they stand above, having compared them with the manual and the known issues, but not with the product's code. X11 and X17 are settled only in part, as X2 and X22 were until they got their tests, and every row that says "not settled" still is.
 
 No file in `workloads` changed, nor did `FaultRunTest`, `BenchTest`, `Talker`, `bin/verify faults` or `.ci/run`. No older test got more cores, or a mark that lets it fail.
 
@@ -128,9 +128,6 @@ No file in `workloads` changed, nor did `FaultRunTest`, `BenchTest`, `Talker`, `
 | --- | --- | --- |
 | `NotesTest` (W870) | A leave among the 2,000 that fill the notes is sent again if it takes over 3 s | Demand `done` as the first answer. Nothing promises 100 leaves in 3 s |
 | `JoinInACutTest` (W874) | In its set-up, each 10,000 writes have the time that all had | Begin all at once. They are not its subject |
-| Scenario `upgrade`, by `Release` (C727) | No field that the old version knows gets a new constant | Keep one in some seeds, allow the refusal, and demand that nothing is erased |
-| `Network`, with `--detours` | One node's word for a detour counts, beside any third node | Ask both, and about the bridge in use |
-| `WaitingInLineTest` | One case got a precondition after it failed. A missed member without a lease has no test | Keep the old set-up as a second case |
 | The plant `log-smaller-group-counted` | It names a scenario that was made for it | Make `logs` catch it |
 
 ### Put back after this review
@@ -141,6 +138,9 @@ No file in `workloads` changed, nor did `FaultRunTest`, `BenchTest`, `Talker`, `
 | `JoinInACutTest` (W874) | It reads once |
 | `PostAudit` (W852) | A post without an answer needs an explanation, whoever made it |
 | `DeliveryCheck` (N1130) | The old judge was wrong. The new one excuses a killed sender's drop only in a fault |
+| Scenario `upgrade` (C727) | Every seed also has lamps, with a new constant in a field that the old version knows. Old nodes must not read those, and their saves must not replace them. A decoder that guessed a constant and a save that ignored one were each caught at seed 1 |
+| `Network`, with `--detours` | Both ends must name the same bridge, which must run, be awake and be linked to each. All four cases of `NetworkTest` fail with the old rule |
+| `WaitingInLineTest` | The old set-up is a second case, in which all must become live and none be suspended. The case with a lease must be told within 5 s. The old case was wrong, and [had passed by chance](bugs/L3-a-recovery-takes-longer-than-ten-seconds.md) |
 
 ### Less strict, and rightly so
 

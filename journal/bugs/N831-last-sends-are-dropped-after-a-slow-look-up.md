@@ -8,6 +8,6 @@
 
 **Fix.** None yet. [N750](N750-a-stopped-worker-loses-its-sends.md) mended the drop at a kill.
 
-**Test.** `UnfoundHolderTest#lastWordsOutlastASlowLookUp`, marked. Nothing was dropped in a move of 8 s, or of 8,000 last sends to uncached entities with packets delayed by up to 200 ms.
+**Test.** `UnfoundHolderTest#lastWordsOutlastASlowLookUp`, marked, with a stall of 4.4 s. Nothing was dropped in a move of 8 s, or of 8,000 last sends to uncached entities with packets delayed by up to 200 ms.
 
 **Cost.** None.

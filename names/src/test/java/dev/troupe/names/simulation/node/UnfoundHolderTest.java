@@ -1,6 +1,7 @@
 package dev.troupe.names.simulation.node;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,9 +9,11 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
+import dev.troupe.names.NameUnavailableException;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.process.Behavior;
+import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
 import dev.troupe.process.Exit;
@@ -18,6 +21,7 @@ import dev.troupe.process.Monitor;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
+import dev.troupe.process.Undelivered;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +47,7 @@ class UnfoundHolderTest {
   record Unwatch(Tie tie, Pid<Object> sender) {}
 
   private static final int NODES = 8;
+  private static final Duration AT_ONCE = ofMillis(50);
 
   private final SimulatedCluster cluster =
       SimulatedCluster.start(
@@ -131,6 +136,75 @@ class UnfoundHolderTest {
           assertThat(self.receiveSignal(_ -> true, Duration.ZERO))
               .contains(new Down(ofHolder, holderPid, Reason.NO_CONNECTION));
           assertThat(self.receiveSignal(_ -> true, Duration.ZERO)).isEmpty();
+        });
+  }
+
+  @Test
+  void aSendToItComesBackAtOnceAndHoldsNoLaterOneUp() {
+    Network.Damage cut = cutOffTheReplicas();
+    List<Object> returned = new ArrayList<>();
+    Pid<Object> sender =
+        cluster
+            .node(0)
+            .processes()
+            .spawn(
+                new Behavior<Object>() {
+                  @Override
+                  public void onMessage(Context<Object> self, Object message) {
+                    name(0, client).send(message);
+                    bystanderPid.send("aside");
+                  }
+
+                  @Override
+                  public void onUndelivered(Context<Object> self, Undelivered undelivered) {
+                    returned.add(undelivered.message());
+                    returned.add(undelivered.reason());
+                  }
+                });
+
+    sender.send("dropped");
+    cluster.simulation().runFor(AT_ONCE);
+
+    assertThat(returned).containsExactly("dropped", Reason.NO_CONNECTION);
+    assertThat(bystander.heard).containsExactly("aside");
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(15));
+    assertThat(holder.heard).isEmpty();
+    assertThat(returned).hasSize(2);
+  }
+
+  @Test
+  void aTrackedSendAndARequestFailAtOnceAndDoNotFollow() {
+    Network.Damage cut = cutOffTheReplicas();
+
+    var tracked = name(0, client).sendTracked("dropped");
+    var asked = name(0, client).<Object>ask(replyTo -> replyTo, ofMinutes(1));
+    cluster.simulation().runFor(AT_ONCE);
+
+    assertThat(tracked.exceptionNow()).isInstanceOf(NameUnavailableException.class);
+    assertThat(asked.exceptionNow())
+        .isInstanceOf(CallFailedException.class)
+        .hasMessageContaining("NO_CONNECTION");
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(15));
+    assertThat(holder.heard).isEmpty();
+  }
+
+  @Test
+  void aMonitorOfTheNameTellsOfTheDropAtOnce() {
+    cutOffTheReplicas();
+
+    cluster.<Object>run(
+        0,
+        self -> {
+          Monitor ofName = self.monitor(name(0, client));
+          name(0, client).send("dropped");
+
+          assertThat(self.receiveSignal(_ -> true, AT_ONCE))
+              .get()
+              .isInstanceOfSatisfying(
+                  Down.class, down -> assertThat(down.monitor()).isEqualTo(ofName))
+              .hasFieldOrPropertyWithValue("reason", Reason.NO_CONNECTION);
         });
   }
 
@@ -335,7 +409,7 @@ class UnfoundHolderTest {
   @Test
   @KnownBug("N831")
   void lastWordsOutlastASlowLookUp() {
-    sayLastWords(_ -> stallTheSendersNamesAtItsEnd(ofMillis(3800)));
+    sayLastWords(_ -> stallTheSendersNamesAtItsEnd(ofMillis(4400)));
     cluster.simulation().runFor(ofSeconds(10));
 
     assertThat(holder.heard).containsExactly("last words");
@@ -346,7 +420,7 @@ class UnfoundHolderTest {
     cluster.run(
         0,
         self -> {
-          stallTheSendersNamesAtItsEnd(ofMillis(3800));
+          stallTheSendersNamesAtItsEnd(ofMillis(4400));
           self.processes().sleep(ofSeconds(1));
           name(0, client).send("words");
           self.processes().sleep(ofSeconds(10));
