@@ -647,3 +647,4 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [C1031](C1031-a-set-of-coded-parts-is-refused.md). A set is refused although each class in it can be compared
 - [C1032](C1032-a-wildcard-reply-cannot-be-widened.md). A reply to a wildcard or a `Recipient` cannot be widened (*open*)
 - [C1033](C1033-another-pid-spoils-a-widened-reply.md). A call with a widened reply is unreadable beside another pid
+- [S1110](S1110-one-member-ends-a-removed-nodes-retention.md). One member that asks for as much ends a removed node's retention

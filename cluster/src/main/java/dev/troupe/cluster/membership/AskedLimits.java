@@ -77,6 +77,7 @@ final class AskedLimits {
       }
     }
     boolean isLoweredByAll = now.getMin() == now.getMax() && now.getMax() < largestBefore;
-    return now.getCount() == 0 || (now.getMin() < ofRemoved && !isLoweredByAll);
+    boolean isAskedByAll = now.getCount() == next.members().size() && now.getMin() >= ofRemoved;
+    return !isAskedByAll && !isLoweredByAll;
   }
 }

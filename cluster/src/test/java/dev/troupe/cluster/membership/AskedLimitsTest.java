@@ -27,6 +27,21 @@ class AskedLimitsTest {
     assertThat(stands(Map.of("a", 10L, "b", 20L), Map.of("a", 10L, "b", 15L))).isTrue();
   }
 
+  /** S1110. */
+  @Test
+  void andWhileOneAsksForAsMuchAndAnotherForNone() {
+    var onlyOne = Map.of("a", OF_THE_REMOVED);
+
+    assertThat(stands(onlyOne, onlyOne)).isTrue();
+  }
+
+  @Test
+  void itEndsWhenEachAsksForAsMuch() {
+    var both = Map.of("a", OF_THE_REMOVED, "b", OF_THE_REMOVED);
+
+    assertThat(stands(both, both)).isFalse();
+  }
+
   @Test
   void itEndsWhenTheLastOfThemHasLoweredItsOwn() {
     assertThat(stands(Map.of("a", 10L, "b", 20L), Map.of("a", 10L, "b", 10L))).isFalse();
