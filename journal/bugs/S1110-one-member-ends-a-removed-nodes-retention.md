@@ -10,6 +10,6 @@
 
 **Not changed.** In a second case, two nodes with a day were removed, and one returned with the 10 s that the rest always had. That ended the other's day. It is the last step of lowering a limit on all members, which is meant to end it. The manual now says that one member can be enough.
 
-**Test.** `AskedLimitsTest#andWhileOneAsksForAsMuchAndAnotherForNone` failed without the fix.
+**Test.** `AskedLimitsTest#andWhileOneAsksForAsMuchAndAnotherForNone` failed without the fix. The case on real nodes then kept all ten posts.
 
 **Cost.** While some member does not declare a kind, a removed node's limit for it stays on record, with its warning, until a `down` or a lowering.
