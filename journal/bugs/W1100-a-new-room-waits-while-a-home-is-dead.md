@@ -15,4 +15,4 @@
 
 **Test.** `AbsentHomeTest#aNewRoomDoesNotWaitForTimeToPass` and `#norDoesOneThatTheUserHasJoinedAgain` failed without the fix. The smaller workload then passed three times of three. A denser one had 45 such joins before and none after. In those four runs, from 10 s after the death, no session got a room more than 10 ms after its join's answer.
 
-**Cost.** Each node keeps the last 10 s of all users' ends, for at most 65,536 users. The wait remains in a node's first 7 s, after a hole in its lease, and after three nodes have been absent.
+**Cost.** Each node keeps the last 10 s of all users' ends, and at most 65,536. The wait remains in a node's first 7 s, after a hole in its lease, and when three nodes have been absent and one has just come back.

@@ -454,7 +454,7 @@ public final class Chat {
   }
 
   private boolean onEnd(End end) {
-    recentEnds.add(end, nanoTime());
+    recentEnds.add(end, nanoTime(), absences.lastFewAt() - HeardEnds.RECENT);
     return forwarders.onEnd(end);
   }
 

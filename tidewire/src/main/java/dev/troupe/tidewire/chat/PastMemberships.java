@@ -8,6 +8,7 @@ import dev.troupe.tidewire.lease.End;
 import dev.troupe.tidewire.lease.Lease;
 import dev.troupe.topics.Position;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 record PastMemberships(Chat chat, Duration keepPosts) {
   private static final Duration TO_FIND_THE_END = Duration.ofSeconds(1);
-
-  /** A write reaches the homes within 3 s, and a cut that ends that is noticed within 4. */
-  private static final long TO_SPREAD = Duration.ofSeconds(7).toNanos();
 
   /**
    * The user may read the room's posts after {@code from}, up to {@code until}.
@@ -118,20 +116,20 @@ record PastMemberships(Chat chat, Duration keepPosts) {
 
   /**
    * Whether a read that began then lacks no span, although a home may not have answered. An old
-   * span has had time to reach the other homes, unless all its disks were absent. A recent one's
-   * end has been revoked, so this node has heard of it, or its lease does not cover that time.
+   * span has had time to reach the homes in reach. A later one's end has been revoked, so this node
+   * has heard of it, or its lease does not cover that time.
    */
   boolean areAllIn(Set<Span> read, String user, long began) {
-    long recently = began - TO_SPREAD;
+    OptionalLong spread = chat.absences().spreadUntil(began);
     Lease lease = chat.leases().of(user);
     Predicate<End> isRead =
         end ->
             end.leftAtMillis() == End.OF_NO_MEMBERSHIP
                 || read.stream().anyMatch(span -> span.isEndedBy(end));
-    return lease.isHeldAt(chat.nanoTime())
-        && lease.covers(recently)
-        && chat.recentEnds().of(user).allSince(recently, isRead)
-        && !chat.absences().mayHaveHiddenAWriteSince(recently);
+    return spread.isPresent()
+        && lease.isHeldAt(chat.nanoTime())
+        && lease.covers(spread.getAsLong())
+        && chat.recentEnds().of(user).allSince(spread.getAsLong(), isRead);
   }
 
   /** A span is worth more than its posts, since it spares a client that has them all a gap. */

@@ -246,7 +246,7 @@ final class UnseenMemberships {
 
   private void beginUnlessPutOff() throws Exception {
     if (hasBegun) {
-      if (isInDoubt && !waiting.isEmpty()) {
+      if ((isInDoubt || failures > 0) && !waiting.isEmpty()) {
         hurry();
       }
     } else if (putsOff()) {

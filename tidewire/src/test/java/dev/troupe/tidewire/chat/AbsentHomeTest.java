@@ -127,6 +127,33 @@ class AbsentHomeTest {
     assertThat(laptop.hearUpTo("second")).containsExactly("first", "second");
   }
 
+  /** W1101. */
+  @Test
+  void norIfThisNodeHasHeardOfEveryEndSinceBeforeTheyWent() {
+    loseThreeNodesAfterAQuietPast();
+    stayWith("first");
+    join();
+    post("second");
+
+    laptop.signIn(chat);
+
+    assertThat(laptop.hearUpTo("second")).containsExactly("first", "second");
+  }
+
+  @Test
+  void unlessTheReadLacksOneOfThose() {
+    loseThreeNodesAfterAQuietPast();
+
+    aNewRoomBeginsWithAGapIfAllDisksOfAStayMayHaveBeenRemoved();
+  }
+
+  private void loseThreeNodesAfterAQuietPast() {
+    awaitAQuietPast();
+    long quietAt = chat.nanoTime();
+    await().atMost(PATIENCE).until(() -> chat.absences().lastFewAt() - quietAt > 0);
+    removed = Set.of("x", "y", "z");
+  }
+
   private void awaitAQuietPast() {
     await()
         .atMost(PATIENCE)
