@@ -644,6 +644,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S1134](S1134-a-receive-lets-a-message-overtake-a-save.md). After a joined save and a `receive`, a message overtakes the save's callback
 - [N1135](N1135-an-idle-stop-drops-what-was-put-back.md). A stop for idleness drops messages that have just been put back
 - [C1136](C1136-an-upgrade-moves-empty-coded-keys.md). An upgrade moves every key that holds an empty coded value
+- [D1137](D1137-a-foreign-key-makes-a-useless-node.md). `troupe add` signs with the key of another authority
+- [T1138](T1138-an-unused-topic-forgets-its-epoch.md). An unused topic in memory forgets its epoch (open)
 - [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start (*open*)
 - [C1031](C1031-a-set-of-coded-parts-is-refused.md). A set is refused although each class in it can be compared
 - [C1032](C1032-a-wildcard-reply-cannot-be-widened.md). A reply to a wildcard or a `Recipient` cannot be widened (*open*)

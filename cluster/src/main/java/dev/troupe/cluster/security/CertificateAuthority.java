@@ -1,5 +1,6 @@
 package dev.troupe.cluster.security;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -9,6 +10,8 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.SignatureException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
@@ -93,9 +96,15 @@ public final class CertificateAuthority {
                   false,
                   new JcaX509ExtensionUtils()
                       .createAuthorityKeyIdentifier(certificate.getPublicKey()));
+      byte[] signed = sign(draft, key);
+      CertificateFactory.getInstance("X.509")
+          .generateCertificate(new ByteArrayInputStream(signed))
+          .verify(certificate.getPublicKey());
       Files.createDirectories(folder);
       Pem.writeKey(files.key(), keys.getPrivate());
-      Pem.writeCertificate(files.certificate(), sign(draft, key));
+      Pem.writeCertificate(files.certificate(), signed);
+    } catch (SignatureException mismatch) {
+      throw new IOException(KEY_FILE + " is not the key of " + certificateFile, mismatch);
     } catch (GeneralSecurityException | OperatorCreationException failure) {
       throw new IOException("cannot make a certificate for " + node + ": " + failure, failure);
     }

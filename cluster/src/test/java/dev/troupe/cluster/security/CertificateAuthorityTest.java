@@ -25,6 +25,18 @@ class CertificateAuthorityTest {
     }
   }
 
+  /** D1137. */
+  @Test
+  void anotherAuthoritysKeyMakesNoNode(@TempDir Path folder) throws IOException {
+    CertificateAuthority.create(folder, "chat");
+    CertificateAuthority.create(folder.resolve("other"), "chat");
+    Files.write(folder.resolve("ca.key"), Files.readAllBytes(folder.resolve("other/ca.key")));
+
+    assertThatThrownBy(() -> CertificateAuthority.open(folder).issue("n1", folder.resolve("n1")))
+        .hasMessageContaining("ca.key is not the key of");
+    assertThat(folder.resolve("n1")).doesNotExist();
+  }
+
   @Test
   void noKeyIsEverReplaced(@TempDir Path folder) throws IOException {
     var authority = CertificateAuthority.create(folder, "chat");

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
 import java.time.Duration;
@@ -114,5 +115,17 @@ class PlannedEventsTest {
 
     assertThat(cluster.entityStarts(CART)).isEqualTo(2);
     assertThat(ada.transcript()).containsExactly("Live", "one", "two");
+  }
+
+  @Test
+  @KnownBug("T1138")
+  void aReaderThatHasMissedNothingGetsNoGapAfterAPassivation() {
+    Position last = cluster.post(0, CART, "one");
+    cluster.simulation().runFor(ofMinutes(5));
+
+    Subscriber ada = cluster.subscribe(2, CART, From.after(last));
+    cluster.awaitRest();
+
+    assertThat(ada.transcript()).containsExactly("Live");
   }
 }
