@@ -10,4 +10,4 @@
 
 **Test.** `StayBetweenListsTest#oneWithoutAnEndThatBeganWhereTheClientHadLeftGetsAGap`.
 
-**Cost.** The gap does not move the client's position either. So it gets that gap and its `left` at each search, until it has read further in the room or both spans have been pruned.
+**Cost.** The gap does not move the client's position either. So it gets that gap and its `left` at each search, until it has read further in the room. Pruning does not end that; see [W1151](W1151-a-pruned-stay-hides-one-without-an-end.md).

@@ -12,7 +12,7 @@
 
 **Cost.** A user has up to 1,000 spans in place of 400, and each search and each leave reads them. Marks do not expire.
 
-**What is open.** A user has marks of only 600 rooms, so an unseen stay is still not told once its user has left 600 to 1,000 other rooms that had posts. `PruningTest#everyRoomKeepsItsMark` shows that. By reading, one mark also cannot show the doubt of [W1010](W1010-a-second-stay-without-an-end-passes-for-told.md).
+**What is open.** A user has marks of only 600 rooms, so an unseen stay is still not told once its user has left 600 to 1,000 other rooms that had posts. `PruningTest#everyRoomKeepsItsMark` shows that.
 
 **Attempt: keep every mark.** In the case `very-old-stays` of `verify/cases/chat-fixes-3`, a laptop misses 1,200 stays and then signs in three times. Each row is one run on real nodes.
 
@@ -24,3 +24,5 @@
 A client remembers 1,000 rooms, so it is told of the rest again at every sign-in. Each search and each leave would also read a set without a bound. That was not kept.
 
 **What would do.** A gap must name its room, so the marks must all be stored, apart from the spans. And a client must bring the time up to which it has been told, which the protocol lacks: `since` is its first sign-in, and never advances.
+
+**Second attempt.** It mends a part. If all 600 marks are taken and a client has missed the oldest, it may have missed stays whose marks have gone. Each room that waits for that search then begins with a gap, so a room that the user is in again has no silent hole. `UnseenMembershipsTest#aNewRoomBeginsWithAGapIfItsMarkMayHaveGone` failed without it. Most of those gaps stand for no post. A forgotten room that the user is not in at that search cannot be named, and stays untold.

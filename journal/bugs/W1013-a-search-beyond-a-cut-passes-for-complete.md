@@ -17,3 +17,5 @@ The wait for a single home was [W1100](W1100-a-new-room-waits-while-a-home-is-de
 **Second fix.** At first a new room did not wait for former members, since the chat could not count them, and the removal of one dead node would have caused gaps. So an earlier stay in that room was missed if all three disks of its span had been removed. `State.formerHolders` now names them, and `Absences` counts them together with the members that are away.
 
 `AbsentHomeTest#aNewRoomBeginsWithAGapIfAllDisksOfAStayMayHaveBeenRemoved` failed without it. A new room now also begins with a gap while three removed nodes are listed, which is until one returns or an operator gives them up. [W1101](W1101-new-rooms-get-gaps-after-a-zone-is-lost.md) spares it that where the node can rule a stay out.
+
+A room for which the client has a position had the same mistake: [W1150](W1150-a-known-stay-hides-a-later-one.md).

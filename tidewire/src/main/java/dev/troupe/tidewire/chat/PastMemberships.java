@@ -8,6 +8,7 @@ import dev.troupe.tidewire.lease.End;
 import dev.troupe.tidewire.lease.Lease;
 import dev.troupe.topics.Position;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -138,20 +139,24 @@ record PastMemberships(Chat chat, Duration keepPosts) {
         System.currentTimeMillis() - Math.max(keepPosts.toMillis(), Chat.KEEP_POSTS.toMillis());
     var pruning = Pruning.of(all, expired);
     for (Span span : pruning.overdue()) {
-      Span mark = pruning.marks().get(span.room());
-      if (mark != null && !all.contains(mark)) {
+      List<Span> kept = pruning.keptOf(span.room());
+      if (!kept.contains(span)) {
+        var areStored = CompletableFuture.completedFuture(true);
+        for (Span each : kept) {
+          if (!all.contains(each)) {
+            areStored =
+                areStored.thenCombine(
+                    setOf(user).add(each).outcome(),
+                    (soFar, outcome) -> soFar && outcome instanceof WriteOutcome.Acknowledged);
+          }
+        }
         var _ =
-            setOf(user)
-                .add(mark)
-                .outcome()
-                .thenAccept(
-                    outcome -> {
-                      if (outcome instanceof WriteOutcome.Acknowledged) {
-                        var _ = setOf(user).remove(span);
-                      }
-                    });
-      } else if (!span.equals(mark)) {
-        var _ = setOf(user).remove(span);
+            areStored.thenAccept(
+                mayGo -> {
+                  if (mayGo) {
+                    var _ = setOf(user).remove(span);
+                  }
+                });
       }
     }
   }

@@ -22,6 +22,7 @@ final class Remainder {
   /** Null until they are known. */
   @Nullable List<Span> spans;
 
+  /** If not, any stay may be missing from them, whichever others are known. */
   boolean hasAllSpans;
 
   /** Counts the reasons to read the spans anew. A read from before the last is too old. */
@@ -73,11 +74,9 @@ final class Remainder {
 
   /** Whether the client surely has all posts of the memberships that began before that offset. */
   boolean lacksNothingBefore(long offset) {
-    return ownStart() >= 0
+    return hasAllSpans
+        && ownStart() >= 0
         && known().stream().map(Span::from).toList().containsAll(ended)
-        && (hasAllSpans
-            || !ended.isEmpty()
-            || known().stream().anyMatch(it -> it.until().equals(reached)))
         && hasReadTheKnownBefore(offset);
   }
 
@@ -91,11 +90,7 @@ final class Remainder {
         nextSpan() instanceof Span span
             ? span.from().offset()
             : join != null && !wasUnlisted ? join.offset() : Long.MAX_VALUE;
-    return spans != null
-        && !hasAllSpans
-        && next > reached.offset()
-        && !lacksNothingBefore(next)
-        && hasReadTheKnownBefore(next);
+    return spans != null && !hasAllSpans && next > reached.offset() && hasReadTheKnownBefore(next);
   }
 
   boolean needsSpans() {

@@ -208,14 +208,14 @@ final class Remainders {
         all -> {
           boolean isWhole =
               all.byAllHomes()
-                  || (!chat.mayMissWritesSince(0)
-                      && chat.pastMemberships().areAllIn(all.value(), client.user(), began));
+                  || chat.pastMemberships().areAllIn(all.value(), client.user(), began);
+          boolean mayMissOne = chat.absences().mayHideAWrite();
           asked.forEach(
               (each, outdatings) -> {
                 if (each.outdatings == outdatings) {
                   each.spans =
                       all.value().stream().filter(it -> it.room().equals(each.room)).toList();
-                  each.hasAllSpans = each.writes.areMetBy(chat, began) || isWhole;
+                  each.hasAllSpans = each.writes.areMetBy(began, mayMissOne) || isWhole;
                 }
               });
           isReadingSpans = false;

@@ -8,8 +8,10 @@ import dev.troupe.tidewire.chat.PastMemberships.Span;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -292,9 +294,13 @@ final class UnseenMemberships {
 
   private void giveUp() throws Exception {
     for (var room : waiting.entrySet()) {
-      client.onEvent(new Event.Gap<>(room.getKey(), room.getValue().start(), Event.Cause.EVICTED));
+      tellGap(room.getKey(), room.getValue().start());
     }
     report(Set.of());
+  }
+
+  private void tellGap(String room, Position start) throws Exception {
+    client.onEvent(new Event.Gap<>(room, start, Event.Cause.EVICTED));
   }
 
   private void report(Set<Span> spans) throws Exception {
@@ -310,10 +316,26 @@ final class UnseenMemberships {
         .forEach(span -> owe.accept(span.room(), span.from()));
     Map<String, Waiting> released = Map.copyOf(waiting);
     released.forEach((room, it) -> it.ended().forEach(from -> owe.accept(room, from)));
+    if (mayLackAnUnseenStay(spans)) {
+      for (var room : released.entrySet()) {
+        tellGap(room.getKey(), owed.getOrDefault(room.getKey(), room.getValue().start()));
+      }
+    }
     waiting.clear();
     seen.addAll(released.keySet());
     seen.addAll(owed.keySet());
     listener.accept(new Findings(owed, released, isOver));
+  }
+
+  /** Marks go oldest first, so a client that has missed the oldest may have missed some more. */
+  private boolean mayLackAnUnseenStay(Set<Span> all) {
+    List<Span> marks = all.stream().filter(it -> it.isRemoval() && it.mayHavePosts()).toList();
+    return Pruning.fillAllPlaces(marks)
+        && marks.stream()
+            .filter(it -> !it.mayBeLonger() && !seen.contains(it.room()))
+            .min(Comparator.comparingLong(Span::leftAtMillis))
+            .filter(oldest -> isUnseen(oldest, all))
+            .isPresent();
   }
 
   /** Whether it may have posts of which the client has not been told. */
@@ -326,10 +348,12 @@ final class UnseenMemberships {
 
   /**
    * The gap for a span without an end leaves the client at its start. But so may an earlier stay,
-   * and then only a later position shows that the client has been told.
+   * stored or forgotten, and then only a later position shows that the client has been told.
    */
   private boolean isTold(Span span, Set<Span> all) {
-    boolean isInDoubt = span.mayBeLonger() && all.stream().anyMatch(span::mayFollow);
+    boolean isInDoubt =
+        span.mayBeLonger()
+            && (all.stream().anyMatch(span::mayFollow) || Pruning.fillAllPlaces(all));
     return left.hasReached(span.room(), span.until().offset() + (isInDoubt ? 1 : 0));
   }
 }

@@ -27,6 +27,7 @@ class AbsentHomeTest {
 
   private final AtomicInteger blindReads = new AtomicInteger();
   private volatile Set<String> removed = Set.of();
+  private volatile Set<Span> inReach = Set.of();
   private volatile boolean answersNoLateRead;
   private volatile @Nullable Long firstReadAt;
   private final Node node =
@@ -154,6 +155,40 @@ class AbsentHomeTest {
     removed = Set.of("x", "y", "z");
   }
 
+  /** W1150. */
+  @Test
+  void aSpanThatEndsAtTheClientsPositionHidesNoLaterOne() {
+    returnWhileOnlyTheStayThatItHasReadIsInReach(1);
+
+    assertThat(laptop.hearUpTo("third")).containsExactly("second", "third");
+  }
+
+  @Test
+  void andIfAllDisksOfThatMayBeAwayThereIsAGap() {
+    removed = Set.of("x", "y", "z");
+
+    returnWhileOnlyTheStayThatItHasReadIsInReach(Integer.MAX_VALUE);
+
+    assertThat(laptop.hearUpTo("third")).containsExactly("Gap", "third");
+  }
+
+  private void returnWhileOnlyTheStayThatItHasReadIsInReach(int reads) {
+    Span read = Span.endingNow(ROOM, post("secret"), post("first"), false);
+    chat.pastMemberships().add("ada", read).join();
+    laptop.positions.put(ROOM, read.until());
+    laptop.left = null;
+    post("secret");
+    stayWith("second");
+    post("secret");
+    join();
+    post("third");
+    phone.send(new Request.Close());
+    node.whenDown(phone.session()).join();
+    inReach = Set.of(read);
+    blindReads.set(reads);
+    laptop.signIn(chat);
+  }
+
   private void awaitAQuietPast() {
     await()
         .atMost(PATIENCE)
@@ -189,7 +224,7 @@ class AbsentHomeTest {
             answersNoLateRead && isLate()
                 ? new CompletableFuture<>()
                 : blindReads.getAndDecrement() > 0
-                    ? CompletableFuture.completedFuture(new Agreed<>(Set.of(), false))
+                    ? CompletableFuture.completedFuture(new Agreed<>(inReach, false))
                     : ((CompletableFuture<?>) real.call())
                         .thenApply(it -> new Agreed<>(((Agreed<?>) it).value(), false));
     Detour.Change set = real -> Detour.of(SharedSet.class, real.call(), "readAgreed", read);

@@ -32,6 +32,20 @@ class PruningTest {
     assertThat(Pruning.of(Set.of(mark, empty), 3).marks().values()).containsExactly(mark);
   }
 
+  /** W1151. */
+  @Test
+  void staysWithoutPostsGetOnlyThePlacesThatMarksLeave() {
+    var all = new HashSet<>(stays(599, i -> "room " + i));
+    var start = new Position(1, 1);
+    var newer = new Span("hall", start, start, 701, false, false);
+    all.addAll(Set.of(newer, new Span("cellar", start, start, 700, false, false)));
+
+    var pruning = Pruning.of(all, Long.MAX_VALUE);
+
+    assertThat(pruning.marks()).hasSize(599);
+    assertThat(pruning.forerunners().values()).containsExactly(newer);
+  }
+
   @Test
   @KnownBug("W1012")
   void everyRoomKeepsItsMark() {

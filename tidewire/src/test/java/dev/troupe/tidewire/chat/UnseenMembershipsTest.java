@@ -18,6 +18,7 @@ import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -132,6 +133,35 @@ class UnseenMembershipsTest {
     laptop.signIn(chat);
 
     assertThat(laptop.hearUpTo("next")).containsExactly("Gap", "next");
+  }
+
+  /** W1151. */
+  @Test
+  void andOneThatBeganWhereAnOldEmptyStayHadLeftTheClient() {
+    Position join = post("before");
+
+    returnToAStayWithoutAnEndAfter(new Span(ROOM, join, join, 1, false, false));
+  }
+
+  @Test
+  void alsoIfBothStaysHaveBeenPruned() {
+    returnToAStayWithoutAnEndAfter(new Span(ROOM, post("before"), post("read"), 1, false, false));
+  }
+
+  /** W1012. */
+  @Test
+  void aNewRoomBeginsWithAGapIfItsMarkMayHaveGone() {
+    storeAllMarks();
+
+    assertThat(firstOfANewRoom()).isInstanceOf(Event.Gap.class);
+  }
+
+  @Test
+  void butNotIfTheClientWasToldOfTheOldestMark() {
+    Span oldest = storeAllMarks();
+    laptop.left = Map.of(oldest.room(), oldest.until());
+
+    assertThat(firstOfANewRoom()).isInstanceOf(Event.Published.class);
   }
 
   /** W704. */
@@ -292,6 +322,61 @@ class UnseenMembershipsTest {
             "set",
             set -> Detour.of(SharedSet.class, set.call(), "readAgreed", late));
     return Detour.of(Node.class, node, "state", _ -> state);
+  }
+
+  private void returnToAStayWithoutAnEndAfter(Span seen) {
+    var missed = new Span(ROOM, seen.until(), seen.until(), 2, false, true);
+    spansAreRead.complete(true);
+    SharedSet<Span> spans = node.state().set("left/ada", Span.class);
+    spans.add(seen).join();
+    spans.add(missed).join();
+    chat.pastMemberships()
+        .add("ada", Span.endingNow("hall", seen.from(), seen.from(), false))
+        .join();
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                spans.read().join().stream()
+                    .noneMatch(
+                        it -> it.room().equals(ROOM) && it.mayHavePosts() && !it.isRemoval()));
+    post("missed");
+    join();
+    post("next");
+    laptop.left = Map.of(ROOM, seen.until());
+
+    laptop.signIn(chat);
+
+    assertThat(laptop.hearUpTo("next")).containsExactly("Gap", "next");
+  }
+
+  /** Returns the oldest. */
+  private Span storeAllMarks() {
+    List<Span> marks =
+        IntStream.rangeClosed(1, 600)
+            .mapToObj(
+                i -> new Span("room " + i, new Position(1, 1), new Position(1, 2), i, true, false))
+            .toList();
+    SharedSet<Span> spans = node.state().set("left/ada", Span.class);
+    marks.stream().map(it -> spans.add(it).outcome()).toList().forEach(CompletableFuture::join);
+    return marks.getFirst();
+  }
+
+  private Event<Post> firstOfANewRoom() {
+    spansAreRead.complete(true);
+    join();
+    post("next");
+    laptop.signIn(chat);
+    return await()
+        .atMost(PATIENCE)
+        .until(
+            () -> laptop.events.stream().filter(it -> it.topic().equals(ROOM)).findFirst(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  private Position post(String text) {
+    return ((Notice.Accepted) host.say(ROOM, text)).position();
   }
 
   private void returnAfterAnImportedStay() {
