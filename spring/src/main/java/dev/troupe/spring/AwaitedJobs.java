@@ -37,12 +37,17 @@ record AwaitedJobs(long began, long limitMillis, BooleanSupplier areLeft) {
 
   /**
    * {@code endPeriodicJobs} runs after the executors' jobs, which may rely on periodic ones, and
-   * before the wait for the schedulers, which would go on beginning new runs.
+   * before the wait for the schedulers, which would go on beginning new runs. If it returns that it
+   * has ended any, the executors' limits begin anew, since those may have handed them jobs until
+   * then.
    */
-  static void awaitAllIn(SingletonBeanRegistry beans, Runnable endPeriodicJobs) {
-    var all = new ArrayList<>(in(beans, bean -> !(bean instanceof TaskScheduler)));
+  static void awaitAllIn(SingletonBeanRegistry beans, BooleanSupplier endPeriodicJobs) {
+    Predicate<Object> isExecutor = bean -> !(bean instanceof TaskScheduler);
+    var all = new ArrayList<>(in(beans, isExecutor));
     await(all);
-    endPeriodicJobs.run();
+    if (endPeriodicJobs.getAsBoolean()) {
+      all.addAll(in(beans, isExecutor));
+    }
     all.addAll(in(beans, TaskScheduler.class::isInstance));
     await(all);
   }

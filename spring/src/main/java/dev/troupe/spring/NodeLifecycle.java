@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.aop.framework.AopProxyUtils;
@@ -142,11 +143,15 @@ final class NodeLifecycle
 
   /**
    * A scheduler that waits for its jobs would run these until it is destroyed. A run that has begun
-   * goes on. So do the methods of other beans, which a stop hook may rely on.
+   * goes on. So do the methods of other beans, which a stop hook may rely on. Returns whether it
+   * has cancelled any.
    */
-  private void cancelScheduledMethodsOfUsers() {
+  private boolean cancelScheduledMethodsOfUsers() {
     var beans = context.getBeanFactory();
     var processors = beans.getBeansOfType(ScheduledAnnotationBeanPostProcessor.class, false, false);
+    IntSupplier scheduled =
+        () -> processors.values().stream().mapToInt(it -> it.getScheduledTasks().size()).sum();
+    int before = scheduled.getAsInt();
     for (String user : usersOfTheNode()) {
       // Spring may have noted the methods under a proxy, or under the bean behind it.
       Object bean = beans.getSingleton(user);
@@ -157,6 +162,7 @@ final class NodeLifecycle
         bean = AopProxyUtils.getSingletonTarget(bean);
       }
     }
+    return scheduled.getAsInt() < before;
   }
 
   /** The names of the beans that depend on the node, directly or not. */

@@ -63,7 +63,7 @@ final class IdleStop extends PendingStop implements IdleRequest {
   void review() {
     PendingActions pendingActions = process.pendingActions();
     if (pendingActions.stopReason() == null
-        && (!pendingActions.hasIdleCallbacks() || isWithdrawn())) {
+        && (pendingActions.idleCallbacks == 0 || isWithdrawn())) {
       conclude(Optional.empty());
     }
   }

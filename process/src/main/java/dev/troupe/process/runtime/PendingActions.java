@@ -137,11 +137,6 @@ final class PendingActions {
     return process.pendingCallbacks;
   }
 
-  /** Whether any of those goes back to {@code onIdle}. */
-  boolean hasIdleCallbacks() {
-    return callbacks() > 0 && idleCallbacks > 0;
-  }
-
   void workTowards(PendingStop request) {
     pendingStop = request;
   }

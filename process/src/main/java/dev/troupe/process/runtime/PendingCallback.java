@@ -12,21 +12,29 @@ final class PendingCallback implements MailboxTask {
   final boolean isReply;
 
   private final Process<?> process;
-  private final boolean isIdleWork;
   private @Nullable MailboxTask body;
   private @Nullable CompletionStage<?> afterOwnEnd;
   private boolean counted;
+  private boolean isIdleWork;
 
   PendingCallback(Process<?> process, boolean isReply) {
     this.process = process;
     this.isReply = isReply;
-    isIdleWork = process.isInIdleWork();
   }
 
   /** On the process's thread, once it is certain that {@link #post} will be called. */
   void count() {
+    countAsWork();
+    countIfIdleWork();
+  }
+
+  private void countAsWork() {
     counted = true;
     process.pendingCallbacks++;
+  }
+
+  private void countIfIdleWork() {
+    isIdleWork = process.isInIdleWork();
     if (isIdleWork) {
       process.pendingActions().idleCallbacks++;
     }
@@ -34,14 +42,17 @@ final class PendingCallback implements MailboxTask {
 
   /** In place of {@link #count}, for a stage that is an {@link AfterOwnEnd} of the process. */
   void countOnceFree(CompletionStage<?> stage) {
-    afterOwnEnd = stage;
-    process.pendingActions().afterOwnEnd().add(this);
+    if (AfterOwnEnd.mayBeFreed(stage)) {
+      afterOwnEnd = stage;
+      process.pendingActions().afterOwnEnd().add(this);
+      countIfIdleWork();
+    }
   }
 
   /** Counts it, and returns true, if that stage can now complete while the process lives. */
   boolean countIfFree() {
     if (afterOwnEnd != null && !AfterOwnEnd.awaitsEndOf(process, afterOwnEnd)) {
-      count();
+      countAsWork();
     }
     return counted;
   }
@@ -63,7 +74,7 @@ final class PendingCallback implements MailboxTask {
       process.pendingActions().afterOwnEnd().remove(this);
     }
     if (isIdleWork) {
-      process.pendingActions().idleCallbacks -= counted ? 1 : 0;
+      process.pendingActions().idleCallbacks--;
       process.pendingActions().inIdleWork = true;
     }
     Objects.requireNonNull(body).run();

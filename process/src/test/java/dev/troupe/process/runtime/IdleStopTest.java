@@ -63,6 +63,40 @@ class IdleStopTest {
     assertThat(request.isAccepted()).isTrue();
   }
 
+  @Test
+  void soTheyAreIfItIsFreedOnlyLater() {
+    Pid<String> pid =
+        testbed.start(
+            new Idler(
+                self ->
+                    self.onComplete(
+                        AfterOwnEnd.of(self.pid(), () -> isOpen, ended), _ -> self.stop())));
+    testbed.advance(ofSeconds(2));
+
+    IdleRequest request = stopIfIdle(pid, null);
+    assertThat(isLetGo).isFalse();
+    isOpen = false;
+    ended.complete("");
+    testbed.settle();
+
+    assertThat(request.isAccepted()).isTrue();
+  }
+
+  @Test
+  void aStopInTheCallbackOfItsOwnMoveTakesEffect() {
+    Pid<String> pid =
+        testbed.start(
+            new Idler(
+                self -> self.onComplete(AfterOwnEnd.of(self.pid(), ended), _ -> self.stop())));
+    testbed.advance(ofSeconds(2));
+
+    var _ = stopIfIdle(pid, null);
+    ended.complete("");
+    testbed.settle();
+
+    assertThat(engine.isAlive(pid)).isFalse();
+  }
+
   /** N1135. */
   @Test
   void aContinuationIsWorkThoughItIsBackInTheMailbox() {
