@@ -26,12 +26,16 @@ Each pass is a model's test on real nodes, by one that did not write the code. I
 | `854d2120` | The third fixes of the chat | W1013, W1014, W1015 | W1015 |
 | `d95e20f5` | The third fixes of the core and of types, for 20 minutes | Seven, on the pages of N1052, S1030, S673, C910 and C913 | Four; S673's fix was undone again |
 | `4067b37d` | The fixes of Spring and the JavaScript client, for 20 minutes | W1014 again, a post that was given up too soon, and two more of D1062's kind | The second |
+| `1d249065` | The core, with a record of requests | N1133, S1134, N1135 | N1133, N1135 |
+| `1d249065` | Clients and connectors | W1150, W1151, T1138 | W1150, perhaps |
+| `1d249065` | The operator's tools | C1136, S1110, D1137 | C1136 |
+| `ebcb1853` | The fixes of idle stops, keys and Spring, for 20 minutes | A stop that N1133's fix called off, D1139, N1160 | The first |
 
 The record of the first pass covered P0 to P5, F2, F3 and about 35 further promises, some only in part. It did not cover F1, messages, streams, supervisors, operations, security or the chat. That at `9ef7ab0e` added F1, messages and supervisors. Of 166 promises, 29 held, 41 held as far as they were checked, 4 were broken, and 92 were not checked.
 
 No pass ran these fixes, though some were read: R753, C757, R758, D755, D759, D760, C725 to C727, C732, D602, D605, D607, W638, W642, W663, T636, T637, those of reminders, D780 to D792, and W695 to W697. D615, T680 to T682, W700 to W704, W766 and the last fix of N762 were only read, which found W769 and the rest of N762. N770, N955 and N956 had no pass, nor had the last fixes of N950 and D951. R850, S44 and D952 were only read.
 
-D1053, S1054, R1055, N1056, W1013, W1014 and the fixes of the last two rows' finds had no pass. C731, T1020 and D1081 were only read.
+The passes at `1d249065` tried D1053, S1054, S1022, R1055, N1052, N1056, S1034, S1035, C731, C1031, C1033, T1020, W1010, W1011, W1013 and W1014. W1001 and W1064 were only read. That record of the core left out the scale, clock steps, full disks, dead zones, slow links and about a dozen further promises.
 
 ## Leads that are not traced
 
@@ -56,15 +60,18 @@ D1053, S1054, R1055, N1056, W1013, W1014 and the fixes of the last two rows' fin
 - `remindEvery` may fire twice after a backward step of the clock and a move.
 - On starved cores, one run delivered a third less than `3cbd999b`, and had 3,534 late signals against none.
 - `readAgreed` is 2 to 8 times slower while a set's members are added again, and can then fail (S756).
+- Once, on seven nodes and saturated cores, an entity that had stopped itself on a healthy node ran again after two others got old disks. A planned case did not repeat it.
+- A watch that is cancelled after the warning of an end leaves N1131's timer set. By reading, a new watch within one round trip of it can still get `NO_CONNECTION`.
+- By reading, D1063's fix aborts a running `@Scheduled` method that is reactive or suspends.
 
 ## Changed checks
 
-A separate model read each. Those not listed were judged as strict as before, or stricter.
+A separate model read each. Those not listed were judged as strict as before, or stricter. [A second review](promises-and-checks-settled.md#a-second-review) came later, and several of these were then put back.
 
 | Check | Verdict | What followed |
 | --- | --- | --- |
 | `PostAudit` (W812) | It passed real double stores | Put back |
-| `RecordsStoriesTest#aSuccessorHas...` | It hid T681 | Put back. One half is marked as T683 |
+| `RecordsStoriesTest#aSuccessorHas...` | It hid T681 | Put back |
 | `ChangedKeysTest`, `SpellingsTest` | The old version could be refused in every round | They demand that it is not |
 | `KotlinMessagesTest` | It hid C740 | Mended with C740 |
 | The load of the cases of restores | It was lighter than in the first form | Put back |
@@ -110,6 +117,14 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 | Bytes for a process | 1,486, 1,490, 1,488 | 1,701, 1,702, 1,701 |
 | CPU seconds for both commands | 1,336, 1,235, 1,242 | 1,323, 1,398, 1,407 |
 
+| | `3cbd999b` | `1d249065` |
+| --- | --- | --- |
+| µs of CPU for a post | 29.2 to 30.6 | 31.7 to 33.2 |
+| Recovery from a death, in seconds | 5.2 to 5.4 | 5.4 to 6.4 |
+| A sign-in, in ms | 5.0 to 5.9 | 5.4 to 6.0 |
+| Bytes for a process | 1,490 | 1,725 |
+| Audits that failed, of three | 0 | 2, which is W1100 |
+
 ## The last runs
 
 | Run | Result |
@@ -130,5 +145,11 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 | The known cases at `0c4e54b5` | Kept: 29 of 31 passed, and two could not run, and passed later. Rights: 20 of 21, and one passed later. Answers: 23 of 25; one needs `@RemovedFields`, and one showed N1080. Back was not run |
 | The suite on 22 cores, before R1055 | Three failures: R1055, D1053 and N1056. 3,875 passed |
 | The suite on 22 cores at `d85475dd` | Passed |
+| CI at `1d249065` | **One failure:** N1130. The library's checker passed with seed 170302, and `bin/verify faults` with 170303 |
+| 10,000 seeds of `logs` from 4100001, at `a40490f3` | **Two failed,** as below |
+| The known cases of Back at `2b0f5686` | 11 of 15 passed. Two show S414, one N34, and `stress/history-crowd` ended a node |
+| `bin/plant --simulator` at `a40490f3` | Ended for lack of cores after three plants, which were caught. All 153 patches applied |
+
+Both seeds of `logs` are errors of the judge, which was left as it is. In 4102394 an operator gave up one of three nodes, in a view that lasted for 65 ms, between two of the judge's looks. In 4101680 two machines were replaced by their snapshots while the originals ran on. Those went only after the cluster had been scaled down to three seats, so the recorded loss of two disks was right. With that one check left out, the seed passed.
 
 The simulator's seeds ran beside both failures at `c65c3990`, at the lowest priority. A loop on one core did 330, 364 and 566 rounds beside them, and 362, 636 and 674 while they were stopped. Running them last was built and undone, since a separate review found that it only eases the two tests.

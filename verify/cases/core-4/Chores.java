@@ -25,7 +25,7 @@ public class Chores extends Mix {
     }
     void program(Context<Msg> self, int depth, boolean idle) {
       joined = false;
-      for (int i = depth > 3 ? 0 : any(depth == 0 ? 4 : 3); i > 0; i--) switch (any(14)) {
+      for (int i = depth > 3 ? 0 : any(depth == 0 ? 4 : 3); i > 0; i--) switch (any(17)) {
         case 0, 1 -> later(self, "save", saved.save(saved.get() + 1), depth, idle);
         case 2 -> { var f = any(4) == 0 ? saved.clear() : saved.save(1L); later(self, "save", f, depth, idle); note("join"); f.join(); joined = true; }
         case 3 -> { if (topic != null) { topic.publish(1L); var f = topic.whenDurable(); later(self, "durable", f, depth, idle); if (any(4) == 0) { note("join"); f.join(); joined = true; } } }
@@ -33,11 +33,14 @@ public class Chores extends Mix {
         case 5 -> later(self, "write", node.state().register("chore/" + me, String.class).set("x").outcome(), depth, idle);
         case 6 -> { String op = owe("ask"); self.<Job, String>ask(echo, r -> new Job("", r), ms(3000), _ -> { owed.remove(op); note("<ask>"); program(self, depth + 1, idle); }); }
         case 7 -> self.continueWith(new Next(owe("continue")));
-        case 8 -> { if (!joined) { note("receive"); self.receive(m -> m instanceof Job, ms(any(8))).ifPresent(m -> done((Job) m)); } }
+        case 8 -> { if (!joined || any(2) == 0) { note("receive"); self.receive(m -> m instanceof Job || m instanceof Next, ms(any(8))).ifPresent(m -> { if (m instanceof Next n) check("PRO-12 once", owed.remove(n.op) != null, me, trail); else done((Job) m); }); } }
         case 9 -> { note("become"); self.become(this); }
         case 10 -> later(self, "save", saved.remind(self, "r", ms(any(200)), new Bell()), depth + 2, idle);
         case 11 -> { if (any(3) == 0) { note("move"); self.onComplete(kinds.get(kind).apply(saved.id()).moveTo(Wire.peer()), _ -> {}, _ -> {}); } }
         case 12 -> { var s = node.state().counter("chore").subscribe(self.pid(), _ -> new Wake()); later(self, "catch-up", s.catchUp().whenComplete((_, _) -> s.close()), depth, idle); }
+        case 13 -> { var s = node.state().counter("chore").subscribe(self.pid(), _ -> new Wake()); later(self, "ended", s.ended().thenCompose(_ -> CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(any(60), TimeUnit.MILLISECONDS))), depth, idle); s.close(); }
+        case 14 -> { var s = node.state().counter("chore").subscribe(self.pid(), _ -> new Wake()); later(self, "ended2", s.ended(), depth, idle); later(self, "save", saved.save(2L).whenComplete((_, _) -> s.close()), depth, idle); }
+        case 15 -> { note("signal"); self.receiveSignal(_ -> true, ms(any(3))); }
         default -> { note("sleep"); sleep(any(10)); }
       }
       if (idle && any(2) == 0) { note("stop"); self.stop(); }

@@ -4,7 +4,7 @@ import cases, chaos, judge, rig
 from cases import env, ms, record
 from chaos import cut, nft, say
 HERE = os.path.dirname(os.path.abspath(__file__))
-FINDS = ['idle-stop-loses-mail', 'passivation-drops-a-callback', 'receive-lets-a-message-overtake', 'idle-stop-drops-postponed']
+FINDS = ['idle-stop-spins', 'passivation-drops-a-moves-callback']
 class Rig(cases.Rig):
     def init(s, n):
         super().init(n); own = [f for f in glob.glob(HERE + '/*.java') if os.path.basename(f)[:-5] in ' '.join(s.flags)]
@@ -204,3 +204,16 @@ def receive_lets_a_message_overtake(r, control):
 def idle_stop_drops_postponed(r, control):
     """`onIdle` calls `become`, which frees a postponed request, and stops in the callback of its save. Control: it stops in `onIdle` itself."""
     x = r.load('Late', 3)[0]; v = co.Counter(x('Late.batch', ('direct' if control else 'callback') + str(i)) for i in range(10)); say(v); return v['handled'] < 10
+
+def idle_stop_spins(r, control):
+    """`onIdle` stops in the callback of `ended()` or of its own `moveTo`. Control: in that of `catchUp()`, or of a plain future."""
+    N = r.load('Spin', 3); wrong = 0
+    for what in ('caught-up', 'plain') if control else ('ended', 'home', 'nowhere'):
+        for i in range(2):
+            x = r.named(N[0]('Spin.wake', f'{what}{i}')); time.sleep(4); v = x('Spin.counts', f'{what}{i}'); say(what, 'onIdle, stop(), whereIs:', v); wrong += int(v.split()[0]) > 3
+    return wrong
+
+def passivation_drops_a_moves_callback(r, control):
+    """A callback waits for a stage that follows the entity's own `moveTo`, which has answered at once and ended nothing. Control: it follows `whereIs`."""
+    x = r.load('Stay', 3)[0]; v = {w: co.Counter(x('Stay.go', w + str(i), w) for i in range(5)) for w in (['where'] if control else ['home', 'nowhere'])}; say(v, record(r, 'ANSWER')[::5])
+    return any(c['ran'] < 5 for c in v.values())

@@ -3,6 +3,7 @@ package dev.troupe.process.runtime;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
@@ -95,6 +96,22 @@ class IdleStopTest {
     testbed.settle();
 
     assertThat(engine.isAlive(pid)).isFalse();
+  }
+
+  @Test
+  @KnownBug("N1160")
+  void passivationWaitsForWhatFollowsAMoveThatHasEndedNothing() {
+    Pid<String> pid =
+        testbed.start(
+            (self, _) ->
+                self.onComplete(
+                    AfterOwnEnd.of(self.pid(), ended).thenCompose(_ -> new CompletableFuture<>()),
+                    _ -> {}));
+    pid.send("move");
+    testbed.settle();
+    ended.complete("there already");
+
+    assertThat(stopIfIdle(pid, Reason.SHUTDOWN).isAccepted()).isFalse();
   }
 
   /** N1135. */
