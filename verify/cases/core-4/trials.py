@@ -4,7 +4,7 @@ import cases, chaos, judge, rig
 from cases import env, ms, record
 from chaos import cut, nft, say
 HERE = os.path.dirname(os.path.abspath(__file__))
-FINDS = ['idle-stop-spins', 'passivation-drops-a-moves-callback']
+FINDS = ['idle-stop-loses-mail', 'passivation-drops-a-callback', 'receive-lets-a-message-overtake', 'idle-stop-drops-postponed', 'idle-stop-spins', 'passivation-drops-a-moves-callback']
 class Rig(cases.Rig):
     def init(s, n):
         super().init(n); own = [f for f in glob.glob(HERE + '/*.java') if os.path.basename(f)[:-5] in ' '.join(s.flags)]

@@ -13,6 +13,7 @@ import dev.troupe.node.inspect.Status;
 import dev.troupe.node.inspect.Vitals;
 import dev.troupe.state.SharedFlag;
 import dev.troupe.state.State;
+import dev.troupe.topics.Durability;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Proxy;
@@ -124,6 +125,40 @@ class RestartInDoubtTest {
     nodes.awaitReady(PATIENCE);
     assertThat(nodes.get(1).state().flag("order").enable().retrying(PATIENCE))
         .succeedsWithin(PATIENCE);
+    String earlier = restartAllInDoubtWithTheFirstStoreLost();
+    Node leaver = nodes.getLast();
+    SharedFlag flag = nodes.get(1).state().flag("order");
+
+    assertThatThrownBy(() -> leaver.leave().get(30, TimeUnit.SECONDS))
+        .hasMessageContainingAll("cannot vouch for its disk", "[" + earlier + "]");
+    assertThat(isSure(flag)).isFalse();
+    awaitAdviceToGiveUp(earlier);
+
+    assertThat(leaver.declareDown(earlier)).succeedsWithin(PATIENCE);
+    await().atMost(PATIENCE).until(() -> isSure(flag));
+    assertThat(leaver.leave()).succeedsWithin(PATIENCE);
+    await().atMost(PATIENCE).ignoreExceptions().until(() -> flag.read().join());
+  }
+
+  /** D1161. */
+  @Test
+  void statusNamesTheLostDiskAlsoIfADurableKindIsDeclared() throws IOException {
+    nodes.init(folder, 5);
+    IntStream.range(0, 5).forEach(i -> nodes.add(start(i)));
+    nodes.awaitReady(PATIENCE);
+    assertThat(nodes.get(1).state().flag("order").enable().retrying(PATIENCE))
+        .succeedsWithin(PATIENCE);
+    String earlier = restartAllInDoubtWithTheFirstStoreLost();
+    nodes.forEach(node -> node.durableTopics("news", String.class, Durability.DEFAULT));
+    await()
+        .atMost(PATIENCE)
+        .until(() -> nodes.get(1).cluster().view().orElseThrow().logs().limits().size() == 5);
+
+    awaitAdviceToGiveUp(earlier);
+  }
+
+  /** Returns the id of the start whose store is lost. */
+  private String restartAllInDoubtWithTheFirstStoreLost() throws IOException {
     String earlier = nodes.getFirst().cluster().self().id().toString();
     stopAll();
     Files.move(dataOf(0).resolve("state"), folder.resolve("lost"));
@@ -132,12 +167,10 @@ class RestartInDoubtTest {
       nodes.set(i, start(i));
     }
     nodes.awaitReady(PATIENCE);
-    Node leaver = nodes.getLast();
-    SharedFlag flag = nodes.get(1).state().flag("order");
+    return earlier;
+  }
 
-    assertThatThrownBy(() -> leaver.leave().get(30, TimeUnit.SECONDS))
-        .hasMessageContainingAll("cannot vouch for its disk", "[" + earlier + "]");
-    assertThat(isSure(flag)).isFalse();
+  private void awaitAdviceToGiveUp(String earlier) {
     await()
         .atMost(PATIENCE)
         .untilAsserted(
@@ -145,11 +178,6 @@ class RestartInDoubtTest {
                 assertThat(ask(1, "status", Status.class).problems())
                     .as("S414")
                     .anyMatch(it -> it.contains("'bin/troupe down " + earlier + "'")));
-
-    assertThat(leaver.declareDown(earlier)).succeedsWithin(PATIENCE);
-    await().atMost(PATIENCE).until(() -> isSure(flag));
-    assertThat(leaver.leave()).succeedsWithin(PATIENCE);
-    await().atMost(PATIENCE).ignoreExceptions().until(() -> flag.read().join());
   }
 
   private static boolean listsOneAndSixVouch(Status status) {

@@ -168,7 +168,11 @@ public final class ClusterSurvey {
   }
 
   private void requireSilentMember(String name) {
-    if (view.number() > 0 && !view.members().containsKey(name) && !isRemoved(name)) {
+    boolean isKnown =
+        view.members().containsKey(name)
+            || isRemoved(name)
+            || view.logs().limits().containsKey(name);
+    if (view.number() > 0 && !isKnown) {
       throw Refusal.unknown("'" + name + "' is not a member");
     }
     answers.forEach(
@@ -182,9 +186,8 @@ public final class ClusterSurvey {
   }
 
   private boolean isRemoved(String nameOrId) {
-    return view.logs().limits().containsKey(nameOrId)
-        || membership.removed().stream()
-            .anyMatch(node -> node.name().equals(nameOrId) || node.toString().equals(nameOrId));
+    return membership.removed().stream()
+        .anyMatch(node -> node.name().equals(nameOrId) || node.toString().equals(nameOrId));
   }
 
   private Status.Row row(Member member) {
