@@ -48,7 +48,7 @@ class SlowPostInACutTest {
   }
 
   @Test
-  @KnownBug("W855")
+  @KnownBug(value = "W855", race = true)
   void aClientBeyondTheCutIsToldWithinFiveSecondsOfThePost() throws InterruptedException {
     startCluster();
     chats.getFirst().room(ROOM).start(Placement.NEAR_CALLER).join();
