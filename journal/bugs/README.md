@@ -615,6 +615,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1101](W1101-new-rooms-get-gaps-after-a-zone-is-lost.md). After a zone is lost, a join just after a sign-in gets a needless gap
 - [W1150](W1150-a-known-stay-hides-a-later-one.md). The stay that a client has read hides a later one beyond a cut
 - [W1151](W1151-a-pruned-stay-hides-one-without-an-end.md). Once an earlier stay is pruned, one without an end passes for told
+- [W1170](W1170-a-slow-seats-question-keeps-what-was-read.md). A slow seat's open question keeps what was read
 - [W1014](W1014-a-held-retry-is-published-twice.md). A retry that is sent in time and then held up is published twice
 - [W1015](W1015-a-mark-outlasts-what-a-client-remembers.md). A mark outlasts what a client remembers, and gives a needless gap (*open*)
 - [T1020](T1020-history-shows-what-a-second-restore-brought-back.md). History shows messages from before a join, once a second restore has brought them back

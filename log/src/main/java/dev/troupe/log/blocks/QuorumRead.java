@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +29,14 @@ public final class QuorumRead<R extends LogReply> {
   private final Roster roster;
   private final LogQuestion question;
   private final Class<R> type;
-  private final Goal<R> goal;
   private final Deque<NodeId> unasked = new ArrayDeque<>();
   private final Map<NodeId, R> replies = new LinkedHashMap<>();
   private Host.@Nullable Scheduled timer;
   private int awaited;
-  private boolean isOver;
   private boolean isPatient;
+
+  /** Null once it is over. A slow seat's open question keeps this object, but not what was read. */
+  private @Nullable Goal<R> goal;
 
   /**
    * When to end, and what to do with the replies then.
@@ -104,11 +106,12 @@ public final class QuorumRead<R extends LogReply> {
       timer.cancel();
       timer = null;
     }
-    if (goal.isMet().test(replies)
-        || (unasked.isEmpty() && (awaited == 0 || goal.willDo().test(replies)))) {
-      isOver = true;
-      goal.then().accept(new LinkedHashMap<>(replies));
-      replies.clear(); // A slow seat's open question keeps this object.
+    Goal<R> sought = Objects.requireNonNull(goal);
+    if (sought.isMet().test(replies)
+        || (unasked.isEmpty() && (awaited == 0 || sought.willDo().test(replies)))) {
+      goal = null;
+      sought.then().accept(new LinkedHashMap<>(replies));
+      replies.clear();
     } else if (unasked.poll() instanceof NodeId next) {
       awaited++;
       questions.ask(next, shard, roster.number(), question, reply -> onReply(next, reply));
@@ -131,7 +134,7 @@ public final class QuorumRead<R extends LogReply> {
 
   private void onReply(NodeId from, LogReply reply) {
     awaited--;
-    if (!isOver) {
+    if (goal != null) {
       if (type.isInstance(reply)) {
         replies.put(from, type.cast(reply));
       }
