@@ -30,6 +30,8 @@ Each pass is a model's test on real nodes, by one that did not write the code. I
 | `1d249065` | Clients and connectors | W1150, W1151, T1138 | W1150, perhaps |
 | `1d249065` | The operator's tools | C1136, S1110, D1137 | C1136 |
 | `ebcb1853` | The fixes of idle stops, keys and Spring, for 20 minutes | A stop that N1133's fix called off, D1139, N1160 | The first |
+| `2b0f5686` | The fixes of placement, third copies and retention | D1161 | Yes, by an earlier one |
+| `87ee3ebe` | The fourth fixes of the chat | W1162 | Yes |
 
 The record of the first pass covered P0 to P5, F2, F3 and about 35 further promises, some only in part. It did not cover F1, messages, streams, supervisors, operations, security or the chat. That at `9ef7ab0e` added F1, messages and supervisors. Of 166 promises, 29 held, 41 held as far as they were checked, 4 were broken, and 92 were not checked.
 
@@ -61,6 +63,8 @@ The passes at `1d249065` tried D1053, S1054, S1022, R1055, N1052, N1056, S1034, 
 - On starved cores, one run delivered a third less than `3cbd999b`, and had 3,534 late signals against none.
 - `readAgreed` is 2 to 8 times slower while a set's members are added again, and can then fail (S756).
 - Once, on seven nodes and saturated cores, an entity that had stopped itself on a healthy node ran again after two others got old disks. A planned case did not repeat it.
+- A removed node returned, and two disks were replaced as soon as `status` had no problem. Agreed reads then stayed unsure until `down`, as in S414.
+- In restarts and growth on loaded cores, eight of about 1,650 `left`s came after 5.6 to 8.4 s.
 - A watch that is cancelled after the warning of an end leaves N1131's timer set. By reading, a new watch within one round trip of it can still get `NO_CONNECTION`.
 - By reading, D1063's fix aborts a running `@Scheduled` method that is reactive or suspends.
 
@@ -147,8 +151,9 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 | The suite on 22 cores at `d85475dd` | Passed |
 | CI at `1d249065` | **One failure:** N1130. The library's checker passed with seed 170302, and `bin/verify faults` with 170303 |
 | 10,000 seeds of `logs` from 4100001, at `a40490f3` | **Two failed,** as below |
-| The known cases of Back at `2b0f5686` | 11 of 15 passed. Two show S414, one N34, and `stress/history-crowd` ended a node |
+| The known cases of Back at `2b0f5686` | 11 of 15 passed. Two show S414, one N34, and `stress/history-crowd` showed W1170 |
 | `bin/plant --simulator` at `a40490f3` | Ended for lack of cores after three plants, which were caught. All 153 patches applied |
+| The suite on 16 cores at `65336f13` | Passed |
 
 Both seeds of `logs` are errors of the judge, which was left as it is. In 4102394 an operator gave up one of three nodes, in a view that lasted for 65 ms, between two of the judge's looks. In 4101680 two machines were replaced by their snapshots while the originals ran on. Those went only after the cluster had been scaled down to three seats, so the recorded loss of two disks was right. With that one check left out, the seed passed.
 

@@ -142,6 +142,17 @@ No file in `workloads` changed, nor did `FaultRunTest`, `BenchTest`, `Talker`, `
 | `Network`, with `--detours` | Both ends must name the same bridge, which must run, be awake and be linked to each. All four cases of `NetworkTest` fail with the old rule |
 | `WaitingInLineTest` | The old set-up is a second case, in which all must become live and none be suspended. The case with a lease must be told within 5 s. The old case was wrong, and [had passed by chance](bugs/L3-a-recovery-takes-longer-than-ten-seconds.md) |
 
+Two further models reviewed what was changed after that.
+
+| Check | Verdict |
+| --- | --- |
+| `CopiesStoriesTest` (D1053) | Stricter. Forcing the new flag either way fails one test |
+| `ScalingJudge` | The old one missed a view that lived for 0.4 ms, in seed 155 of `records`. The rule is the same, and it sees more views |
+| Scenario `records`, `DiskFaults`, topics' `Excuses` | As strict as before. A third of the runs of `records` have the old clocks in place of the stepping one |
+| Scenario `upgrade` | As strict, but for the refusal that C727 intends |
+| `Network`, with `--detours` | Stricter than before. Unlike `3cbd999b` it excuses a cut that a named bridge serves, which is right |
+| `WaitingInLineTest` | Stricter. The old set-up now demands no suspension, which holds at its seed and not at 1 of 16 others (L3) |
+
 ### Less strict, and rightly so
 
 | Check | Why |

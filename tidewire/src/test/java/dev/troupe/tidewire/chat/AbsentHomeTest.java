@@ -4,12 +4,14 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.tidewire.chat.PastMemberships.Span;
+import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.List;
@@ -170,6 +172,33 @@ class AbsentHomeTest {
     returnWhileOnlyTheStayThatItHasReadIsInReach(Integer.MAX_VALUE);
 
     assertThat(laptop.hearUpTo("third")).containsExactly("Gap", "third");
+  }
+
+  @Test
+  @KnownBug(value = "W1162", race = true)
+  void aClientThatLacksNothingGetsNoGapThoughOlderSpansWerePruned() {
+    assertNoGapAfterAZoneIsLost(205);
+  }
+
+  @Test
+  void control_itGetsNoneIfNoneWas() {
+    assertNoGapAfterAZoneIsLost(1);
+  }
+
+  private void assertNoGapAfterAZoneIsLost(int stays) {
+    loseThreeNodesAfterAQuietPast();
+    for (int stay = 0; stay < stays; stay++) {
+      join();
+      laptop.positions.put(ROOM, post("read"));
+      phone.hearUpTo("read");
+      phone.insist(List.of(ROOM), Request.Leave::new);
+    }
+    laptop.left = null;
+
+    laptop.signIn(chat);
+
+    laptop.next(Notice.Left.class);
+    assertThat(laptop.events).noneMatch(Event.Gap.class::isInstance);
   }
 
   private void returnWhileOnlyTheStayThatItHasReadIsInReach(int reads) {
