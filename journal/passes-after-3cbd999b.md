@@ -32,12 +32,13 @@ Each pass is a model's test on real nodes, by one that did not write the code. I
 | `ebcb1853` | The fixes of idle stops, keys and Spring, for 20 minutes | A stop that N1133's fix called off, D1139, N1160 | The first |
 | `2b0f5686` | The fixes of placement, third copies and retention | D1161 | Yes, by an earlier one |
 | `87ee3ebe` | The fourth fixes of the chat | W1162 | Yes |
+| `32e6a225` | The last fixes, with a record of requests, for 20 minutes | N1163, N1164, D1165 | |
 
 The record of the first pass covered P0 to P5, F2, F3 and about 35 further promises, some only in part. It did not cover F1, messages, streams, supervisors, operations, security or the chat. That at `9ef7ab0e` added F1, messages and supervisors. Of 166 promises, 29 held, 41 held as far as they were checked, 4 were broken, and 92 were not checked.
 
 No pass ran these fixes, though some were read: R753, C757, R758, D755, D759, D760, C725 to C727, C732, D602, D605, D607, W638, W642, W663, T636, T637, those of reminders, D780 to D792, and W695 to W697. D615, T680 to T682, W700 to W704, W766 and the last fix of N762 were only read, which found W769 and the rest of N762. N770, N955 and N956 had no pass, nor had the last fixes of N950 and D951. R850, S44 and D952 were only read.
 
-The passes at `1d249065` tried D1053, S1054, S1022, R1055, N1052, N1056, S1034, S1035, C731, C1031, C1033, T1020, W1010, W1011, W1013 and W1014. W1001 and W1064 were only read. That record of the core left out the scale, clock steps, full disks, dead zones, slow links and about a dozen further promises.
+The passes at `1d249065` tried D1053, S1054, S1022, R1055, N1052, N1056, S1034, S1035, C731, C1031, C1033, T1020, W1010, W1011, W1013 and W1014. W1001, W1064 and W1151 were only read. The fixes of N1163 and D1165 had no pass. That record of the core left out the scale, clock steps, full disks, dead zones, slow links and about a dozen further promises.
 
 ## Leads that are not traced
 
@@ -65,6 +66,8 @@ The passes at `1d249065` tried D1053, S1054, S1022, R1055, N1052, N1056, S1034, 
 - Once, on seven nodes and saturated cores, an entity that had stopped itself on a healthy node ran again after two others got old disks. A planned case did not repeat it.
 - A removed node returned, and two disks were replaced as soon as `status` had no problem. Agreed reads then stayed unsure until `down`, as in S414.
 - In restarts and growth on loaded cores, eight of about 1,650 `left`s came after 5.6 to 8.4 s.
+- `troupe add` accepts a node's own certificate and key as the authority.
+- One record of supervisors failed its checker, for a tree that ended in the second of its node's SIGTERM.
 - A watch that is cancelled after the warning of an end leaves N1131's timer set. By reading, a new watch within one round trip of it can still get `NO_CONNECTION`.
 - By reading, D1063's fix aborts a running `@Scheduled` method that is reactive or suspends.
 
@@ -129,6 +132,17 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 | Bytes for a process | 1,490 | 1,725 |
 | Audits that failed, of three | 0 | 2, which is W1100 |
 
+| | `3cbd999b` | `6164a9be` |
+| --- | --- | --- |
+| µs of CPU for a post | 26.9, 27.2, 26.2 | 30.4, 31.6, 34.0 |
+| Recovery from a death, in seconds | 5.3, 5.3, 5.1 | 5.8, 5.8, 5.3 |
+| The bystanders' worst second, in ms | 164, 403, 90 | 123, 141, 229 |
+| Deliveries missed, and signalled | 56, 10, 12 | 6, 17, 4 |
+| A sign-in, in ms | 6.6, 5.0, 5.8 | 6.6, 5.5, 5.5 |
+| Bytes for a process | 1,487, 1,493, 1,496 | 1,726, 1,727, 1,722 |
+| CPU seconds for both commands | 1,378, 1,288, 1,288 | 1,338, 1,388, 1,353 |
+| Audits that failed | 0 | 0 |
+
 ## The last runs
 
 | Run | Result |
@@ -153,7 +167,7 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 | 10,000 seeds of `logs` from 4100001, at `a40490f3` | **Two failed,** as below |
 | The known cases of Back at `2b0f5686` | 11 of 15 passed. Two show S414, one N34, and `stress/history-crowd` showed W1170 |
 | `bin/plant --simulator` at `a40490f3` | Ended for lack of cores after three plants, which were caught. All 153 patches applied |
-| The suite on 16 cores at `65336f13` | Passed |
+| The suite on 16 cores at `65336f13`, and on 26 at `6164a9be` | Both passed |
 
 Both seeds of `logs` are errors of the judge, which was left as it is. In 4102394 an operator gave up one of three nodes, in a view that lasted for 65 ms, between two of the judge's looks. In 4101680 two machines were replaced by their snapshots while the originals ran on. Those went only after the cluster had been scaled down to three seats, so the recorded loss of two disks was right. With that one check left out, the seed passed.
 

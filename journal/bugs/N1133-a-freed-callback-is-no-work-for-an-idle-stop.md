@@ -12,4 +12,4 @@
 
 **Test.** Two tests of `IdleStopTest` failed without the fix, and two more with its first form. On real nodes, the cases `idle-stop-loses-mail` and `passivation-drops-a-callback` of `verify/cases/core-4`.
 
-**Cost.** None.
+**Cost.** [N1164](N1164-an-old-idle-callback-holds-senders-back.md), as at `3cbd999b`.

@@ -653,6 +653,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N1160](N1160-passivation-drops-what-follows-a-move.md). Passivation drops what is chained to a move that ended nothing (open)
 - [D1161](D1161-a-durable-kind-hides-disks-in-doubt.md). With a durable kind, `status` and `down` overlook disks in doubt
 - [W1162](W1162-needless-gaps-after-a-zone-is-lost.md). While three nodes are away, a returning client gets a needless gap (open)
+- [N1163](N1163-an-idle-stop-after-a-move-loses-mail.md). A stop for idleness in the callback of the entity's own move loses messages
+- [N1164](N1164-an-old-idle-callback-holds-senders-back.md). An old callback of `onIdle` holds senders back for ever (open)
+- [D1165](D1165-a-long-scheduled-run-hands-a-job-over-late.md). A job that a long `@Scheduled` run hands over at its end loses the node
 - [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start (*open*)
 - [C1031](C1031-a-set-of-coded-parts-is-refused.md). A set is refused although each class in it can be compared
 - [C1032](C1032-a-wildcard-reply-cannot-be-widened.md). A reply to a wildcard or a `Recipient` cannot be widened (*open*)

@@ -38,18 +38,19 @@ record AwaitedJobs(long began, long limitMillis, BooleanSupplier areLeft) {
   /**
    * {@code endPeriodicJobs} runs after the executors' jobs, which may rely on periodic ones, and
    * before the wait for the schedulers, which would go on beginning new runs. If it returns that it
-   * has ended any, the executors' limits begin anew, since those may have handed them jobs until
-   * then.
+   * has ended any, the executors' limits then begin anew, since those may have handed them jobs
+   * until then.
    */
   static void awaitAllIn(SingletonBeanRegistry beans, BooleanSupplier endPeriodicJobs) {
     Predicate<Object> isExecutor = bean -> !(bean instanceof TaskScheduler);
     var all = new ArrayList<>(in(beans, isExecutor));
     await(all);
-    if (endPeriodicJobs.getAsBoolean()) {
-      all.addAll(in(beans, isExecutor));
-    }
+    boolean hasEndedAny = endPeriodicJobs.getAsBoolean();
     all.addAll(in(beans, TaskScheduler.class::isInstance));
     await(all);
+    if (hasEndedAny) {
+      await(in(beans, isExecutor));
+    }
   }
 
   private static List<AwaitedJobs> in(SingletonBeanRegistry beans, Predicate<Object> isWanted) {

@@ -42,11 +42,9 @@ final class PendingCallback implements MailboxTask {
 
   /** In place of {@link #count}, for a stage that is an {@link AfterOwnEnd} of the process. */
   void countOnceFree(CompletionStage<?> stage) {
-    if (AfterOwnEnd.mayBeFreed(stage)) {
-      afterOwnEnd = stage;
-      process.pendingActions().afterOwnEnd().add(this);
-      countIfIdleWork();
-    }
+    afterOwnEnd = stage;
+    process.pendingActions().afterOwnEnd().add(this);
+    countIfIdleWork();
   }
 
   /** Counts it, and returns true, if that stage can now complete while the process lives. */

@@ -12,8 +12,6 @@ import java.util.function.BooleanSupplier;
  * derived from it.
  */
 public final class AfterOwnEnd<T> extends CompletableFuture<T> {
-  private static final BooleanSupplier FOR_GOOD = () -> true;
-
   private final Pid<?> process;
   private final BooleanSupplier isStillSo;
 
@@ -24,7 +22,7 @@ public final class AfterOwnEnd<T> extends CompletableFuture<T> {
 
   /** A future that completes as {@code source} does. */
   public static <T> CompletableFuture<T> of(Pid<?> process, CompletableFuture<T> source) {
-    return of(process, FOR_GOOD, source);
+    return of(process, () -> true, source);
   }
 
   /** The same for one that no longer needs that end once {@code isStillSo} is false. */
@@ -48,11 +46,6 @@ public final class AfterOwnEnd<T> extends CompletableFuture<T> {
     return stage instanceof AfterOwnEnd<?> marked
         && marked.process == process
         && marked.isStillSo.getAsBoolean();
-  }
-
-  /** Whether a stage is such a future that may cease to need that end. */
-  public static boolean mayBeFreed(CompletionStage<?> stage) {
-    return stage instanceof AfterOwnEnd<?> marked && marked.isStillSo != FOR_GOOD;
   }
 
   @Override

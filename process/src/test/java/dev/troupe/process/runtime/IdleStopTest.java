@@ -91,11 +91,31 @@ class IdleStopTest {
                 self -> self.onComplete(AfterOwnEnd.of(self.pid(), ended), _ -> self.stop())));
     testbed.advance(ofSeconds(2));
 
-    var _ = stopIfIdle(pid, null);
+    IdleRequest request = stopIfIdle(pid, null);
+    assertThat(isLetGo).as("N1163").isFalse();
     ended.complete("");
     testbed.settle();
 
+    assertThat(request.isAccepted()).isTrue();
     assertThat(engine.isAlive(pid)).isFalse();
+  }
+
+  @Test
+  @KnownBug("N1164")
+  void aCallbackOfAnEarlierOnIdleThatAwaitsItsEndHoldsNobodyBack() {
+    Pid<String> pid =
+        testbed.start(
+            new Idler(
+                self -> self.onComplete(AfterOwnEnd.of(self.pid(), () -> true, ended), _ -> {})));
+    testbed.advance(ofSeconds(2));
+    var _ = stopIfIdle(pid, null).withdraw();
+    pid.send("use");
+    testbed.settle();
+    isLetGo = false;
+
+    var _ = stopIfIdle(pid, null);
+
+    assertThat(isLetGo).isTrue();
   }
 
   @Test

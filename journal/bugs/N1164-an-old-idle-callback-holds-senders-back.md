@@ -1,0 +1,13 @@
+# N1164. An old callback of `onIdle` holds senders back for ever (open)
+
+**Found by** a model's attempt to break the fix of N1133 on real nodes. `3cbd999b` has the delay too.
+
+**How it showed.** `onIdle` put a callback on `ended()` of a subscription that stayed open. From then on, the first call after each idle time took a second, and the entity was not passivated. Nothing was lost.
+
+**Cause.** The callbacks of `onIdle` are counted for the process, and not for each try to stop it.
+
+**Fix.** None was tried.
+
+**Test.** `IdleStopTest#aCallbackOfAnEarlierOnIdleThatAwaitsItsEndHoldsNobodyBack`, marked. On real nodes, the case `last-fixes-4/old-idle-callback-holds-senders`.
+
+**Cost.** None.
