@@ -33,12 +33,13 @@ Each pass is a model's test on real nodes, by one that did not write the code. I
 | `2b0f5686` | The fixes of placement, third copies and retention | D1161 | Yes, by an earlier one |
 | `87ee3ebe` | The fourth fixes of the chat | W1162 | Yes |
 | `32e6a225` | The last fixes, with a record of requests, for 20 minutes | N1163, N1164, D1165 | |
+| `9b2791a9` | N1163's fix, for 10 minutes | A second form of N1164 | Yes |
 
 The record of the first pass covered P0 to P5, F2, F3 and about 35 further promises, some only in part. It did not cover F1, messages, streams, supervisors, operations, security or the chat. That at `9ef7ab0e` added F1, messages and supervisors. Of 166 promises, 29 held, 41 held as far as they were checked, 4 were broken, and 92 were not checked.
 
 No pass ran these fixes, though some were read: R753, C757, R758, D755, D759, D760, C725 to C727, C732, D602, D605, D607, W638, W642, W663, T636, T637, those of reminders, D780 to D792, and W695 to W697. D615, T680 to T682, W700 to W704, W766 and the last fix of N762 were only read, which found W769 and the rest of N762. N770, N955 and N956 had no pass, nor had the last fixes of N950 and D951. R850, S44 and D952 were only read.
 
-The passes at `1d249065` tried D1053, S1054, S1022, R1055, N1052, N1056, S1034, S1035, C731, C1031, C1033, T1020, W1010, W1011, W1013 and W1014. W1001, W1064 and W1151 were only read. The fixes of N1163 and D1165 had no pass. That record of the core left out the scale, clock steps, full disks, dead zones, slow links and about a dozen further promises.
+The passes at `1d249065` tried D1053, S1054, S1022, R1055, N1052, N1056, S1034, S1035, C731, C1031, C1033, T1020, W1010, W1011, W1013 and W1014. W1001, W1064, W1151 and D1165 were only read. That record of the core left out the scale, clock steps, full disks, dead zones, slow links and about a dozen further promises.
 
 ## Leads that are not traced
 
@@ -168,6 +169,9 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 | The known cases of Back at `2b0f5686` | 11 of 15 passed. Two show S414, one N34, and `stress/history-crowd` showed W1170 |
 | `bin/plant --simulator` at `a40490f3` | Ended for lack of cores after three plants, which were caught. All 153 patches applied |
 | The suite on 16 cores at `65336f13`, and on 26 at `6164a9be` | Both passed |
+| At `9b2791a9`: the chat's checker with seed 213701, the library's with 213702, and `bin/verify faults` on 10 cores with 213703 | All passed, with 60 s of faults each |
+| `node-death` at full size with `--durable`, at `9b2791a9` | Nothing was lost, missed or repeated in 5,379,917 deliveries, and there was no gap |
+| `partition` in the same way | No result: it was ended after 170 s, for lack of time |
 
 Both seeds of `logs` are errors of the judge, which was left as it is. In 4102394 an operator gave up one of three nodes, in a view that lasted for 65 ms, between two of the judge's looks. In 4101680 two machines were replaced by their snapshots while the originals ran on. Those went only after the cluster had been scaled down to three seats, so the recorded loss of two disks was right. With that one check left out, the seed passed.
 

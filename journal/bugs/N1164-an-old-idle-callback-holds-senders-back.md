@@ -6,6 +6,8 @@
 
 **Cause.** The callbacks of `onIdle` are counted for the process, and not for each try to stop it.
 
+**A second form** came with the fix of N1163, which is kept since it ended a loss. If `onIdle` puts a callback on its own handle's `stop()`, up to 48 of 2,044 calls waited for a second (the case `idle-4/own-stop-holds-senders`). Probably that callback needs the entity's end too. It has no test of its own.
+
 **Fix.** None was tried.
 
 **Test.** `IdleStopTest#aCallbackOfAnEarlierOnIdleThatAwaitsItsEndHoldsNobodyBack`, marked. On real nodes, the case `last-fixes-4/old-idle-callback-holds-senders`.
