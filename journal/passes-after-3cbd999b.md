@@ -172,6 +172,7 @@ The two commands of [the manual](../docs/performance.md), in turn on a quiet mac
 | At `9b2791a9`: the chat's checker with seed 213701, the library's with 213702, and `bin/verify faults` on 10 cores with 213703 | All passed, with 60 s of faults each |
 | `node-death` at full size with `--durable`, at `9b2791a9` | Nothing was lost, missed or repeated in 5,379,917 deliveries, and there was no gap |
 | `partition` in the same way | No result: it was ended after 170 s, for lack of time |
+| The suite at `24a0ef52` | **One failure** in the ten minutes before it was ended: R1166 |
 
 Both seeds of `logs` are errors of the judge, which was left as it is. In 4102394 an operator gave up one of three nodes, in a view that lasted for 65 ms, between two of the judge's looks. In 4101680 two machines were replaced by their snapshots while the originals ran on. Those went only after the cluster had been scaled down to three seats, so the recorded loss of two disks was right. With that one check left out, the seed passed.
 

@@ -121,6 +121,7 @@ class DynamicSupervisorTest extends SupervisorFixture {
     workers.crash("restarting");
     workers.startSlowly("starting", ofHours(1));
     var starting = supervisor.startChild("starting");
+    testbed.settle();
     var gone = testbed.processes().whenDown(pid);
     parent.run(Context::stop);
     testbed.advance(ofSeconds(5));
