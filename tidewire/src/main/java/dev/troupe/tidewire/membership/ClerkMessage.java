@@ -1,0 +1,39 @@
+package dev.troupe.tidewire.membership;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.TypeName;
+import dev.troupe.tidewire.stays.Intent;
+import dev.troupe.tidewire.stays.Stays;
+import dev.troupe.tidewire.stays.Verdict;
+import java.util.Set;
+
+/** All that a clerk accepts. */
+sealed interface ClerkMessage {
+  /** Each takes a pass over its user's record. It gets no answer if the outcome is unknown. */
+  sealed interface Errand extends ClerkMessage {
+    String user();
+  }
+
+  /** See {@link Memberships#change}. */
+  record Amend(String user, Intent intent, Pid<Verdict> reply) implements Errand {}
+
+  /** Asks for a commit, after which the record's replicas agree, and for what was committed. */
+  record Settle(String user, Pid<Stays> reply) implements Errand {}
+
+  /** See {@link Memberships#adopt}. */
+  record Adopt(String user, Stays stays, Pid<Boolean> reply) implements Errand {}
+
+  /** See {@link Memberships#relist}. */
+  record Relist(String user, Set<String> rooms, Pid<Boolean> reply) implements Errand {}
+
+  /** The reminder that starts a clerk whose note has outlived it. */
+  @TypeName("tidewire.ResumeClerk")
+  record Resume() implements ClerkMessage {}
+
+  /** The clerk's messages to itself. All that comes before one of them shares its work. */
+  enum Due implements ClerkMessage {
+    SAVE,
+    FOLLOW_UP,
+    LOOK
+  }
+}

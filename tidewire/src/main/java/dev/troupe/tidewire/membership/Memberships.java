@@ -1,0 +1,153 @@
+package dev.troupe.tidewire.membership;
+
+import dev.troupe.log.RecordRead;
+import dev.troupe.log.RecordStore;
+import dev.troupe.names.KeepAlive;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Kept;
+import dev.troupe.node.Node;
+import dev.troupe.state.SharedSet;
+import dev.troupe.tidewire.lease.Leases;
+import dev.troupe.tidewire.stays.Intent;
+import dev.troupe.tidewire.stays.Revision;
+import dev.troupe.tidewire.stays.Stays;
+import dev.troupe.tidewire.stays.Verdict;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** One node's access to the users' records. Nothing here is tried twice. Thread-safe. */
+public final class Memberships {
+  /** The messages that cross nodes or are stored, for the node to register. */
+  public static final List<Class<?>> MESSAGES =
+      List.of(ClerkMessage.class, Verdict.class, Stays.class, Revision.class, Leases.MESSAGES);
+
+  /** Makes a room's name the key of its list of members. */
+  public static final String MEMBERS_OF = "members/";
+
+  private static final String RECORDS = "stays";
+
+  /** Makes a user's name the key whose shard has the user's record and lease. */
+  public static final String STAYS_OF = RECORDS + "/";
+
+  /** Few enough for a crowd to fill their batches. Their notes are stored, so this is fixed. */
+  private static final int CLERKS = 64;
+
+  private static final Duration TO_SETTLE = Duration.ofSeconds(4);
+  private static final Duration TO_REPAIR = Duration.ofSeconds(10);
+
+  private final Node node;
+  private final RecordStore<Stays> records;
+  private final Leases leases;
+  private final KeepAlive<ClerkMessage> clerks;
+
+  /**
+   * Holds no lease until {@link #start}.
+   *
+   * @param listener takes note of a revision before it returns, and says whether a copy on this node
+   *     may now be trusted less. It must not block
+   */
+  public Memberships(Node node, KeepAliveOptions options, Predicate<Revision> listener) {
+    this.node = node;
+    records = node.recordStore(RECORDS, Stays.class, Stays.NONE);
+    leases = new Leases(node, STAYS_OF, listener);
+    clerks =
+        node.keepWithNotes(
+            "clerk", Note.class, Note.NONE, note -> new Clerk(this, note), options.withRevival());
+  }
+
+  /** See {@link Leases#start}. */
+  public void start() {
+    leases.start();
+  }
+
+  /** A copy is good only under its user's lease, and only if the listener was there for the read. */
+  public Leases leases() {
+    return leases;
+  }
+
+  /**
+   * Reads a committed record, which has every change that was committed before this call. That is
+   * one read of a majority, unless a write is under way or was cut short.
+   *
+   * @return fails within 10 s. Cancelling it ends the read
+   */
+  public CompletableFuture<Stays> read(String user) {
+    CompletableFuture<RecordRead<Stays>> read = records.read(user);
+    var result = new CompletableFuture<Stays>();
+    var _ =
+        read.thenCompose(
+                found ->
+                    found instanceof RecordRead.Settled<Stays>(var stays, long era)
+                        ? CompletableFuture.completedFuture(stays.inEra(era))
+                        : clerk(user)
+                            .<Stays>ask(reply -> new ClerkMessage.Settle(user, reply), TO_SETTLE))
+            .whenComplete(
+                (stays, failure) -> {
+                  if (failure == null) {
+                    result.complete(stays);
+                  } else {
+                    result.completeExceptionally(failure);
+                  }
+                });
+    var _ = result.whenComplete((_, _) -> read.cancel(false));
+    return result;
+  }
+
+  /**
+   * Asks for a change. It may be sent again as it is, at any time.
+   *
+   * @return fails if the outcome is unknown, after {@code patience} at the latest
+   */
+  public CompletableFuture<Verdict> change(String user, Intent intent, Duration patience) {
+    return clerk(user).ask(reply -> new ClerkMessage.Amend(user, intent, reply), patience);
+  }
+
+  /**
+   * Makes {@code stays} the record of a user who has none, and lists its rooms.
+   *
+   * @return completes once the user has a record, this or another. It fails within 10 s
+   */
+  public CompletableFuture<Boolean> adopt(String user, Stays stays) {
+    return clerk(user).ask(reply -> new ClerkMessage.Adopt(user, stays, reply), TO_REPAIR);
+  }
+
+  /**
+   * Brings what the lists of these rooms say of the user into line with its record.
+   *
+   * @return fails within 10 s
+   */
+  public CompletableFuture<Boolean> relist(String user, Set<String> rooms) {
+    Set<String> copy = Set.copyOf(rooms);
+    return clerk(user).ask(reply -> new ClerkMessage.Relist(user, copy, reply), TO_REPAIR);
+  }
+
+  /** The users who may have a record, in one of the {@link RecordStore#SHARDS}. */
+  public CompletableFuture<List<String>> usersIn(int shard) {
+    return records.ids(shard);
+  }
+
+  /** A room's list. Only the clerks may write it. */
+  public SharedSet<String> membersOf(String room) {
+    return node.state().set(MEMBERS_OF + room, String.class);
+  }
+
+  /** The entity that writes the user's record, for placing or inspecting it. */
+  public Kept<?> clerkOf(String user) {
+    return clerk(user);
+  }
+
+  RecordStore<Stays> records() {
+    return records;
+  }
+
+  long nanoTime() {
+    return node.nanoTime();
+  }
+
+  private Kept<ClerkMessage> clerk(String user) {
+    return clerks.get(Integer.toString(records.shardOf(user) % CLERKS));
+  }
+}
