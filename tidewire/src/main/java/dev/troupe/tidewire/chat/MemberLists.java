@@ -13,11 +13,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Each room's members, in the shared set {@code members/ROOM}. That is an index of the users'
- * rooms, which each user keeps for itself; see {@link Listing}. Thread-safe.
+ * records, which their clerks keep. Thread-safe.
  */
 final class MemberLists {
-  static final String MEMBERS_OF = "members/";
-
   /** The homes of a room that many are joining may never agree. One of them then has to do. */
   private static final Duration FOR_AGREEMENT = Duration.ofSeconds(1);
 
@@ -39,7 +37,7 @@ final class MemberLists {
   }
 
   SharedSet<String> of(String room) {
-    return chat.state().set(MEMBERS_OF + room, String.class);
+    return chat.memberships().membersOf(room);
   }
 
   /** See {@link Backfill}. No list is complete before. */

@@ -8,6 +8,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.tidewire.lease.LeaseMessage.Due;
 import dev.troupe.tidewire.lease.LeaseMessage.Grant;
 import dev.troupe.tidewire.lease.LeaseMessage.Renew;
+import dev.troupe.tidewire.stays.Revision;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,7 +20,7 @@ import java.util.Map;
  * seats have granted.
  *
  * <p>Invariant: a lease that has run out goes on covering old copies only if most of its seats have
- * passed on every end since then.
+ * passed on every revision since then.
  */
 final class Lessee {
   private static final long BETWEEN_RENEWALS = Duration.ofMillis(500).toNanos();
@@ -34,7 +35,7 @@ final class Lessee {
   private static final class Source {
     final Pid<LeaseMessage> pid;
 
-    /** It has passed on every end since then. */
+    /** It has passed on every revision since then. */
     long wholeSince;
 
     long heard;
@@ -93,17 +94,17 @@ final class Lessee {
       source.wholeSince = now;
     }
     long number = grant.after();
-    for (End end : grant.ends()) {
+    for (Revision revision : grant.revisions()) {
       if (++number > source.heard) {
-        leases.onEnd(end);
+        leases.onHeard(revision);
       }
     }
     source.heard = Math.max(source.heard, number);
-    if (!grant.ends().isEmpty()) {
+    if (!grant.revisions().isEmpty()) {
       source.pid.send(new LeaseMessage.Noted(self.pid(), source.heard));
     }
     // In a later view than this node's, the seats may be others.
-    if (grant.view() <= leases.viewNumber() && grant.askedAt() + Lease.TERM - source.until > 0) {
+    if (!grant.isPart() && grant.view() <= leases.viewNumber() && grant.askedAt() + Lease.TERM - source.until > 0) {
       source.until = grant.askedAt() + Lease.TERM;
       if (!isCountDue) {
         isCountDue = true;

@@ -1,9 +1,10 @@
 package dev.troupe.tidewire.lease;
 
-import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The views under which a lease that still runs may have been counted. Thread-safe. */
 final class RecentViews {
@@ -21,7 +22,10 @@ final class RecentViews {
     }
   }
 
-  synchronized List<Group> groupsOf(int shard) {
-    return views.stream().map(it -> it.view().group(shard)).toList();
+  /** The shards' replicas, in each of those views. */
+  synchronized Set<List<String>> seatsOf(Set<Integer> shards) {
+    var all = new HashSet<List<String>>();
+    views.forEach(seen -> shards.forEach(shard -> all.add(seen.view().group(shard).seats())));
+    return all;
   }
 }

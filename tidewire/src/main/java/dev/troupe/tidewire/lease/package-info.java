@@ -2,7 +2,7 @@
  * Lets a node go by its own copies of its users' memberships, and lets the end of one be answered
  * only when no node does so any more.
  *
- * <p>Invariant: once a {@linkplain dev.troupe.tidewire.lease.Leases#revoke revocation} is complete,
+ * <p>Invariant: once a revision has been {@linkplain dev.troupe.tidewire.lease.Leases#spread spread},
  * each node has heard of it, or holds no {@link dev.troupe.tidewire.lease.Lease} on that user's
  * shard that covers a copy from before it.
  *

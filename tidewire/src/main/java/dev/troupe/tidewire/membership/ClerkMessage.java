@@ -26,14 +26,15 @@ sealed interface ClerkMessage {
   /** See {@link Memberships#relist}. */
   record Relist(String user, Set<String> rooms, Pid<Boolean> reply) implements Errand {}
 
+  /** Asks to drop the user's {@link Spares}, if the record can be put on three disks. */
+  record DropSpares(String user, Pid<Boolean> reply) implements Errand {}
+
   /** The reminder that starts a clerk whose note has outlived it. */
   @TypeName("tidewire.ResumeClerk")
   record Resume() implements ClerkMessage {}
 
-  /** The clerk's messages to itself. All that comes before one of them shares its work. */
+  /** The clerk's timer. */
   enum Due implements ClerkMessage {
-    SAVE,
-    FOLLOW_UP,
     LOOK
   }
 }

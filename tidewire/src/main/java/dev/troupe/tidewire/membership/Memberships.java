@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.membership;
 
+import dev.troupe.log.RecordPromise;
 import dev.troupe.log.RecordRead;
 import dev.troupe.log.RecordStore;
 import dev.troupe.names.KeepAlive;
@@ -7,6 +8,7 @@ import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.node.Node;
 import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
 import dev.troupe.tidewire.lease.Leases;
 import dev.troupe.tidewire.stays.Intent;
 import dev.troupe.tidewire.stays.Revision;
@@ -53,14 +55,16 @@ public final class Memberships {
     this.node = node;
     records = node.recordStore(RECORDS, Stays.class, Stays.NONE);
     leases = new Leases(node, STAYS_OF, listener);
+    var office = new NodesOffice();
     clerks =
         node.keepWithNotes(
-            "clerk", Note.class, Note.NONE, note -> new Clerk(this, note), options.withRevival());
+            "clerk", Note.class, Note.NONE, note -> new Clerk(office, note), options.withRevival());
   }
 
   /** See {@link Leases#start}. */
   public void start() {
     leases.start();
+    node.spawn(new Spares(this));
   }
 
   /** A copy is good only under its user's lease, and only if the listener was there for the read. */
@@ -70,7 +74,7 @@ public final class Memberships {
 
   /**
    * Reads a committed record, which has every change that was committed before this call. That is
-   * one read of a majority, unless a write is under way or was cut short.
+   * one read of a majority, unless a write is under way or was cut short, or the era is new.
    *
    * @return fails within 10 s. Cancelling it ends the read
    */
@@ -81,6 +85,7 @@ public final class Memberships {
         read.thenCompose(
                 found ->
                     found instanceof RecordRead.Settled<Stays>(var stays, long era)
+                            && (stays.era() == era || stays.version() == 0)
                         ? CompletableFuture.completedFuture(stays.inEra(era))
                         : clerk(user)
                             .<Stays>ask(reply -> new ClerkMessage.Settle(user, reply), TO_SETTLE))
@@ -139,15 +144,58 @@ public final class Memberships {
     return clerk(user);
   }
 
-  RecordStore<Stays> records() {
-    return records;
+  CompletableFuture<Boolean> dropSpares(String user) {
+    return clerk(user).ask(reply -> new ClerkMessage.DropSpares(user, reply), TO_REPAIR);
   }
 
-  long nanoTime() {
-    return node.nanoTime();
+  State state() {
+    return node.state();
+  }
+
+  /** Whether all members are in reach, and none has an earlier name. */
+  boolean isFirstOfAllNodes() {
+    var others = node.cluster().reachable();
+    return 1 + others.size() >= members()
+        && others.stream().allMatch(it -> it.name().compareTo(node.id().name()) > 0);
+  }
+
+  private int members() {
+    return node.cluster().view().map(view -> view.members().size()).orElse(1);
   }
 
   private Kept<ClerkMessage> clerk(String user) {
     return clerks.get(Integer.toString(records.shardOf(user) % CLERKS));
+  }
+
+  private final class NodesOffice implements Office {
+    @Override
+    public CompletableFuture<RecordPromise<Stays>> promise(String user) {
+      return records.promise(user);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> spread(List<Revision> revisions) {
+      return leases.spread(revisions);
+    }
+
+    @Override
+    public SharedSet<String> membersOf(String room) {
+      return Memberships.this.membersOf(room);
+    }
+
+    @Override
+    public SharedSet<Revision> sparesOf(String user) {
+      return node.state().set(Spares.PREFIX + user, Revision.class);
+    }
+
+    @Override
+    public boolean reachesThreeDisks() {
+      return 1 + node.cluster().reachable().size() >= Math.min(3, members());
+    }
+
+    @Override
+    public long nanoTime() {
+      return node.nanoTime();
+    }
   }
 }

@@ -11,6 +11,7 @@ import java.util.SequencedMap;
 
 /** A record that is being changed. Many changes share one copy of it. */
 public final class Draft {
+  private final Stays first;
   private final long era;
   private final Map<String, Stay> open;
   private final Deque<EndedStay> ended;
@@ -22,6 +23,7 @@ public final class Draft {
 
   /** Begins as that record. */
   public Draft(Stays stays) {
+    first = stays;
     era = stays.era();
     version = stays.version();
     open = new HashMap<>(stays.open());
@@ -80,6 +82,9 @@ public final class Draft {
 
   /** The record as it is now. */
   public Stays toStays() {
+    if (version == first.version()) {
+      return first;
+    }
     return new Stays(
         era,
         version,
@@ -101,7 +106,7 @@ public final class Draft {
     open.merge(
         in.room(),
         new Stay(in.from(), in.history(), version),
-        (first, _) -> new Stay(first.from(), first.history(), version));
+        (old, _) -> new Stay(old.from(), old.history(), version));
   }
 
   private void exit(Effect.Out out) {

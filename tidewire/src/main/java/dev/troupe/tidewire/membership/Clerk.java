@@ -1,0 +1,306 @@
+package dev.troupe.tidewire.membership;
+
+import dev.troupe.log.RecordCommit;
+import dev.troupe.log.RecordPromise;
+import dev.troupe.log.Saved;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.state.Write;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.tidewire.membership.ClerkMessage.Amend;
+import dev.troupe.tidewire.membership.ClerkMessage.Due;
+import dev.troupe.tidewire.membership.ClerkMessage.Errand;
+import dev.troupe.tidewire.stays.Effect;
+import dev.troupe.tidewire.stays.Stays;
+import dev.troupe.tidewire.stays.Verdict.Denied;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+
+/**
+ * Writes the records of a share of the users. It runs once in the cluster, and only while it has
+ * work. Each change takes a <i>pass</i>:
+ *
+ * <ol>
+ *   <li>A majority of the record's replicas promises to take no earlier writer's commit.
+ *   <li>The clerk saves its {@link Note}. That fails if it has a successor, so it must follow the
+ *       promise: whatever an old clerk may still commit, its successor knows of, and fences.
+ *   <li>It commits the record, even an unchanged one, since what was promised may not be committed.
+ *   <li>It spreads the changes and writes the rooms' lists, and then answers.
+ * </ol>
+ *
+ * <p>Users go through these steps each at its own pace, so a record that is out of reach holds up
+ * no other. All that reach a step while the mailbox turns over once share its writes.
+ *
+ * <p>Invariant: a change is in the note from before it is committed until it is spread and listed.
+ */
+@SuppressWarnings("NullAway.Init") // The context comes with onStart.
+final class Clerk implements Behavior<ClerkMessage> {
+  /** It stops when it has had no work for so long. */
+  static final Duration LINGER = Duration.ofSeconds(5);
+
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+  private static final String RESUME = "resume";
+  private static final Duration BETWEEN_REMINDERS = Duration.ofSeconds(10);
+
+  /** The most errands and rounds of one user. */
+  private static final int MAX_BACKLOG = 4096;
+
+  private record Promised(Account account, RecordPromise<Stays> promise, Stays stays) {}
+
+  private final Office office;
+  private final Saved<Note> note;
+  private final RecentChanges recent;
+  private final Map<String, Account> accounts = new LinkedHashMap<>();
+  private final List<Promised> promised = new ArrayList<>();
+
+  /** The steps that have failed. They are made again at the next look. */
+  private final List<Runnable> failed = new ArrayList<>();
+
+  private Context<ClerkMessage> self;
+  private Listing listing;
+  private boolean isFlushDue;
+  private long busyAt;
+
+  Clerk(Office office, Saved<Note> note) {
+    this.office = office;
+    this.note = note;
+    busyAt = office.nanoTime();
+    recent = new RecentChanges(busyAt - (isClosed() ? LINGER.toNanos() : 0));
+  }
+
+  @Override
+  public void onStart(Context<ClerkMessage> context) {
+    self = context;
+    listing = new Listing(self, office);
+    note.get().unfinished().forEach((user, version) -> account(user).inherit(version));
+    List.copyOf(accounts.values()).forEach(this::proceed);
+    self.sendEvery(BETWEEN_LOOKS, Due.LOOK);
+  }
+
+  @Override
+  public void onMessage(Context<ClerkMessage> context, ClerkMessage message) {
+    switch (message) {
+      case Errand errand -> accept(errand);
+      case ClerkMessage.Resume _ -> {} // Each run takes up the note as it starts.
+      case Due.LOOK -> look();
+    }
+  }
+
+  @Override
+  public void onIdle(Context<ClerkMessage> context) {
+    if (!mayStop()) {
+      return;
+    }
+    if (isClosed()) {
+      self.stop();
+    } else {
+      var _ = note.cancelReminder(RESUME);
+      self.onComplete(note.clear(), _ -> self.stop());
+    }
+  }
+
+  private void accept(Errand errand) {
+    busyAt = office.nanoTime();
+    if (!hasRoomFor(errand)) {
+      deny(errand, Denied.OVERLOADED);
+    } else if (errand instanceof Amend && !office.reachesThreeDisks()) {
+      deny(errand, Denied.UNAVAILABLE); // It would take effect, and could not be answered.
+    } else {
+      Account account = account(errand.user());
+      account.add(errand);
+      proceed(account);
+    }
+  }
+
+  /** Joins are refused first and removals last, so that clients cannot keep a removal out. */
+  private boolean hasRoomFor(Errand errand) {
+    int sixths =
+        switch (errand) {
+          case Amend(var _, var intent, var _) when intent.effect() instanceof Effect.Out out ->
+              out.isRemoval() ? 6 : 5;
+          case ClerkMessage.Settle _ -> 5;
+          default -> 4;
+        };
+    return accounts.get(errand.user()) instanceof Account account
+        ? account.backlog() < MAX_BACKLOG * sixths / 6
+        : accounts.size() < Note.MAX_USERS * sixths / 6;
+  }
+
+  private static void deny(Errand errand, Denied why) {
+    if (errand instanceof Amend amend) {
+      amend.reply().send(why);
+    }
+  }
+
+  private Account account(String user) {
+    return accounts.computeIfAbsent(user, _ -> new Account(user, recent, office::nanoTime));
+  }
+
+  /** Call it whenever the account may have come further. */
+  private void proceed(Account account) {
+    account.advance();
+    if (account.beginPass()) {
+      self.onComplete(
+          office.promise(account.user()),
+          promise -> onPromise(account, promise),
+          failure -> onNoPromise(account, failure));
+    } else if (account.isClosed()) {
+      accounts.remove(account.user(), account);
+      busyAt = office.nanoTime();
+    }
+  }
+
+  private void onPromise(Account account, RecordPromise<Stays> promise) {
+    Stays stored = promise.value();
+    if (stored.era() == promise.era()) {
+      enterInNote(account, promise, stored, false);
+      return;
+    }
+    self.onComplete(
+        office.sparesOf(account.user()).readAgreed(),
+        spares -> {
+          Stays stays = Spares.replay(stored, spares.value()).inEra(promise.era());
+          enterInNote(account, promise, stays, true);
+        },
+        failure -> onNoPromise(account, failure));
+  }
+
+  private void onNoPromise(Account account, Throwable failure) {
+    account.onNoPromise(
+        failure instanceof RejectedExecutionException ? Denied.OVERLOADED : Denied.UNAVAILABLE);
+    failed.add(() -> proceed(account));
+  }
+
+  private void enterInNote(
+      Account account, RecordPromise<Stays> promise, Stays stays, boolean isRebuilt) {
+    account.onPromised(stays, isRebuilt);
+    promised.add(new Promised(account, promise, stays));
+    if (promised.size() == 1) {
+      afterTheMailbox(this::saveNote);
+    }
+  }
+
+  private void saveNote() {
+    List<Promised> batch = List.copyOf(promised);
+    promised.clear();
+    if (isClosed()) {
+      var _ = note.remindEvery(self, RESUME, BETWEEN_REMINDERS, new ClerkMessage.Resume());
+    }
+    self.onComplete(note.save(presentNote()), _ -> batch.forEach(this::commit));
+  }
+
+  private Note presentNote() {
+    var unfinished = HashMap.<String, Long>newHashMap(accounts.size());
+    for (Account account : accounts.values()) {
+      if (account.belongsInTheNote()) {
+        unfinished.put(account.user(), account.finished());
+      }
+    }
+    return new Note(Map.copyOf(unfinished));
+  }
+
+  private void commit(Promised pass) {
+    Account account = pass.account();
+    Round round = account.decide(pass.stays());
+    self.onComplete(
+        pass.promise().commit(round.stays.version() == 0 ? Stays.NONE : round.stays),
+        commit -> onCommit(account, round, commit),
+        _ -> {
+          account.onNoCommit();
+          failed.add(() -> proceed(account));
+        });
+  }
+
+  private void onCommit(Account account, Round round, RecordCommit commit) {
+    account.onCommitted(round);
+    round.unwritten = round.rooms.size();
+    Runnable onWritten =
+        () -> {
+          round.unwritten--;
+          proceed(account);
+        };
+    for (String room : round.rooms) {
+      listing.set(room, account.user(), round.stays.open().containsKey(room), onWritten);
+    }
+    flushSoon();
+    if (!commit.hasThreeCopies() && !round.revisions.isEmpty()) {
+      round.unwritten++;
+      insist(office.sparesOf(account.user()).addAll(round.revisions), onWritten);
+    } else if (commit.hasThreeCopies() && round.dropsSpares) {
+      var _ = office.sparesOf(account.user()).clear();
+    }
+    round.isSpread = round.revisions.isEmpty();
+    if (!round.isSpread) {
+      spread(account, round);
+    }
+    proceed(account);
+  }
+
+  private void spread(Account account, Round round) {
+    self.onComplete(
+        office.spread(round.revisions),
+        isSpread -> {
+          round.isSpread = isSpread;
+          if (isSpread) {
+            proceed(account);
+          } else {
+            failed.add(() -> spread(account, round));
+          }
+        });
+  }
+
+  private void insist(Write write, Runnable then) {
+    self.onComplete(
+        write.outcome(),
+        outcome -> {
+          if (outcome instanceof WriteOutcome.Acknowledged) {
+            then.run();
+          } else {
+            failed.add(() -> insist(write.retry(), then));
+          }
+        });
+  }
+
+  private void flushSoon() {
+    if (!isFlushDue) {
+      isFlushDue = true;
+      afterTheMailbox(
+          () -> {
+            isFlushDue = false;
+            listing.flush();
+          });
+    }
+  }
+
+  /** It is a callback, since a move waits for those and not for mail. */
+  private void afterTheMailbox(Runnable step) {
+    self.onComplete(CompletableFuture.completedFuture(true), _ -> step.run());
+  }
+
+  private void look() {
+    List<Runnable> steps = List.copyOf(failed);
+    failed.clear();
+    steps.forEach(Runnable::run);
+    listing.retry();
+    if (accounts.isEmpty() && !note.get().unfinished().isEmpty()) {
+      var _ = note.save(presentNote());
+    } else if (mayStop()) {
+      self.idleTimeout(Duration.ZERO); // Only a stop in onIdle loses no message.
+    }
+  }
+
+  private boolean mayStop() {
+    return accounts.isEmpty() && office.nanoTime() - busyAt >= LINGER.toNanos();
+  }
+
+  /** Whether no run has saved a note since the last one that stopped for being idle. */
+  private boolean isClosed() {
+    return note.reminders().isEmpty();
+  }
+}

@@ -1,0 +1,26 @@
+package dev.troupe.tidewire.membership;
+
+import dev.troupe.log.RecordPromise;
+import dev.troupe.state.SharedSet;
+import dev.troupe.tidewire.stays.Revision;
+import dev.troupe.tidewire.stays.Stays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** All that a clerk needs of its node. */
+interface Office {
+  CompletableFuture<RecordPromise<Stays>> promise(String user);
+
+  /** See {@link dev.troupe.tidewire.lease.Leases#spread}. */
+  CompletableFuture<Boolean> spread(List<Revision> revisions);
+
+  SharedSet<String> membersOf(String room);
+
+  /** See {@link Spares}. */
+  SharedSet<Revision> sparesOf(String user);
+
+  /** Whether enough nodes are in reach for shared state to take a write. */
+  boolean reachesThreeDisks();
+
+  long nanoTime();
+}
