@@ -25,6 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 public final class Jvm {
   private static final int QUEUED_LINES = 100_000;
   private static final int LOG_TAIL_BYTES = 4_000;
+  private static final int MOST_FAILED_PASSES = 20;
   private static final Duration DYING = Duration.ofSeconds(60);
 
   private final String name;
@@ -111,6 +112,26 @@ public final class Jvm {
   /** Sends SIGCONT. */
   public void resume() {
     signal("CONT");
+  }
+
+  /**
+   * Moves all its threads to the cores in a list such as {@code 0-3,8}. That needs Linux. The JVM
+   * keeps the pools that it has sized for its earlier cores, as when a host takes some away.
+   */
+  public void confineTo(String cpus) {
+    String taskset = Tools.require("taskset", "util-linux");
+    var command = List.of(taskset, "--all-tasks", "--cpu-list", "--pid", cpus, "" + pid());
+    // A pass fails if a thread ends during it, and the second finds those that began in the first.
+    for (int passes = 0, failures = 0; passes < 2 && isAlive(); ) {
+      try {
+        Tools.run(command);
+        passes++;
+      } catch (LocalClusterException failure) {
+        if (++failures == MOST_FAILED_PASSES) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /** Sends SIGTERM, and does not wait. */

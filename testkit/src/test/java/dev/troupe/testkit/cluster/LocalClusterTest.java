@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalClusterTest {
@@ -28,6 +30,27 @@ class LocalClusterTest {
 
       node.resume();
       assertThat(node.jvm().receive(PATIENCE)).isEqualTo("0");
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aNodeCanBeConfinedToOneCore() throws IOException {
+    try (var cluster = LocalCluster.open(folder)) {
+      Jvm jvm = start(cluster).jvm();
+      jvm.ask("count", PATIENCE);
+      Path process = Path.of("/proc", Long.toString(jvm.pid()));
+      String core =
+          Files.readString(process.resolve("status"))
+              .split("Cpus_allowed_list:\\s+")[1]
+              .split("\\D")[0];
+
+      jvm.confineTo(core);
+
+      assertThat(process.resolve("status"))
+          .content()
+          .contains("Cpus_allowed_list:\t" + core + "\n");
+      assertThat(jvm.ask("count", PATIENCE)).isEqualTo("0");
     }
   }
 
