@@ -6,6 +6,7 @@
 The options go to `bin/tidewire node`. It needs root, nft and ss, and touches only packets to and from PORT.
 A node that joins later must be told when the others started: give all of them --start.
 """
+import contextlib
 import datetime
 import json
 import os
@@ -120,6 +121,16 @@ def back_up_disk():
         node.send_signal(signal.SIGCONT)
 
 
+def share_out_cores(second):
+    """The node gets the fewest cores that any event leaves it then. The second pass finds threads that began in the first."""
+    limits = [event["cores"] for event in events if "cores" in event and index in event["nodes"] and event["at_s"] <= second < event["at_s"] + event["for_s"]]
+    cores = sorted(os.sched_getaffinity(0))[:min(limits + [workload.get("cores_per_node", os.cpu_count())])]
+    for _ in range(2):
+        for thread in os.listdir(f"/proc/{node.pid}/task"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), cores)
+
+
 def carry_out(table, event):
     kind, mine = event["kind"], index in event.get("nodes", [])
     if mine and event.get("disk") == "old":
@@ -134,6 +145,8 @@ def carry_out(table, event):
         node.send_signal(signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
     if mine and kind == "reset":
         subprocess.run(["ss", "--kill", "--tcp", f"( sport = :{port} or dport = :{port} )"], stdout=subprocess.DEVNULL)
+    if mine and "cores" in event:
+        share_out_cores(event["at_s"])
     print(f"{kind} at {time.time() - origin:.3f} s", flush=True)
 
     lasts = event.get("for_s", event.get("restart_after_s"))
@@ -142,6 +155,8 @@ def carry_out(table, event):
     sleep_until(event["at_s"] + lasts)
     if is_cut:
         nft(f"delete table ip {table}\n")
+    if mine and "cores" in event:
+        share_out_cores(event["at_s"] + lasts)
     if mine and kind == "pause":
         node.send_signal(signal.SIGCONT)
     if mine and kind in ("kill", "drain"):

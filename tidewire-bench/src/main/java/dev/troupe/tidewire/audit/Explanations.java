@@ -143,6 +143,11 @@ public final class Explanations {
     return disruptions.reversed().stream().filter(fault -> isFelt(fault, time)).findFirst();
   }
 
+  /** The last fault that has begun by then, however long ago. */
+  Optional<Fault> latestBegun(double time) {
+    return disruptions.reversed().stream().filter(fault -> fault.at() <= time).findFirst();
+  }
+
   /**
    * The fault that must have ended a live stretch, whatever others overlap with it: it parted the
    * client from the node on which the room had been since the start.
@@ -214,7 +219,7 @@ public final class Explanations {
 
   /** That explains a request that is late or refused, but no signal. */
   private static boolean slowsOnlyDisks(Fault fault) {
-    return fault instanceof Event.Degrade degrade && !degrade.harmsLinks();
+    return fault instanceof Event.Degrade degrade && !degrade.harmsLinks() && degrade.cores() == 0;
   }
 
   private boolean isCrashing(double time, Seat seat) {

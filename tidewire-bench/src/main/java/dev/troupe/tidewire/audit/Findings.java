@@ -56,6 +56,8 @@ public final class Findings {
     RECOVERY,
     /** From its start until the sessions that it ended are live again on other nodes too. */
     SESSIONS_BACK,
+    /** From its end until no client is cut off any more, be it on a faulty node. */
+    ALL_LIVE,
     /** From its end until every subscriber has every write that was acknowledged before that. */
     CONVERGED,
     /** From the start of a hot room until the last member's join is acknowledged. */

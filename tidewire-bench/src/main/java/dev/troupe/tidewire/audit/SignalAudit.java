@@ -53,6 +53,7 @@ final class SignalAudit {
 
   /** Checks one client's stretches. */
   void check(List<Stretch> timeline) {
+    timeOutages(timeline);
     for (int i = 0; i < timeline.size(); i++) {
       Stretch stretch = timeline.get(i);
       if (stretch.ended().isSignal()) {
@@ -132,6 +133,27 @@ final class SignalAudit {
         || ended.size() > explanations.epochEndingEventsBy(gap.to() / 1e6)
         || !explanations.mayHaveEndedAnEpoch(lastAlive, gap.to() / 1e6)) {
       findings.violation("A gap to a new epoch has no lost epoch behind it", gap);
+    }
+  }
+
+  /** An outage belongs to the latest fault. A sign-in after that has ended is none by itself. */
+  private void timeOutages(List<Stretch> timeline) {
+    boolean isCutOff = false;
+    double since = Double.POSITIVE_INFINITY;
+    for (Stretch stretch : timeline) {
+      if (stretch.isLive() || stretch.began() == Cause.JOINED) {
+        isCutOff = false;
+        since = Double.POSITIVE_INFINITY;
+      }
+      if (!stretch.isLive() && !stretch.seat().slow()) {
+        isCutOff |= stretch.began().isSignal() || stretch.began() == Cause.DISPLACED;
+        since = Math.min(since, stretch.from() / 1e6);
+        double to = stretch.to() / 1e6;
+        Fault fault = explanations.latestBegun(to).orElse(null);
+        if (fault != null && (isCutOff || since <= fault.until())) {
+          findings.atLeast(fault, Timing.ALL_LIVE, Math.max(0, to - fault.until()));
+        }
+      }
     }
   }
 

@@ -155,8 +155,8 @@ public record Bench(
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     try {
       List<Future<Event>> faults =
-          new Faults(cluster, clock, starter, progress)
-              .tasks(workload).stream().map(threads::submit).toList();
+          new Faults(workload, cluster, clock, starter, this::cpusOf, progress)
+              .tasks().stream().map(threads::submit).toList();
       for (int second = (int) -Math.ceil(workload.warmup());
           second < workload.end() + END_PATIENCE;
           second++) {
@@ -214,10 +214,15 @@ public record Bench(
     }
     options.add("-XX:-OmitStackTraceInFastThrow");
     jvmOptions.forEach(option -> options.add(option.replace("{node}", node.name())));
-    boolean sharesCores = sockets.isPresent() && workload.coresPerNode().isEmpty();
     return JavaCommand.of(nodeMain, arguments.toArray(String[]::new))
         .withJvmOptions(options.toArray(String[]::new))
-        .onCpus(sharesCores ? machine.all() : machine.cpusOf(node.index(), workload));
+        .onCpus(cpusOf(node));
+  }
+
+  private String cpusOf(LocalNode node) {
+    Workload workload = file.workload();
+    boolean sharesCores = sockets.isPresent() && workload.coresPerNode().isEmpty();
+    return sharesCores ? machine.all() : machine.cpusOf(node.index(), workload);
   }
 
   /** The same file gives {@code bin/tidewire serve} its options. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Does a workload's faults to a cluster. Each runs by itself, so they may overlap. */
 final class Faults {
@@ -22,13 +23,23 @@ final class Faults {
 
   private static final Duration TO_STOP = Duration.ofMinutes(3);
 
+  private final Workload workload;
   private final LocalCluster cluster;
   private final RunClock clock;
   private final Starter starter;
+  private final Function<LocalNode, String> cpus;
   private final Consumer<String> progress;
   private final AtomicIntegerArray pauses;
 
-  Faults(LocalCluster cluster, RunClock clock, Starter starter, Consumer<String> progress) {
+  Faults(
+      Workload workload,
+      LocalCluster cluster,
+      RunClock clock,
+      Starter starter,
+      Function<LocalNode, String> cpus,
+      Consumer<String> progress) {
+    this.workload = workload;
+    this.cpus = cpus;
     this.cluster = cluster;
     this.clock = clock;
     this.starter = starter;
@@ -48,7 +59,7 @@ final class Faults {
   }
 
   /** One task for each fault, which returns when that is over. */
-  List<Callable<Event>> tasks(Workload workload) {
+  List<Callable<Event>> tasks() {
     List<Callable<Event>> tasks = new ArrayList<>();
     for (Event.Fault fault : workload.events(Event.Fault.class)) {
       tasks.add(
@@ -135,10 +146,24 @@ final class Faults {
         degrade.harmsLinks()
             ? cluster.degrade(nodes, degrade.lossPercent(), bytesASecond)
             : () -> {}) {
+      shareOutCores(degrade, degrade.at());
       announce("degraded " + nodes);
       clock.sleepUntil(degrade.until());
     }
+    shareOutCores(degrade, degrade.until());
     announce("restored " + nodes);
+  }
+
+  /** Each of the event's nodes gets the fewest cores that any event leaves it at that time. */
+  private synchronized void shareOutCores(Event.Degrade degrade, double time) {
+    for (LocalNode node : degrade.cores() > 0 ? nodes(degrade.nodes()) : List.<LocalNode>of()) {
+      int cores =
+          workload.events(Event.Degrade.class).stream()
+              .filter(it -> it.cores() > 0 && it.covers(time) && it.nodes().contains(node.index()))
+              .mapToInt(Event.Degrade::cores)
+              .reduce(Integer.MAX_VALUE, Math::min);
+      node.jvm().confineTo(Machine.of(cpus.apply(node)).first(cores).all());
+    }
   }
 
   private List<LocalNode> nodes(List<Integer> numbers) {

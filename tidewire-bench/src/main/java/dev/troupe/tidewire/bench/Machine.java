@@ -55,7 +55,12 @@ public record Machine(List<Integer> cpus) {
 
   /** The first half of the cores, or the one that there is. */
   public Machine firstHalf() {
-    return new Machine(cpus.subList(0, Math.ceilDiv(cpus.size(), 2)));
+    return first(Math.ceilDiv(cpus.size(), 2));
+  }
+
+  /** So many of the cores, or all that there are. */
+  Machine first(int count) {
+    return new Machine(cpus.subList(0, Math.min(count, cpus.size())));
   }
 
   /** The cores that are not the other's. If it has all, they must be shared. */

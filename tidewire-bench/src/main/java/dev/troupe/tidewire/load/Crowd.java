@@ -3,6 +3,7 @@ package dev.troupe.tidewire.load;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.Notice;
+import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.workload.World;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -25,6 +26,8 @@ final class Crowd {
    * The session of a connection that was dropped lingers for so long, and gives its last answers.
    */
   private static final long CLOSE_AFTER_MILLIS = 1000;
+
+  private static final long KNOCK_AFTER_MILLIS = 1000;
 
   private final Stage stage;
   private final World world;
@@ -190,9 +193,15 @@ final class Crowd {
     leaving.enrolledAll();
   }
 
-  /** Sends a client to its next node. */
+  /** Sends a client to its next node. Without one it waits for this node, which is a signal. */
   void onDismissed(Recorder recorder) {
-    Departure leaving = Objects.requireNonNull(departure, "Dismissed, but nobody drains the node");
+    Departure leaving = departure;
+    if (leaving == null) {
+      recorder.ifRecording(() -> recorder.interrupted(Cause.MOVED));
+      recorder.close();
+      returnWhenWelcome(recorder);
+      return;
+    }
     synchronized (recorder) {
       if (!recorder.isRetired()) {
         leaving.departed(recorder);
@@ -201,6 +210,18 @@ final class Crowd {
         recorder.close();
       }
     }
+  }
+
+  private void returnWhenWelcome(Recorder recorder) {
+    later(
+        KNOCK_AFTER_MILLIS,
+        () -> {
+          if (stage.chat().takesClients()) {
+            drop(recorder);
+          } else {
+            returnWhenWelcome(recorder);
+          }
+        });
   }
 
   boolean isEmpty() {

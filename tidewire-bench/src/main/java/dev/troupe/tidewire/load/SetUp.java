@@ -1,10 +1,12 @@
 package dev.troupe.tidewire.load;
 
 import dev.troupe.names.Placement;
+import dev.troupe.tidewire.chat.Backend;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.workload.Share;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +20,8 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
   private static final int USERS_PER_WAVE = 20_000;
 
   private static final int LULL = 20_000;
+  private static final int CHANGES_AT_ONCE = 512;
+  private static final Duration TO_CHANGE = Duration.ofSeconds(30);
 
   /** Returns when the memberships are saved, and this node's rooms run. */
   void buildWorld() throws InterruptedException {
@@ -28,6 +32,10 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
     startRooms();
     // A room that a user asks for first would start beside that user.
     barrier.pass("rooms");
+    if (stage.workload().pastMemberShare() > 0) {
+      makePastMemberships();
+      barrier.pass("past memberships");
+    }
   }
 
   /** Returns when every session here is live in all its rooms. */
@@ -65,6 +73,25 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
     }
     window.finish();
     LOG.info("{} memberships are saved", share.size());
+  }
+
+  private void makePastMemberships() throws InterruptedException {
+    Backend backend = stage.chat().backend();
+    Window window = new Window("Making past memberships", CHANGES_AT_ONCE);
+    for (int number : traffic.residents().users()) {
+      OptionalInt past = stage.world().pastRoom(number);
+      if (past.isPresent()) {
+        String user = Ids.user(number);
+        String room = Ids.room(past.getAsInt());
+        window.run(
+            () ->
+                backend
+                    .addMember(user, room, TO_CHANGE)
+                    .thenComposeAsync(_ -> backend.removeMember(user, room, TO_CHANGE)));
+      }
+    }
+    window.finish();
+    LOG.info("Past memberships have ended");
   }
 
   void startRooms() throws InterruptedException {

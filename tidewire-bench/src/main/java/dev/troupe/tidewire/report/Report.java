@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ public final class Report {
 
   private static final double SIGN_IN_P99_MILLIS = 100;
   private static final double LEAST_SHARE_OF_POSTS = 0.99;
+
+  /** A rate is one that the cluster can keep up only if it has held for so long. */
+  private static final int BEST_OF_SECONDS = 5;
 
   private final Run run;
   private final ObjectNode json = JsonNodeFactory.instance.objectNode();
@@ -340,6 +344,7 @@ public final class Report {
             Timing.LAST_SIGNAL, "last_signal_s",
             Timing.RECOVERY, "recovery_s",
             Timing.SESSIONS_BACK, "sessions_back_s",
+            Timing.ALL_LIVE, "all_live_after_s",
             Timing.CONVERGED, "converged_s");
     Set<Timing> timings = EnumSet.copyOf(fields.keySet());
     timings.forEach(timing -> json.putNull(fields.get(timing)));
@@ -362,6 +367,7 @@ public final class Report {
       entry
           .put("worst_second_p99_ms", worstP99(felt, Totals.BYSTANDERS))
           .put("bystanders_back_s", aftermath.bystandersBack())
+          .put("calm_after_s", aftermath.calmAfterItsEnd())
           .put("later_write_p99_ms", aftermath.writeP99())
           .put("later_accepted_share", aftermath.leastAcceptedShare());
       for (Timing timing : timings) {
@@ -406,9 +412,24 @@ public final class Report {
           .addObject()
           .put("at_s", event.at())
           .put("messages_per_node_s", messages / Math.max(1, seconds.size()) / run.workload.nodes())
+          .put("accepted_per_s", acceptedPerSecond(event.at(), event.until()))
+          .put("best_accepted_per_s", bestAcceptedPerSecond())
           .put("accepted_p99_ms", Totals.millisOrNull(accepted, 99))
           .put("calm_after_s", new Aftermath(run, event).calmAfterItsEnd());
     }
+  }
+
+  private long bestAcceptedPerSecond() {
+    return IntStream.rangeClosed(0, Math.max(0, (int) run.workload.duration() - BEST_OF_SECONDS))
+        .mapToLong(second -> acceptedPerSecond(second, second + BEST_OF_SECONDS))
+        .max()
+        .orElseThrow();
+  }
+
+  /** A post belongs to the second in which its author's first client got it. */
+  private long acceptedPerSecond(double from, double until) {
+    long accepted = seconds(from, until).stream().mapToLong(Totals::accepted).sum();
+    return accepted / ((int) Math.ceil(Math.min(until, run.workload.duration())) - (int) from);
   }
 
   private Collection<Totals> seconds(double from, double until) {

@@ -129,6 +129,11 @@ public final class Totals {
     return latency(EnumSet.range(Series.BELOW_10, Series.REPLAYED)).getTotalCount() + untimed;
   }
 
+  /** The posts that have come back to their authors. */
+  long accepted() {
+    return latency(EnumSet.of(Series.ACCEPTED)).getTotalCount();
+  }
+
   long allDeliveries() {
     return timed().getTotalCount() + untimed;
   }

@@ -14,7 +14,8 @@ public enum Draw {
   SESSION_CHURN,
   MEMBERSHIP_CHURN,
   CRASHES,
-  LISTINGS;
+  LISTINGS,
+  PAST_ROOM;
 
   /** A generator that depends only on this source, the seed and {@code id}. */
   public SplittableRandom random(long seed, long id) {

@@ -98,11 +98,17 @@ public sealed interface Event {
       double lasts,
       int lossPercent,
       double megabits,
-      double syncMillis)
+      double syncMillis,
+      int cores)
       implements Fault {
     /** Whether packets are lost. */
     public boolean harmsLinks() {
       return lossPercent > 0 || megabits > 0;
+    }
+
+    /** Whether their clients go elsewhere. A node that only lacks cores has to catch up. */
+    public boolean movesClients() {
+      return harmsLinks() || syncMillis > 0;
     }
   }
 

@@ -102,9 +102,10 @@ final class EventList {
             fields.positive("for_s"),
             fields.has("loss_percent") ? fields.whole("loss_percent", 1, 99) : 0,
             fields.has("mbit_s") ? fields.positive("mbit_s") : 0,
-            fields.has("sync_ms") ? fields.positive("sync_ms") : 0);
-    if (!degrade.harmsLinks() && degrade.syncMillis() == 0) {
-      throw new InvalidWorkloadException("A degrade needs loss_percent, mbit_s or sync_ms");
+            fields.has("sync_ms") ? fields.positive("sync_ms") : 0,
+            fields.whole("cores", 1, Integer.MAX_VALUE, 0));
+    if (!degrade.movesClients() && degrade.cores() == 0) {
+      throw new InvalidWorkloadException("A degrade needs loss_percent, mbit_s, sync_ms or cores");
     }
     degraded.addAll(degrade.nodes());
     fields.check(degraded.size() < nodes, "nodes", "such that some node is never degraded");

@@ -35,7 +35,7 @@ public final class Hosting {
             move(kill, kill.at() + kill.restartAfter().orElse(NEVER), presentFrom);
         case Event.Drain drain ->
             move(drain, drain.at() + drain.restartAfter().orElse(NEVER), presentFrom);
-        case Event.Degrade degrade -> move(degrade, NEVER, presentFrom);
+        case Event.Degrade degrade when degrade.movesClients() -> move(degrade, NEVER, presentFrom);
         default -> {}
       }
     }

@@ -30,6 +30,7 @@ public record Workload(
     RankBy rankBy,
     double maxPostsPerRoom,
     double presenceWatchedShare,
+    double pastMemberShare,
     boolean ignoresRetryAfter,
     boolean hasDurablePosts,
     RestartLimit restartLimit,

@@ -105,6 +105,7 @@ public final class WorkloadFile {
             fields.choice("rank_by", RankBy.SHUFFLE),
             fields.positive("max_posts_per_room_s", Double.POSITIVE_INFINITY),
             fields.share("presence_watched_share", 0),
+            fields.share("past_member_share", 0),
             fields.flag("ignore_retry_after"),
             fields.flag("durable_posts"),
             restartLimit(fields.object("restart_limit")),

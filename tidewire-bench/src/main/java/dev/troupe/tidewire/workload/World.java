@@ -94,6 +94,19 @@ public final class World {
     return chance < workload.presenceWatchedShare() ? OptionalInt.of(watched) : OptionalInt.empty();
   }
 
+  /** A room that {@code user} has joined and left before the run, if any. */
+  public OptionalInt pastRoom(int user) {
+    SplittableRandom random = Draw.PAST_ROOM.random(workload.seed(), user);
+    if (random.nextDouble() >= workload.pastMemberShare()) {
+      return OptionalInt.empty();
+    }
+    int first = random.nextInt(workload.rooms());
+    return IntStream.range(first, first + workload.rooms())
+        .map(room -> room % workload.rooms())
+        .filter(room -> IntStream.of(members(room)).noneMatch(member -> member == user))
+        .findFirst();
+  }
+
   /** No room outgrows one node's users, so distinct members can always be found. */
   private int size(SplittableRandom random) {
     Workload.RoomSize pareto = workload.roomSize();

@@ -44,6 +44,27 @@ class FaultCheckTest {
   }
 
   @Test
+  void aStarvedNodesOwnClientsAreTimedFromTheEndOfItsFault() throws IOException {
+    Story story = served("{'at_s': 10, 'kind': 'degrade', 'nodes': [0], 'cores': 1, 'for_s': 20}");
+    story.at(20);
+    story.client.suspended(0, Cause.TIMEOUT);
+    story.at(33);
+    story.reconnect();
+    story.at(37);
+    story.live();
+    story.at(60);
+    story.reconnect(); // A sign-in in calm is no outage.
+    story.at(60.1);
+    story.live();
+
+    Verdict verdict = story.verdict(folder);
+
+    assertThat(verdict.complaints()).isEmpty();
+    Event fault = story.world.workload().events().getFirst();
+    assertThat(verdict.findings().timing(fault, Timing.ALL_LIVE)).contains(7.0);
+  }
+
+  @Test
   void aSignalAfterFiveSecondsIsTooLate() throws IOException {
     assertOnlyComplaint(interrupted(CUT, 15.2), "P2");
   }
@@ -63,6 +84,7 @@ class FaultCheckTest {
         "",
         "{'at_s': 10, 'kind': 'reset', 'nodes': [0]}",
         "{'at_s': 10, 'kind': 'degrade', 'nodes': [0], 'sync_ms': 450, 'for_s': 9}",
+        "{'at_s': 10, 'kind': 'degrade', 'nodes': [2], 'cores': 1, 'for_s': 9}",
         "{'at_s': 10, 'kind': 'pause', 'nodes': [0], 'for_s': 1.5}",
         "{'at_s': 10, 'kind': 'pause', 'nodes': [2], 'for_s': 9}",
         "{'at_s': 14, 'kind': 'pause', 'nodes': [0], 'for_s': 9}",

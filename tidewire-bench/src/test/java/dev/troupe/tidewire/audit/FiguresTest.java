@@ -50,6 +50,23 @@ class FiguresTest {
   }
 
   @Test
+  void aRateThatSagsInASurgeShowsBesideTheBest() throws IOException {
+    Story story = new Story("{'at_s': 5, 'kind': 'surge', 'factor': 3, 'for_s': 10}");
+    for (int second = 0; second < 15; second++) {
+      story.at(second);
+      for (int post = 0; post < (second >= 5 && second < 10 ? 6 : 2); post++) {
+        story.witness.timeAccepted(story.post().tag(), null);
+      }
+      story.sample(second, 0.5, 0);
+    }
+
+    JsonNode surge = story.report(folder).json().requiredAt("/surges/0");
+
+    assertThat(surge.required("accepted_per_s").intValue()).isEqualTo(4);
+    assertThat(surge.required("best_accepted_per_s").intValue()).isEqualTo(6);
+  }
+
+  @Test
   void overloadDoesNotExcuseASlowSignIn() throws IOException {
     Story story = strained(0.95);
     story.reconnect();

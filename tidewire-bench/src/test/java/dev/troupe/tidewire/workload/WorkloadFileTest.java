@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WorkloadFileTest {
   @Test
   void everyPublishedWorkloadIsValid() throws IOException {
-    try (var files = Files.list(Path.of("..", "workloads"))) {
+    try (var files = Files.walk(Path.of("..", "workloads"))) {
       assertThat(files.filter(file -> file.toString().endsWith(".json")))
           .hasSizeGreaterThanOrEqualTo(7)
           .allSatisfy(file -> WorkloadFile.read(file).workload());
@@ -42,6 +43,27 @@ class WorkloadFileTest {
     assertThat(workload.end()).isEqualTo(39);
   }
 
+  @Test
+  void theClientsOfANodeThatOnlyLacksCoresStay() {
+    String degrade = "'events': [{'at_s': 1, 'kind': 'degrade', 'nodes': [0], 'for_s': 9, %s}]";
+
+    assertThat(new Hosting(new World(parse(degrade.formatted("'cores': 1")))).moves()).isEmpty();
+    assertThat(new Hosting(new World(parse(degrade.formatted("'sync_ms': 9")))).moves()).hasSize(1);
+  }
+
+  @Test
+  void aShareOfTheUsersHaveLeftARoomOfWhichTheyAreNoMembers() {
+    var world =
+        new World(parse("'users_per_node': 300, 'rooms_per_node': 9, 'past_member_share': 0.3"));
+
+    int[] past = IntStream.range(0, 900).filter(user -> world.pastRoom(user).isPresent()).toArray();
+
+    assertThat(past).hasSizeBetween(230, 310);
+    for (int user : past) {
+      assertThat(world.members(world.pastRoom(user).orElseThrow())).doesNotContain(user);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -61,6 +83,9 @@ class WorkloadFileTest {
           'events': [{'at_s': 1, 'kind': 'reset', 'nodes': [0], 'for_s': 1}] | Unknown field 'for_s' in event 1
           'events': [{'at_s': 1, 'kind': 'pause', 'nodes': [0]}] | needs the field 'for_s'
           'events': [{'at_s': 1, 'kind': 'kill', 'nodes': [3]}] | from 0 to 2
+          'past_member_share': 2 | 'past_member_share'
+          'events': [{'at_s': 1, 'kind': 'degrade', 'nodes': [0], 'for_s': 1}] | sync_ms or cores
+          'events': [{'at_s': 1, 'kind': 'degrade', 'nodes': [0], 'for_s': 1, 'cores': 0}] | 'cores'
           'events': [{'at_s': 30, 'kind': 'join', 'count': 1}] | less than the duration
           'events': [{'at_s': 1, 'kind': 'partition', 'sides': [[0], [0, 1]], 'for_s': 1}] | no node in common
           """)

@@ -60,6 +60,16 @@ class BenchTest {
   }
 
   @Test
+  @Cores(6)
+  void aNodeThatLosesCoresKeepsItsClients() {
+    Invocation run = bench("starved");
+    assertThat(run.err()).contains("degraded [n2]", "restored [n2]");
+    assertThat(run.report().required("sessions_back_s").isNull()).isTrue();
+    assertThat(run.number("/missed")).isZero();
+    assertThat(folder.resolve("n0/log")).content().contains("Past memberships have ended");
+  }
+
+  @Test
   void slowReceiversHoldUpNobodyElse() {
     Invocation run = bench("slow-receivers");
     assertThat(run.number("/latency_ms/max")).isGreaterThan(2000);
