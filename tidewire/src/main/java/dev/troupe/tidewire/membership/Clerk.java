@@ -5,7 +5,6 @@ import dev.troupe.log.RecordPromise;
 import dev.troupe.log.Saved;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
-import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.tidewire.membership.ClerkMessage.Amend;
 import dev.troupe.tidewire.membership.ClerkMessage.Due;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 
@@ -78,7 +78,7 @@ final class Clerk implements Behavior<ClerkMessage> {
   public void onStart(Context<ClerkMessage> context) {
     self = context;
     listing = new Listing(self, office);
-    note.get().unfinished().forEach((user, version) -> account(user).inherit(version));
+    new TreeMap<>(note.get().unfinished()).forEach((user, version) -> account(user).inherit(version));
     List.copyOf(accounts.values()).forEach(this::proceed);
     self.sendEvery(BETWEEN_LOOKS, Due.LOOK);
   }
@@ -231,7 +231,7 @@ final class Clerk implements Behavior<ClerkMessage> {
     flushSoon();
     if (!commit.hasThreeCopies() && !round.revisions.isEmpty()) {
       round.unwritten++;
-      insist(office.sparesOf(account.user()).addAll(round.revisions), onWritten);
+      keepSpares(account.user(), round, onWritten);
     } else if (commit.hasThreeCopies() && round.dropsSpares) {
       var _ = office.sparesOf(account.user()).clear();
     }
@@ -255,14 +255,14 @@ final class Clerk implements Behavior<ClerkMessage> {
         });
   }
 
-  private void insist(Write write, Runnable then) {
+  private void keepSpares(String user, Round round, Runnable then) {
     self.onComplete(
-        write.outcome(),
+        office.sparesOf(user).addAll(round.revisions).outcome(),
         outcome -> {
           if (outcome instanceof WriteOutcome.Acknowledged) {
             then.run();
           } else {
-            failed.add(() -> insist(write.retry(), then));
+            failed.add(() -> keepSpares(user, round, then));
           }
         });
   }

@@ -2,10 +2,10 @@ package dev.troupe.tidewire.stays;
 
 import dev.troupe.process.TypeName;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -83,7 +83,7 @@ public record Stays(
 
   /** The rooms that have changed after that version, as far as their marks are kept. */
   public Set<String> touchedAfter(long earlier) {
-    var rooms = new HashSet<String>();
+    var rooms = new TreeSet<String>();
     open.forEach(
         (room, stay) -> {
           if (stay.touched() > earlier) {

@@ -6,10 +6,10 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** A write whose outcome a test decides. */
-final class StagedWrite extends Write {
+public final class StagedWrite extends Write {
   private final CompletableFuture<WriteOutcome> outcome;
 
-  StagedWrite(CompletableFuture<WriteOutcome> outcome) {
+  public StagedWrite(CompletableFuture<WriteOutcome> outcome) {
     this.outcome = outcome;
   }
 
