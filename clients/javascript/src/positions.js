@@ -16,15 +16,15 @@ export class Positions {
   /** @type {Map<string, string>} */
   #rooms;
   /**
-   * The last position in each room that the user has left, oldest first.
+   * The last position in each room that the user has left, oldest first. A cursor replaces it.
    * @type {Map<string, string>}
    */
   #left;
   /**
-   * The server's time at the first sign-in. Rooms that the user left before are not this client's business.
-   * @type {number | undefined}
+   * The server's note of the leaves that this client has been told of.
+   * @type {string | undefined}
    */
-  #since;
+  #cursor;
   /**
    * Rooms of a new client's first sign-in that have no position yet. They begin at their `live`.
    * @type {Set<string>}
@@ -46,7 +46,7 @@ export class Positions {
     this.user = snapshot?.user;
     this.#rooms = new Map(snapshot?.positions);
     this.#left = new Map(snapshot?.left);
-    this.#since = snapshot && (snapshot.since ?? 0);
+    this.#cursor = snapshot?.cursor;
     this.#pending = new Set(snapshot?.pending);
   }
 
@@ -56,7 +56,7 @@ export class Positions {
     const snapshot = {user: this.user, positions: [...this.#rooms], left: [...this.#left]};
     return {
       ...snapshot,
-      ...(this.#since ? {since: this.#since} : {}),
+      ...(this.#cursor === undefined ? {} : {cursor: this.#cursor}),
       ...(this.#pending.size > 0 ? {pending: [...this.#pending]} : {}),
     };
   }
@@ -71,12 +71,13 @@ export class Positions {
     const left = [...this.#left];
     do {
       const some = rooms.splice(0, POSITIONS_A_MESSAGE);
+      const someLeft = left.splice(0, POSITIONS_A_MESSAGE - some.length);
       yield {
         type: "sign_in",
         token,
         positions: this.user === undefined ? undefined : Object.fromEntries(some),
-        left: Object.fromEntries(left.splice(0, POSITIONS_A_MESSAGE - some.length)),
-        since: this.#since,
+        left: this.#cursor === undefined ? Object.fromEntries(someLeft) : undefined,
+        cursor: this.#cursor,
         more: rooms.length + left.length > 0,
       };
     } while (rooms.length + left.length > 0);
@@ -86,9 +87,10 @@ export class Positions {
    * The server begins a room without a position at the user's join, which may be long before this client.
    * @param {Message} notice
    */
-  skips({type, room = "", position, rejoined}) {
+  skips({type, room = "", position, rejoined, cursor}) {
     if (!this.#hasResumed || !this.#pending.has(room) || type === "live") return false;
     if (position !== undefined) this.#skipped.set(room, position);
+    if (rejoined !== undefined) this.#keep(cursor);
     return (position ?? rejoined) !== undefined;
   }
 
@@ -104,21 +106,29 @@ export class Positions {
   }
 
   /** @param {Message} notice */
-  advance({type, room, rooms, rejoined, position = rejoined, time}) {
-    if (type === "signed_in") this.#since ??= time;
+  advance({type, room, rooms, rejoined, position = rejoined, cursor}) {
+    this.#keep(cursor);
     if (type === "signed_in" && !this.#hasResumed)
       rooms?.filter(each => !this.#rooms.has(each)).forEach(each => this.#pending.add(each));
     if (room === undefined) return;
-    if (position !== undefined) this.#pending.delete(room);
+    if (position !== undefined || type === "left") this.#pending.delete(room);
     const last = this.#rooms.get(room);
     if (position !== undefined) {
       this.#rooms.set(room, position);
       this.#left.delete(room);
     } else if (type === "left" && last !== undefined) {
       this.#rooms.delete(room);
+      if (this.#cursor !== undefined) return;
       const [oldest = room] = this.#left.set(room, last).keys();
       if (this.#left.size > LEFT_ROOMS_REMEMBERED) this.#left.delete(oldest);
     }
+  }
+
+  /** @param {string | undefined} cursor */
+  #keep(cursor) {
+    if (cursor === undefined) return;
+    this.#cursor = cursor;
+    this.#left.clear();
   }
 
   /**

@@ -25,7 +25,11 @@ export interface Options {
 export interface Snapshot {
   user: string;
   positions: [room: string, position: string][];
+  /** Empty once there is a cursor. */
   left: [room: string, position: string][];
+  /** Says of which leaves the client has been told. */
+  cursor?: string;
+  /** @deprecated It is no longer written or read. */
   since?: number;
   /** Rooms that were not live yet, and whose old posts are not wanted. */
   pending?: string[];
@@ -91,6 +95,8 @@ export interface Events<Data = Json> {
   interrupted: {reason: string};
   /** With `rejoined`, the user has joined again since, at that position, and the room comes back. */
   left: {room: string; rejoined?: string};
+  /** Posts may be missing in rooms that the user has left, and that the server can no longer name. */
+  stays_forgotten: {cursor?: string};
   presence: {user: string; sessions: number};
   /** Unless it is `forbidden`, the client asks again by itself. */
   watch_refused: {user: string; reason: string};
@@ -114,7 +120,7 @@ export interface Message {
   key?: string;
   reason?: string;
   message?: string;
-  time?: number;
+  cursor?: string;
   keys_ms?: number;
   rejoined?: string;
   retry_after_ms?: number;

@@ -81,20 +81,61 @@ test("a gap stands for such posts also before a left, and there is none if nothi
   assert.deepEqual(stage.chat.snapshot().left, [["attic", "b-4"]]);
 });
 
-test("it brings the position of a later join, and the time of its first sign-in", async context => {
+test("it brings the position of a later join, and its last cursor", async context => {
   const stage = new Stage(context);
   await settle();
   stage.tell(
-    {type: "signed_in", user: "ada", time: 17},
+    {type: "signed_in", user: "ada", cursor: "0-1"},
     {type: "live", room: "hall", position: "a-1"},
-    {type: "left", room: "hall", rejoined: "a-5"},
-    {type: "signed_in", user: "ada", time: 18},
+    {type: "live", room: "attic", position: "b-1"},
+    {type: "left", room: "hall", rejoined: "a-5", cursor: "0-2"},
+    {type: "left", room: "attic", cursor: "0-3"},
+    {type: "signed_in", user: "ada"},
   );
   stage.drop();
   await stage.pass(300);
 
-  const [, {positions, left, since}] = stage.sentOf("sign_in");
-  assert.deepEqual({positions, left, since}, {positions: {hall: "a-5"}, left: {}, since: 17});
+  const [, {positions, left, cursor}] = stage.sentOf("sign_in");
+  assert.deepEqual({positions, left, cursor}, {positions: {hall: "a-5"}, left: undefined, cursor: "0-3"});
+  assert.deepEqual(stage.chat.snapshot(), {user: "ada", positions: [["hall", "a-5"]], left: [], cursor});
+});
+
+test("a snapshot without a cursor goes by the rooms that it has left, until it is given one", async context => {
+  const resume = {user: "ada", positions: [["hall", "a-1"]], left: [["attic", "b-1"]], since: 17};
+  const stage = new Stage(context, {resume});
+  await settle();
+  stage.tell({type: "left", room: "hall"});
+  stage.drop();
+  await stage.pass(300);
+  stage.tell({type: "stays_forgotten", cursor: "0-9"});
+  stage.drop();
+  await stage.pass(300);
+
+  assert.deepEqual(
+    stage.sentOf("sign_in").map(({left, cursor}) => ({left, cursor})),
+    [
+      {left: {attic: "b-1"}, cursor: undefined},
+      {left: {attic: "b-1", hall: "a-1"}, cursor: undefined},
+      {left: undefined, cursor: "0-9"},
+    ],
+  );
+  assert.equal(stage.eventsOf("stays_forgotten").length, 1);
+});
+
+test("a left that is skipped still moves the cursor, and a later stay is told whole", async context => {
+  const stage = new Stage(context);
+  stage.rooms = ["hall", "attic"];
+  await settle();
+  stage.drop();
+  await stage.pass(300);
+  stage.tell(
+    {type: "left", room: "attic", cursor: "0-2"},
+    {type: "post", room: "attic", position: "b-4"},
+    {type: "left", room: "hall", rejoined: "a-3", cursor: "0-3"},
+  );
+
+  assert.equal(stage.chat.snapshot().cursor, "0-3");
+  assert.equal(stage.eventsOf("post").length, 1);
 });
 
 test("a snapshot with the most and longest rooms is resumed in parts that fit", async context => {

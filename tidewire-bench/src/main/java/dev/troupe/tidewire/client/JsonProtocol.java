@@ -53,6 +53,7 @@ public record JsonProtocol(UnaryOperator<String> tokens) implements Protocol {
     if (parts.isEmpty()) {
       parts.add(typed("sign_in"));
     }
+    client.cursor().ifPresent(cursor -> parts.getLast().put("cursor", cursor.toString()));
     for (ObjectNode part : parts) {
       part.put("token", token).put("more", part != parts.getLast());
       socket.send(JSON.writeValueAsBytes(part));

@@ -2,6 +2,7 @@ package dev.troupe.tidewire.client;
 
 import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.Client;
+import dev.troupe.tidewire.chat.Cursor;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.topics.Event;
@@ -9,6 +10,7 @@ import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** One message from the gateway. A field that is missing, or has the wrong type, throws. */
@@ -37,12 +39,13 @@ record ServerMessage(JsonNode json) {
   private Notice notice() {
     return switch (text("type")) {
       case "accepted" -> new Notice.Accepted(id(), numbered(), flag("repeat"));
-      case "signed_in" -> new Notice.SignedIn(texts("rooms"));
+      case "signed_in" -> new Notice.SignedIn(texts("rooms"), cursor());
       case "interrupted" -> new Notice.Interrupted(reason());
       case "left" ->
           json.has("rejoined")
-              ? new Notice.Rejoined(text("room"), Position.parse(text("rejoined")))
-              : new Notice.Left(text("room"));
+              ? new Notice.Rejoined(text("room"), Position.parse(text("rejoined")), cursor())
+              : new Notice.Left(text("room"), cursor());
+      case "stays_forgotten" -> new Notice.StaysForgotten(cursor());
       case "presence" -> new Notice.Online(text("user"), number("sessions"));
       case "watch_refused" -> new Notice.WatchRefused(text("user"));
       case "done" -> new Notice.Done(id());
@@ -77,6 +80,10 @@ record ServerMessage(JsonNode json) {
 
   private Position position() {
     return Position.parse(text("position"));
+  }
+
+  private @Nullable Cursor cursor() {
+    return json.has("cursor") ? Cursor.parse(text("cursor")) : null;
   }
 
   private Reason reason() {

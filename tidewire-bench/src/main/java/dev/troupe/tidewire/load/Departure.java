@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.load;
 
+import dev.troupe.tidewire.chat.Cursor;
 import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.tidewire.load.Route.Line;
 import dev.troupe.tidewire.witness.Backup;
@@ -54,7 +55,10 @@ final class Departure implements Backup {
   void enrol(Recorder client) {
     synchronized (client) {
       client.backUp();
-      append(Line.CLIENT, client.userNumber(), client.device(), client.since(), 0, 0, 0);
+      Cursor cursor = client.cursor().orElse(null);
+      long era = cursor == null ? 0 : cursor.era();
+      long through = cursor == null ? -1 : cursor.through();
+      append(Line.CLIENT, client.userNumber(), client.device(), era, through, 0, 0);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.load;
 
+import dev.troupe.tidewire.chat.Cursor;
 import dev.troupe.tidewire.load.Route.Line;
 import dev.troupe.tidewire.witness.Slots;
 import dev.troupe.tidewire.workload.Popularity;
@@ -13,8 +14,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The clients of one {@link Route}, as far as its log has been read. */
 final class SavedClients {
@@ -31,8 +34,8 @@ final class SavedClients {
     /** When it lost its node, in microseconds. */
     long displacedAt;
 
-    /** See {@link Recorder#since}. */
-    long since;
+    /** As it was when the client was enrolled. {@link #left} has the later ends. */
+    @Nullable Cursor cursor;
 
     /** False if its node was killed before it had saved all the slots. It saves the posts first. */
     boolean whole;
@@ -84,7 +87,7 @@ final class SavedClients {
   private void apply(Line kind, long client, long[] numbers, LongList departed) {
     switch (kind) {
       case CLIENT -> {
-        saved(client).since = numbers[0];
+        saved(client).cursor = numbers[1] < 0 ? null : new Cursor(numbers[0], numbers[1], List.of());
         saved(client).whole = true;
       }
       case SLOT -> replaceSlot(saved(client), Slots.room(numbers, 0), numbers);

@@ -3,6 +3,7 @@ package dev.troupe.tidewire.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Cursor;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.topics.Position;
 import java.nio.ByteBuffer;
@@ -145,24 +146,20 @@ final class Inbound {
     return json.path("more").isBoolean() && json.path("more").booleanValue();
   }
 
-  /** The {@code time} of the client's first {@code signed_in}, or 0. */
-  long since() throws Invalid {
-    JsonNode since = json.path("since");
-    if (json.hasNonNull("since") && !(since.isIntegralNumber() && since.canConvertToLong())) {
-      throw new Invalid("'since' must be the 'time' of a signed_in");
+  /** What it brings, added to that of a sign-in's earlier parts. */
+  Resumption resumption(Resumption earlier) throws Invalid {
+    return new Resumption(
+        positions("positions", MAX_POSITIONS, earlier.positions()),
+        positions("left", Chat.MAX_LEFT_ROOMS, earlier.left()),
+        json.hasNonNull("cursor") ? Optional.of(cursor()) : earlier.cursor());
+  }
+
+  private Cursor cursor() throws Invalid {
+    try {
+      return Cursor.parse(string("cursor"));
+    } catch (IllegalArgumentException _) {
+      throw new Invalid("'cursor' must be as a signed_in, a left or a stays_forgotten gave it");
     }
-    return since.longValue(0);
-  }
-
-  /** Its positions, added to those of earlier messages. Nothing if the client is new. */
-  Optional<Map<String, Position>> positions(Optional<Map<String, Position>> earlier)
-      throws Invalid {
-    return positions("positions", MAX_POSITIONS, earlier);
-  }
-
-  /** The same for the rooms that it has left. Nothing if the client does not keep those. */
-  Optional<Map<String, Position>> left(Optional<Map<String, Position>> earlier) throws Invalid {
-    return positions("left", Chat.MAX_LEFT_ROOMS, earlier);
   }
 
   private Optional<Map<String, Position>> positions(

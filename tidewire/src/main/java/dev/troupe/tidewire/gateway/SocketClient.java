@@ -3,13 +3,13 @@ package dev.troupe.tidewire.gateway;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.Client;
+import dev.troupe.tidewire.chat.Cursor;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.chat.SessionMessage;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,25 +22,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class SocketClient implements Client {
   private final String user;
-  private final long since;
   private final Service service;
   private final Outbox outbox;
   private volatile @Nullable Pid<SessionMessage> session;
-  private volatile Optional<Map<String, Position>> positions;
-  private volatile Optional<Map<String, Position>> left;
+  private volatile Resumption brought;
   private volatile boolean ended;
 
-  SocketClient(
-      String user,
-      Optional<Map<String, Position>> positions,
-      Optional<Map<String, Position>> left,
-      long since,
-      Service service,
-      Outbox outbox) {
+  SocketClient(String user, Resumption brought, Service service, Outbox outbox) {
     this.user = user;
-    this.positions = positions;
-    this.left = left;
-    this.since = since;
+    this.brought = brought;
     this.service = service;
     this.outbox = outbox;
   }
@@ -52,22 +42,21 @@ final class SocketClient implements Client {
 
   @Override
   public Optional<Map<String, Position>> positions() {
-    return positions;
+    return brought.positions();
   }
 
   @Override
   public Optional<Map<String, Position>> left() {
-    return left;
+    return brought.left();
   }
 
   @Override
-  public long since() {
-    return since;
+  public Optional<Cursor> cursor() {
+    return brought.cursor();
   }
 
   @Override
   public void onStart(Pid<SessionMessage> started) {
-    left = Optional.empty(); // The session has its own copy.
     session = started;
     var unused =
         service.node().whenDown(started).thenRun(() -> outbox.close(Farewell.SESSION_LOST));
@@ -97,10 +86,8 @@ final class SocketClient implements Client {
 
   @Override
   public void onNotice(Notice notice) {
-    if (notice instanceof Notice.SignedIn(var rooms)) {
-      forget(rooms);
-    } else if (notice instanceof Notice.Left(var room)) {
-      forget(List.of(room));
+    if (notice instanceof Notice.SignedIn) {
+      brought = Resumption.NONE; // The session has its own copy.
     } else if (notice instanceof Notice.Refused refusal && refusal.retryAfterMillis() > 0) {
       outbox.onToldToWait(refusal.retryAfterMillis());
     } else if (notice instanceof Notice.Signalled && outbox.isBehind()) {
@@ -142,12 +129,6 @@ final class SocketClient implements Client {
   @Override
   public void onFailure(Reason reason, boolean restarting) {
     outbox.close(Farewell.SESSION_LOST);
-  }
-
-  /** The session has its own position in these rooms, or needs none. */
-  private void forget(List<String> rooms) {
-    positions.ifPresent(brought -> rooms.forEach(brought::remove));
-    positions = positions.filter(rest -> !rest.isEmpty());
   }
 
   /** Returns false if the session has yet to start. */
