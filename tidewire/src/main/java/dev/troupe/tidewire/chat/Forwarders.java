@@ -8,9 +8,11 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.RestartLimit;
-import dev.troupe.tidewire.lease.End;
+import dev.troupe.tidewire.stays.Revision;
+import dev.troupe.tidewire.stays.Stays;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,13 +33,18 @@ final class Forwarders {
   /** A new view can move seats with no node coming or going. */
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
 
+  /** A version of a user's record, and when the read began that it goes back to. */
+  record Copy(Stays stays, long readAt) {}
+
   /** {@code crashes} are the times of its predecessors' last ones. */
-  private record Run(Pid<ForwarderMessage> pid, List<Long> crashes, HeardEnds ends) {}
+  private record Run(
+      Pid<ForwarderMessage> pid, List<Long> crashes, Heard heard, @Nullable Copy copy) {}
 
   private final Node node;
   private final Chat chat;
   private final RestartLimit limit;
   private final Map<String, Run> byUser = new ConcurrentHashMap<>();
+  private final LeaseWaiters leaseWaiters;
   private volatile Reach reach = Reach.ALL;
 
   /** A bit for each of the watcher's last eight looks, which is set if that was late. */
@@ -47,10 +54,12 @@ final class Forwarders {
     this.node = node;
     this.chat = chat;
     this.limit = limit;
+    leaseWaiters = new LeaseWaiters(chat);
   }
 
   void watchNodes() {
     node.spawn(new Watcher());
+    node.spawn(leaseWaiters);
   }
 
   /** Starts it if need be. Monitor it: it may be about to end, and is dead while it rests. */
@@ -68,21 +77,45 @@ final class Forwarders {
   }
 
   /** Null if the user has no forwarder, so that nobody has listened. */
-  @Nullable HeardEnds endsOf(String user) {
-    return byUser.get(user) instanceof Run run ? run.ends() : null;
+  @Nullable Heard heardOf(String user) {
+    return byUser.get(user) instanceof Run run ? run.heard() : null;
   }
 
-  /** Returns whether the user has a forwarder here. */
-  boolean onEnd(End end) {
-    HeardEnds before = endsOf(end.user());
+  /** The forwarder's latest. Null if it has none yet. */
+  @Nullable Copy copyOf(String user) {
+    return byUser.get(user) instanceof Run run ? run.copy() : null;
+  }
+
+  void publish(String user, Copy copy) {
+    byUser.computeIfPresent(user, (_, it) -> new Run(it.pid(), it.crashes(), it.heard(), copy));
+  }
+
+  /** Takes note of it before it returns, and says whether the user has a forwarder here. */
+  boolean onChange(Revision revision) {
+    Heard before = heardOf(revision.user());
     Run run =
         byUser.computeIfPresent(
-            end.user(),
-            (_, it) -> new Run(it.pid(), it.crashes(), it.ends().with(end, node.nanoTime())));
-    if (run != null && run.ends() != before) {
-      run.pid().send(new KnownRooms.Announced());
+            revision.user(),
+            (_, it) ->
+                new Run(
+                    it.pid(), it.crashes(), it.heard().with(revision, node.nanoTime()), it.copy()));
+    if (run != null && run.heard() != before) {
+      run.pid().send(new ForwarderMessage.Review());
     }
     return run != null;
+  }
+
+  /** Has the user's forwarder, if there is one, review its copy. */
+  void prompt(String user) {
+    find(user).ifPresent(pid -> pid.send(new ForwarderMessage.Review()));
+  }
+
+  Iterator<String> users() {
+    return byUser.keySet().iterator();
+  }
+
+  LeaseWaiters leaseWaiters() {
+    return leaseWaiters;
   }
 
   int count() {
@@ -100,7 +133,7 @@ final class Forwarders {
 
   private Run running(String user, @Nullable Run last) {
     if (last == null) {
-      return spawn(user, List.of(), new HeardEnds(node.nanoTime()));
+      return spawn(user, List.of(), new Heard(node.nanoTime()));
     }
     if (node.isAlive(last.pid())) {
       return last;
@@ -108,21 +141,21 @@ final class Forwarders {
     long now = node.nanoTime();
     long period = limit.period().toNanos();
     if (last.crashes().size() > limit.restarts()) {
-      return now - last.crashes().getLast() < period ? last : spawn(user, List.of(), last.ends());
+      return now - last.crashes().getLast() < period ? last : spawn(user, List.of(), last.heard());
     }
     List<Long> crashes =
         Stream.concat(last.crashes().stream().filter(at -> now - at < period), Stream.of(now))
             .toList();
     if (crashes.size() <= limit.restarts()) {
-      return spawn(user, crashes, last.ends());
+      return spawn(user, crashes, last.heard());
     }
     LOG.error(
         "The forwarder of '{}' has crashed too often, and rests for {}", user, limit.period());
-    return new Run(last.pid(), crashes, last.ends());
+    return new Run(last.pid(), crashes, last.heard(), last.copy());
   }
 
-  private Run spawn(String user, List<Long> crashes, HeardEnds ends) {
-    return new Run(node.spawn(new Forwarder(chat, user)), crashes, ends);
+  private Run spawn(String user, List<Long> crashes, Heard heard) {
+    return new Run(node.spawn(new Forwarder(chat, user)), crashes, heard, null);
   }
 
   /** Keeps the {@link Reach}, and tells the forwarders for which it has changed. */
@@ -131,7 +164,6 @@ final class Forwarders {
     private long lastView;
     private long lookedAt = node.nanoTime();
     private int late;
-    private long leaseBegunAt;
 
     @Override
     public void onStart(Context<Optional<NodeEvent>> self) {
@@ -143,7 +175,6 @@ final class Forwarders {
     public void onMessage(Context<Optional<NodeEvent>> self, Optional<NodeEvent> event) {
       if (event.isEmpty()) {
         noteLateness();
-        lookAtLeases();
       }
       var nodes = new HashSet<>(Set.of(node.id().name()));
       node.cluster().reachable().forEach(member -> nodes.add(member.name()));
@@ -160,15 +191,6 @@ final class Forwarders {
       }
     }
 
-    private void lookAtLeases() {
-      long latest = chat.leases().lastBegunAt();
-      if (latest != leaseBegunAt) {
-        leaseBegunAt = latest;
-        var news = new ForwarderMessage.LeaseBegun();
-        WorkClass.RECOVERY.run(() -> byUser.values().forEach(run -> run.pid().send(news)));
-      }
-    }
-
     private void noteLateness() {
       long now = node.nanoTime();
       late = (late << 1) | (now - lookedAt > 2 * BETWEEN_LOOKS.toNanos() ? 1 : 0);
@@ -177,14 +199,10 @@ final class Forwarders {
     }
 
     private void tell(String user, Pid<ForwarderMessage> pid, Reach before, Reach after) {
-      if (!after.includesNameOf(user)) {
-        if (before.includesNameOf(user)) {
-          WorkClass.SIGNAL.run(() -> pid.send(new KnownRooms.CutOff()));
-        }
-      } else if (!before.includesNameOf(user)) {
-        chat.signIns().enqueue(() -> pid.send(new KnownRooms.ReachChanged()));
-      } else if (before.includesRoomsOf(user) != after.includesRoomsOf(user)) {
-        WorkClass.RECOVERY.run(() -> pid.send(new KnownRooms.ReachChanged()));
+      if (before.includes(user) && !after.includes(user)) {
+        WorkClass.SIGNAL.run(() -> pid.send(new ForwarderMessage.CutOff()));
+      } else if (!before.includes(user) && after.includes(user)) {
+        chat.signIns().enqueue(() -> prompt(user));
       }
     }
   }

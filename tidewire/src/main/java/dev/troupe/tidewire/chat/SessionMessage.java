@@ -9,9 +9,8 @@ public sealed interface SessionMessage
         Change.Expired,
         Change.Retry,
         LateRooms.Due,
-        Omitted.Check,
         Remainders.Next,
         SignIn.Look,
         Signals.Heard,
-        Submitter.Look,
-        UnseenMemberships.Due {}
+        Strangers.Expired,
+        Submitter.Look {}

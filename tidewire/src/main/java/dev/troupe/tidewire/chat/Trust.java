@@ -1,14 +1,15 @@
 package dev.troupe.tidewire.chat;
 
 import dev.troupe.tidewire.lease.Lease;
+import dev.troupe.tidewire.stays.Stays;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether a session may go by its list of rooms, however far behind its mailbox is. A session
+ * Whether a session may go by its copy of the user's record, however far behind its mailbox is. A session
  * extends it, which spares each delivery an object.
  *
- * <p><b>Invariant: once the end of a membership has been answered, no list from before it is
+ * <p><b>Invariant: once the end of a membership has been answered, no copy from before it is
  * trusted for that room.</b> See {@link dev.troupe.tidewire.lease}.
  */
 abstract class Trust {
@@ -17,10 +18,10 @@ abstract class Trust {
 
   final Chat chat;
 
-  /** When the check began that the list is from. */
-  private long checkedAt;
+  /** When the read began that the copy goes back to. */
+  private long readAt;
 
-  /** Null unless the list was found good for all rooms, under that version of this lease. */
+  /** Null unless the copy was found good for all rooms, under that version of this lease. */
   private @Nullable Lease lease;
 
   private int version;
@@ -31,13 +32,16 @@ abstract class Trust {
 
   abstract String user();
 
-  final void setCheckedAt(long time) {
-    checkedAt = time;
+  abstract Stays copy();
+
+  /** Call it with each new copy. */
+  final void setReadAt(long time) {
+    readAt = time;
     lease = null;
   }
 
   /** For a request, or for what has been read on its behalf. */
-  final boolean trusts(String room) {
+  public final boolean trusts(String room) {
     return (lease instanceof Lease last
             && last.isHeldAt(chat.nanoTime())
             && last.version() == version)
@@ -53,13 +57,13 @@ abstract class Trust {
   }
 
   /**
-   * Whether the list is in doubt because the lease has just run out. Whatever held up its renewals
+   * Whether the copy is in doubt because the lease has just run out. Whatever held up its renewals
    * for seconds may have held up posts too.
    */
   final boolean hasLapsedLately() {
     Lease present = chat.leases().of(user());
     long now = chat.nanoTime();
-    return !present.isHeldAt(now) || !(present.covers(checkedAt) || present.covers(now - LATELY));
+    return !present.isHeldAt(now) || !(present.covers(readAt) || present.covers(now - LATELY));
   }
 
   private boolean examine(String room) {
@@ -68,10 +72,10 @@ abstract class Trust {
     version = present.version();
     lease = null;
     if (isHeld
-        && present.covers(checkedAt)
-        && chat.forwarders().endsOf(user()) instanceof HeardEnds ends) {
-      lease = ends.areAllBefore(checkedAt) ? present : null;
-      return lease != null || ends.areBefore(checkedAt, room);
+        && present.covers(readAt)
+        && chat.forwarders().heardOf(user()) instanceof Heard heard) {
+      lease = heard.isAllIn(copy(), readAt) ? present : null;
+      return lease != null || heard.endsNoStay(copy(), readAt, room);
     }
     return false;
   }

@@ -1,0 +1,321 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.tidewire.stays.EndedStay;
+import dev.troupe.tidewire.stays.Stay;
+import dev.troupe.tidewire.stays.Stays;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.From;
+import dev.troupe.topics.Position;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client is owed by its user's record, and so its {@link Cursor}. It holds each room that the
+ * session's reader does not: until the room's ended stays have been told, in their order, and its
+ * open one is {@linkplain #release released}. It has no clock and reads nothing.
+ *
+ * <p><b>Invariant: before a stay's {@code left} the client has had each of its posts or a gap, and
+ * no cursor passes an end that is still owed.</b> A room's offsets rise from one epoch to the next,
+ * so they are compared across epochs.
+ */
+final class Arrears {
+  /**
+   * What must be read before a stay's end can be told.
+   *
+   * @param after the client's position, or the stay's start
+   * @param until null if nothing is to be read but the room's epoch, for {@link #onEpoch}
+   */
+  record Need(String room, long ended, Position after, @Nullable Position until) {}
+
+  /** Where it tells what it finds. */
+  interface Recipient {
+    void onEvent(Event<Post> event) throws Exception;
+
+    void onNotice(Notice notice) throws Exception;
+  }
+
+  private final Recipient client;
+
+  /** The version at the sign-in. A client that comes back after a removal gets no more posts. */
+  private final long signedInAt;
+
+  /** By the version that ended each, oldest first. */
+  private final SequencedMap<Long, EndedStay> owed = new LinkedHashMap<>();
+
+  /** The rooms that it holds. One in which the client has no position has {@link Stay#LONG_AGO}. */
+  private final Map<String, Position> places = new HashMap<>();
+
+  /** Rooms of a new client's sign-in that have not been live. No post of that stay is owed. */
+  private final Set<String> beginNow = new HashSet<>();
+
+  private Stays record;
+
+  /** Whether the client may have missed stays that the record lacks, and has yet to be told. */
+  private boolean hasForgotten;
+
+  /** For a client that has been told all of this record, and whose reader has the open rooms. */
+  Arrears(Recipient client, Stays record, long signedInAt) {
+    this.client = client;
+    this.record = record;
+    this.signedInAt = signedInAt;
+  }
+
+  static Arrears atSignIn(Recipient client, Optional<Bookmark> brought, Stays record) {
+    var arrears = new Arrears(client, record, record.version());
+    brought
+        .map(it -> it.against(record))
+        .ifPresentOrElse(
+            debt -> {
+              debt.stays().forEach(arrears::owe);
+              arrears.places.putAll(debt.positions());
+              arrears.hasForgotten = debt.hasForgotten();
+            },
+            () -> arrears.beginNow.addAll(record.open().keySet()));
+    record.open().keySet().forEach(arrears::hold);
+    return arrears;
+  }
+
+  /**
+   * Goes on to a later record.
+   *
+   * @param takeFromReader removes a room from the reader, and gives the position that it had reached
+   */
+  void adopt(Stays latest, Function<String, Optional<Position>> takeFromReader) {
+    boolean isSequel = latest.era() == record.era() && latest.version() >= record.version();
+    hasForgotten |= !isSequel || through() < latest.forgotten();
+    Set<Long> before = Set.copyOf(owed.keySet());
+    owed.clear();
+    var changed = new HashSet<String>();
+    for (EndedStay stay : isSequel ? latest.ended() : List.<EndedStay>of()) {
+      if (stay.ended() > record.version() || before.contains(stay.ended())) {
+        owed.put(stay.ended(), stay);
+        changed.add(stay.room());
+      }
+    }
+    record
+        .open()
+        .forEach(
+            (room, stay) -> {
+              boolean goesOn =
+                  latest.open().get(room) instanceof Stay next && next.from().equals(stay.from());
+              if (!places.containsKey(room) && (!goesOn || changed.contains(room))) {
+                takeFromReader
+                    .apply(room)
+                    .ifPresentOrElse(at -> park(room, at), () -> beginNow.add(room));
+                hold(room);
+              }
+            });
+    changed.forEach(this::hold);
+    latest.open().keySet().stream().filter(it -> !record.open().containsKey(it)).forEach(this::hold);
+    record = latest;
+  }
+
+  /** Holds an open room that the reader has had to give up. */
+  void park(String room, Position reached) {
+    places.put(room, reached);
+  }
+
+  boolean holds(String room) {
+    return places.containsKey(room);
+  }
+
+  boolean isSettled() {
+    return places.isEmpty() && !hasForgotten;
+  }
+
+  /** Null if none can say what is owed. The client then still has what it came with. */
+  @Nullable Cursor cursor() {
+    long through = through();
+    List<Long> later =
+        record.ended().stream()
+            .map(EndedStay::ended)
+            .filter(end -> end > through && !owed.containsKey(end))
+            .toList();
+    return hasForgotten || later.size() > Cursor.MOST_LATER
+        ? null
+        : new Cursor(record.era(), through, later);
+  }
+
+  /** Tells the client all that needs no read, and returns what the rest waits for, oldest first. */
+  List<Need> settle() throws Exception {
+    var starts = new HashMap<String, Position>();
+    var nextStarts = new HashMap<Long, Position>();
+    places.keySet().stream()
+        .filter(record.open()::containsKey)
+        .forEach(room -> starts.put(room, Objects.requireNonNull(record.open().get(room)).from()));
+    for (EndedStay stay : owed.reversed().values()) {
+      if (starts.put(stay.room(), stay.from()) instanceof Position next) {
+        nextStarts.put(stay.ended(), next);
+      }
+    }
+    for (String room : List.copyOf(places.keySet())) {
+      if (starts.get(room) instanceof Position start) {
+        moveUpTo(room, start);
+      } else {
+        dropStray(room);
+      }
+    }
+    if (hasForgotten) {
+      hasForgotten = false;
+      client.onNotice(new Notice.StaysForgotten(cursor()));
+    }
+    var needs = new ArrayList<Need>();
+    var waiting = new HashSet<String>();
+    for (EndedStay stay : List.copyOf(owed.values())) {
+      if (!waiting.contains(stay.room()) && !finish(stay, nextStarts.get(stay.ended()), needs)) {
+        waiting.add(stay.room());
+      }
+    }
+    return needs;
+  }
+
+  /** Gives up those of the rooms with nothing owed that may go, each with where it is to be read. */
+  Map<String, From> release(Predicate<String> mayGo) {
+    var free = new HashSet<>(places.keySet());
+    owed.values().forEach(stay -> free.remove(stay.room()));
+    var released = new HashMap<String, From>();
+    for (String room : free) {
+      if (record.open().get(room) instanceof Stay stay && mayGo.test(room)) {
+        From from = beginNow.remove(room) ? From.now() : From.after(after(room, stay.from()));
+        released.put(room, from.notBefore(stay.from()));
+        places.remove(room);
+      }
+    }
+    return released;
+  }
+
+  /** Whether a read that was begun for it may still be used. */
+  boolean stillHas(Need need) {
+    return owed.get(need.ended()) instanceof EndedStay stay
+        && stay.room().equals(need.room())
+        && after(stay.room(), stay.from()).equals(need.after());
+  }
+
+  /** The next post that the room has kept of a stay. An import begins with what is retained. */
+  void deliver(Need need, Event.Published<Post> post) throws Exception {
+    Position reached = after(need.room(), need.after());
+    var before = new Position(post.position().epoch(), post.position().offset() - 1);
+    if (hasEpoch(reached) && !reached.equals(before)) {
+      tellGap(need.room(), reached, before, Event.Cause.EVICTED);
+    }
+    places.put(need.room(), post.position());
+    client.onEvent(post);
+  }
+
+  /** No further post of that stay can be had. */
+  void skipRest(Need need) throws Exception {
+    Position reached = after(need.room(), need.after());
+    if (need.until() instanceof Position until && !reached.equals(until)) {
+      tellGap(need.room(), reached, until, Event.Cause.EVICTED);
+    }
+  }
+
+  /** A gap must have a position in some epoch, or the first post would seem to change that. */
+  void onEpoch(Need need, long epoch) {
+    places.put(need.room(), new Position(epoch, 0));
+  }
+
+  /** Returns whether the stay's end has been told. */
+  private boolean finish(EndedStay stay, @Nullable Position nextStart, List<Need> needs)
+      throws Exception {
+    String room = stay.room();
+    Position after = after(room, stay.from());
+    var need = new Need(room, stay.ended(), after, stay.until());
+    Position last = stay.until() != null ? stay.until() : nextStart;
+    boolean mayLackPosts =
+        !beginNow.contains(room)
+            && (last == null || !hasEpoch(last) || last.offset() > after.offset());
+    boolean isGivenUp =
+        stay.until() == null ? hasEpoch(after) : stay.isRemoval() && stay.ended() <= signedInAt;
+    if (mayLackPosts && !isGivenUp) {
+      needs.add(need);
+      return false;
+    }
+    if (stay.ended() != owed.firstEntry().getKey()
+        && cursor() instanceof Cursor cursor
+        && cursor.later().size() == Cursor.MOST_LATER) {
+      return false;
+    }
+    if (mayLackPosts) {
+      tellGap(room, after, Objects.requireNonNullElse(stay.until(), after), Event.Cause.EVICTED);
+    }
+    owed.remove(stay.ended());
+    beginNow.remove(room);
+    if (nextStart != null && hasEpoch(nextStart)) {
+      places.put(room, nextStart);
+      client.onNotice(new Notice.Rejoined(room, nextStart, cursor()));
+    } else {
+      if (nextStart == null) {
+        places.remove(room);
+      }
+      client.onNotice(new Notice.Left(room, cursor()));
+    }
+    return true;
+  }
+
+  /** What lies before the first stay that is owed or open belongs to none that the record has. */
+  private void moveUpTo(String room, Position start) throws Exception {
+    Position place = placeOf(room);
+    if (place.offset() < start.offset() && (hasForgotten || hasEpoch(place))) {
+      beginNow.remove(room);
+      tellGap(
+          room, place, start, hasForgotten ? Event.Cause.EVICTED : Event.Cause.INVALID_POSITION);
+    }
+  }
+
+  /** The client takes the user to be in a room of which the record has no stay for it. */
+  private void dropStray(String room) throws Exception {
+    Position place = placeOf(room);
+    if (hasEpoch(place)) {
+      tellGap(room, place, place, Event.Cause.EVICTED);
+    }
+    places.remove(room);
+    beginNow.remove(room);
+    client.onNotice(new Notice.Left(room, cursor()));
+  }
+
+  private void tellGap(String room, Position from, Position to, Event.Cause cause)
+      throws Exception {
+    boolean isNewEpoch = hasEpoch(from) && from.epoch() != to.epoch();
+    places.put(room, to);
+    client.onEvent(new Event.Gap<>(room, to, isNewEpoch ? Event.Cause.NEW_EPOCH : cause));
+  }
+
+  private void owe(EndedStay stay) {
+    owed.put(stay.ended(), stay);
+    hold(stay.room());
+  }
+
+  private void hold(String room) {
+    places.putIfAbsent(room, Stay.LONG_AGO);
+  }
+
+  /** Every end up to this version has been told. */
+  private long through() {
+    return owed.isEmpty() ? record.version() : owed.firstEntry().getKey() - 1;
+  }
+
+  private Position after(String room, Position start) {
+    Position place = placeOf(room);
+    return hasEpoch(place) && place.offset() >= start.offset() ? place : start;
+  }
+
+  private Position placeOf(String room) {
+    return Objects.requireNonNull(places.get(room));
+  }
+
+  static boolean hasEpoch(Position position) {
+    return position.epoch() != Stay.LONG_AGO.epoch();
+  }
+}
