@@ -5,6 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.troupe.cluster.Cluster;
 import dev.troupe.cluster.Factory;
+import dev.troupe.log.RecordPromise;
+import dev.troupe.log.RecordRead;
+import dev.troupe.log.RecordStore;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
@@ -75,6 +78,18 @@ class PagesTest {
     @Override
     public void onDown(Context<String> self, Down down) {
       screen.send("session lost: " + down.reason());
+    }
+  }
+
+  @Test
+  void aRecordIsReadAfterItsCommit() {
+    try (Node node = Node.builder().unsafeSingleCopy().start()) {
+      RecordStore<Integer> credits = node.recordStore("credit", Integer.class, 0);
+      RecordPromise<Integer> promise = credits.promise("ada").join();
+      promise.commit(promise.value() + 5).join();
+      RecordRead<Integer> found = credits.read("ada").join();
+
+      assertThat(found).isEqualTo(new RecordRead.Settled<>(5, promise.era()));
     }
   }
 

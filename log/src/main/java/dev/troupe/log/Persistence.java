@@ -7,7 +7,10 @@ import dev.troupe.process.Behavior;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Declares kept processes that have a {@linkplain Saved saved state}. Thread-safe. */
+/**
+ * Declares kept processes that have a {@linkplain Saved saved state}, and {@linkplain RecordStore
+ * records} that have no process. Thread-safe.
+ */
 public interface Persistence {
   /**
    * Like {@link Names#keepAlive}, for processes that remember. A process that is stopped keeps its
@@ -52,6 +55,15 @@ public interface Persistence {
       S none,
       Function<Saved<S>, ? extends Behavior<M>> factory,
       KeepAliveOptions options);
+
+  /**
+   * Declares records that have no process. Only the nodes that use them need to.
+   *
+   * @param initial the value of an id that has no record
+   * @throws IllegalArgumentException if {@code type} can never be encoded, or {@code kind} is that
+   *     of processes with a saved state, or of durable topics
+   */
+  <S> RecordStore<S> recordStore(String kind, Class<S> type, S initial);
 
   /**
    * Asks whether a process of a kind {@linkplain #keepWithNotes with notes} has none. Any node may

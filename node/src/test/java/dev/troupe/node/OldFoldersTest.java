@@ -45,7 +45,8 @@ class OldFoldersTest {
     "4, fbe8a185,",
     "5, 823ce348,",
     "6, 54a85b3e,",
-    "7, 3cbd999b,"
+    "7, 3cbd999b,",
+    "8, b09d7e51,"
   })
   void everyValueIsReadBackAndCanBeChanged(int format, String commit, @Nullable String writtenBy)
       throws IOException {

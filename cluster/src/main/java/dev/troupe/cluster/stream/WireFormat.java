@@ -21,7 +21,7 @@ final class WireFormat {
   /**
    * Raise this with any change, of the codec or a protocol too, that an older node would misread.
    */
-  static final int VERSION = 8;
+  static final int VERSION = 9;
 
   static final byte[] PREAMBLE = "TROUPE\r\n".getBytes(US_ASCII);
   static final List<Lane> LANES = List.of(Lane.values());

@@ -145,7 +145,11 @@ public final class ReadServer {
           if (!entry.name().startsWith(names.prefix())) {
             return false;
           }
-          if (entry.head().chain() instanceof Chain chain) {
+          if (names.withState()) {
+            if (entry.head().state().length() > 0) {
+              found.add(new SeatEntry(entry.name(), entry.promise(), Head.NONE));
+            }
+          } else if (entry.head().chain() instanceof Chain chain) {
             Head head = Head.NONE.with(entry.head().version()).with(chain.withoutRecords());
             found.add(new SeatEntry(entry.name(), entry.promise(), head));
           }

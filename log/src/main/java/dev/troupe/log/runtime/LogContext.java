@@ -1,5 +1,6 @@
 package dev.troupe.log.runtime;
 
+import dev.troupe.log.RecordStore;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.protocol.LogSettings;
 import dev.troupe.process.spi.TaskEngine;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,8 @@ final class LogContext {
   final Duration abandonedAfter;
   final LongAdder saves = new LongAdder();
   final LongAdder failures = new LongAdder();
+  final Semaphore recordReads = new Semaphore(RecordStore.MAX_OPEN);
+  final Semaphore recordWrites = new Semaphore(RecordStore.MAX_OPEN);
   private final Set<CompletableFuture<?>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
   private final LogThrottle warnings = new LogThrottle(Duration.ofSeconds(10));

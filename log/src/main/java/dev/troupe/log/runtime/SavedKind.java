@@ -113,19 +113,23 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
   }
 
   void checkSavable(String id, Bytes state) {
+    checkSavable(id, state, logContext.copies, Saved.MAX_BYTES);
+  }
+
+  void checkSavable(String id, Bytes state, int copies, int mostBytes) {
     int members = logContext.protocol.members();
-    if (members < logContext.copies) {
+    if (members < copies) {
       throw problem(
           id,
           "needs %d nodes, and the cluster has %d. Add nodes or, for development, set unsafe-single-copy"
-              .formatted(logContext.copies, members),
+              .formatted(copies, members),
           null);
     }
-    if (state.length() > Saved.MAX_BYTES) {
+    if (state.length() > mostBytes) {
       throw problem(
           id,
           "would take %d bytes, and may take %d. It is left as it is; spread it over more ids"
-              .formatted(state.length(), Saved.MAX_BYTES),
+              .formatted(state.length(), mostBytes),
           null);
     }
   }

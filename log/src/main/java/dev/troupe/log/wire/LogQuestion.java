@@ -40,6 +40,10 @@ public sealed interface LogQuestion {
   /** Return your entry, if its head is above this version. */
   record Newer(Bytes name, Version than) implements LogQuestion {}
 
-  /** Return the next names that have this prefix and a chain. Only a seat that votes answers. */
-  record Names(Bytes prefix, Bytes after) implements LogQuestion {}
+  /**
+   * Return the next names that have this prefix. Only a seat that votes answers.
+   *
+   * @param withState whether they must have a state, or else a chain
+   */
+  record Names(Bytes prefix, Bytes after, boolean withState) implements LogQuestion {}
 }

@@ -64,7 +64,7 @@ class QuorumReadTest {
         List.of(new Roster.Seat(SLOW, 1, false, false), new Roster.Seat(QUICK, 1, false, false));
     var roster = new Roster(1, seats, 2, 0, 0, 2);
     Bytes none = Bytes.copyOf(new byte[0]);
-    var names = new LogQuestion.Names(none, none);
+    var names = new LogQuestion.Names(none, none, false);
     new QuorumRead<>(host, questions, 0, roster, names, LogReply.Named.class, goal).start();
   }
 

@@ -2,7 +2,6 @@ package dev.troupe.names.runtime;
 
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.Named;
-import dev.troupe.names.Names;
 import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.route.Route;
@@ -22,23 +21,6 @@ abstract class AbstractHandle<M> extends Route<M> implements Named<M> {
   AbstractHandle(Finder finder, Routes routes, String id) {
     super(routes, id);
     this.finder = finder;
-  }
-
-  /** Returns {@code text} if it is fit to be {@code what}, such as "A name". */
-  static String checked(String what, String text) {
-    if (text.isEmpty() || text.length() > Names.MAX_LENGTH) {
-      throw new IllegalArgumentException(
-          "%s must have 1 to %d characters, not %d"
-              .formatted(what, Names.MAX_LENGTH, text.length()));
-    }
-    for (int i = 0; i < text.length(); i++) {
-      if (Character.isSurrogate(text.charAt(i))
-          && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
-        throw new IllegalArgumentException(
-            what + " must be Unicode, but has half a surrogate pair");
-      }
-    }
-    return text;
   }
 
   @Override

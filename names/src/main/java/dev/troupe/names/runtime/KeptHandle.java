@@ -4,6 +4,7 @@ import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.keeping.SearchUrgency;
+import dev.troupe.names.resource.NameRules;
 import dev.troupe.names.route.Routes;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Pid;
@@ -20,7 +21,7 @@ import java.util.function.Consumer;
 /** A kept process, running or not. */
 final class KeptHandle<M> extends AbstractHandle<M> implements Kept<M> {
   KeptHandle(Finder finder, Routes routes, String id) {
-    super(finder, routes, checked("An id", id));
+    super(finder, routes, NameRules.checked("An id", id));
   }
 
   @Override

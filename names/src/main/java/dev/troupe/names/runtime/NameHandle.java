@@ -3,6 +3,7 @@ package dev.troupe.names.runtime;
 import dev.troupe.names.Name;
 import dev.troupe.names.Registration;
 import dev.troupe.names.directory.LookupResult;
+import dev.troupe.names.resource.NameRules;
 import dev.troupe.names.route.Routes;
 import dev.troupe.process.Pid;
 import java.util.Optional;
@@ -11,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /** A name that processes register. */
 final class NameHandle<M> extends AbstractHandle<M> implements Name<M> {
   NameHandle(Finder finder, Routes routes, String text) {
-    super(finder, routes, checked("A name", text));
+    super(finder, routes, NameRules.checked("A name", text));
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.troupe.cluster.simulation.membership.MembershipScenario;
 import dev.troupe.cluster.simulation.processes.ProcessScenario;
 import dev.troupe.cluster.simulation.streams.StreamScenario;
 import dev.troupe.log.simulation.LogsScenario;
+import dev.troupe.log.simulation.RecordStoreScenario;
 import dev.troupe.log.simulation.RemindersScenario;
 import dev.troupe.log.simulation.SavedScenario;
 import dev.troupe.log.simulation.VersionsScenario;
@@ -70,6 +71,7 @@ final class Scenarios {
     all.put("shrinking", LogsScenario::shrinking);
     all.put("saved", SavedScenario::new);
     all.put("notes", SavedScenario::withNotes);
+    all.put("record-store", RecordStoreScenario::new);
     all.put("reminders", RemindersScenario::new);
     all.put("versions", VersionsScenario::new);
     all.put("topics", TopicsScenario::new);

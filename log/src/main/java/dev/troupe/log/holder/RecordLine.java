@@ -1,0 +1,65 @@
+package dev.troupe.log.holder;
+
+import dev.troupe.cluster.protocol.Host;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Gives {@linkplain RecordRound rounds of records} their turns. A dead node's users all ask at
+ * once, and at the seats the commits of every log would wait behind them. Here they wait where they
+ * can still be cancelled.
+ */
+final class RecordLine {
+  private static final int AT_ONCE = 512;
+  private static final int MOST_BYTES = 1 << 20;
+
+  /** So that a crowd which has given up does not make one step long. */
+  private static final int PER_STEP = 1024;
+
+  private final Host<?> host;
+
+  /** The askers bound it. */
+  private final Queue<RecordRound> waiting = new ArrayDeque<>();
+
+  private int running;
+  private long bytes;
+  private boolean isDue;
+
+  RecordLine(Host<?> host) {
+    this.host = host;
+  }
+
+  void add(RecordRound round) {
+    waiting.add(round);
+    beginSoon();
+  }
+
+  void onTurnOver(RecordRound round) {
+    running--;
+    bytes -= round.sentBytes();
+    beginSoon();
+  }
+
+  private boolean mayBegin() {
+    return !waiting.isEmpty() && running < AT_ONCE && bytes < MOST_BYTES;
+  }
+
+  private void beginSoon() {
+    if (!isDue && mayBegin()) {
+      isDue = true;
+      host.execute(this::beginMore);
+    }
+  }
+
+  private void beginMore() {
+    for (int i = 0; i < PER_STEP && mayBegin(); i++) {
+      RecordRound next = waiting.remove();
+      if (next.begin()) {
+        running++;
+        bytes += next.sentBytes();
+      }
+    }
+    isDue = false;
+    beginSoon();
+  }
+}

@@ -1,0 +1,168 @@
+package dev.troupe.log.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.troupe.cluster.view.Shards;
+import dev.troupe.log.RecordCommit;
+import dev.troupe.log.RecordFencedException;
+import dev.troupe.log.RecordPromise;
+import dev.troupe.log.RecordRead;
+import dev.troupe.log.RecordStore;
+import dev.troupe.log.blocks.Reads;
+import dev.troupe.log.holder.LogHolder;
+import dev.troupe.log.holder.RecordRound;
+import dev.troupe.log.wire.Head;
+import dev.troupe.names.resource.NameRules;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.WorkClass;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The records of one kind. Each is the state in the head of a log that nobody holds. */
+final class RecordKind<S> implements RecordStore<S> {
+  private final LogContext logContext;
+  private final LogHolder holder;
+  private final String prefix;
+  private final SavedKind<S> values;
+
+  RecordKind(LogContext logContext, String kind, SavedKind<S> values) {
+    this.logContext = logContext;
+    this.values = values;
+    holder = logContext.protocol.holder;
+    prefix = HeldLog.nameOf(kind, "");
+  }
+
+  @Override
+  public int shardOf(String id) {
+    return Shards.of(nameOf(id), SHARDS);
+  }
+
+  @Override
+  public CompletableFuture<RecordRead<S>> read(String id) {
+    String name = nameOf(id);
+    return new RecordCall<RecordRead<S>>(
+            logContext,
+            logContext.recordReads,
+            (head, era, _) -> new RecordRead.Settled<>(values.decode(id, head.state()), era),
+            RecordRead.Unsettled::new)
+        .start(asker -> RecordRound.toRead(holder, name, asker));
+  }
+
+  @Override
+  public CompletableFuture<RecordPromise<S>> promise(String id) {
+    String name = nameOf(id);
+    return this.<RecordPromise<S>>write(name, (head, era, _) -> new Promise(id, head, era))
+        .start(asker -> RecordRound.toPromise(holder, name, asker));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> ids(int shard) {
+    Objects.checkIndex(shard, SHARDS);
+    CompletableFuture<List<String>> ids = logContext.newFuture();
+    var found = new CompletableFuture<List<Reads.Listed>>();
+    WorkClass workClass = WorkClass.current();
+    var _ =
+        found.whenCompleteAsync(
+            (names, failure) -> {
+              if (failure == null) {
+                ids.complete(
+                    names.stream().map(this::idIn).filter(id -> shardOf(id) == shard).toList());
+              } else {
+                ids.completeExceptionally(failure);
+              }
+            },
+            task -> logContext.engine.execute(workClass, task));
+    var _ = ids.whenComplete((_, _) -> found.cancel(false));
+    Bytes bytes = Bytes.copyOf(prefix.getBytes(UTF_8));
+    logContext.post(() -> logContext.protocol.reads.listStates(shard, SHARDS, bytes, found));
+    return ids;
+  }
+
+  private String nameOf(String id) {
+    return prefix + NameRules.checked("An id", id);
+  }
+
+  private String idIn(Reads.Listed listed) {
+    return new String(listed.entry().name().toArray(), UTF_8).substring(prefix.length());
+  }
+
+  private <T> RecordCall<T> write(String name, RecordCall.Result<T> ifAgreed) {
+    return new RecordCall<>(
+        logContext,
+        logContext.recordWrites,
+        ifAgreed,
+        () -> {
+          throw new RecordFencedException(name);
+        });
+  }
+
+  private final class Promise implements RecordPromise<S> {
+    private final String id;
+    private final S value;
+    private final Bytes found;
+    private final long era;
+
+    /** What was found, with the next commit's version. Null until the last one has succeeded. */
+    private volatile @Nullable Head base;
+
+    Promise(String id, Head head, long era) {
+      this.id = id;
+      this.era = era;
+      found = head.state();
+      value = values.decode(id, found);
+      base = head;
+    }
+
+    @Override
+    public String id() {
+      return id;
+    }
+
+    @Override
+    public S value() {
+      return value;
+    }
+
+    @Override
+    public long era() {
+      return era;
+    }
+
+    @Override
+    public CompletableFuture<RecordCommit> commit(S next) {
+      Bytes state = encode(next);
+      values.checkSavable(id, state, holder.copiesOfRecords(), MAX_BYTES);
+      Head proposed = takeBase().withState(state);
+      String name = prefix + id;
+      return write(name, this::onCommitted)
+          .start(asker -> RecordRound.toCommit(holder, name, proposed, asker));
+    }
+
+    /** Two heads of one version must be equal, so each version is handed out once. */
+    private synchronized Head takeBase() {
+      if (!(base instanceof Head taken)) {
+        throw new IllegalStateException(
+            "The last commit of '%s' has not succeeded. Wait for it, or get a new promise"
+                .formatted(id));
+      }
+      base = null;
+      return taken;
+    }
+
+    private RecordCommit onCommitted(Head head, long unusedEra, int copies) {
+      base = head.with(head.version().next());
+      return new RecordCommit(copies >= logContext.copies);
+    }
+
+    private Bytes encode(S next) {
+      if (Objects.requireNonNull(next, "next").equals(values.initial)) {
+        return value.equals(values.initial) ? found : Bytes.EMPTY;
+      }
+      Bytes own = values.encode(next);
+      boolean isAllKnown = found.length() == 0 || own.equals(found) || values.isOwn(value, found);
+      return isAllKnown ? own : values.carryOver(id, found, own);
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package dev.troupe.log.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.log.RecordCommit;
+import dev.troupe.log.RecordFencedException;
+import dev.troupe.log.RecordPromise;
+import dev.troupe.log.RecordRead;
+import dev.troupe.log.RecordStore;
+import dev.troupe.log.SavedStateException;
+import dev.troupe.log.runtime.LogService;
+import dev.troupe.log.wire.SeatEntry;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Records without an entity. */
+class RecordStoreStoriesTest {
+  private static final List<String> IDS = IntStream.range(0, 200).mapToObj(i -> "u" + i).toList();
+
+  private record Installed(RecordStore<String> store) {}
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          ofMinutes(10),
+          node ->
+              node.simulated()
+                  .attach(
+                      new Installed(
+                          SavingNode.install(simulation, node)
+                              .recordStore("motto", String.class, ""))));
+
+  @Test
+  void afterAZoneIsLostEveryReadIsSettledAndWritesNothing() {
+    start(9);
+    writeAll();
+    List.of(0, 3, 6).forEach(node -> cluster.machine(node).crash());
+    simulation.runFor(ofSeconds(5));
+    List<List<SeatEntry>> before = stored();
+
+    var reads = IDS.stream().map(store(1)::read).toList();
+
+    assertThat(reads.stream().map(this::valueOf)).containsExactlyElementsOf(IDS);
+    assertThat(stored()).isEqualTo(before);
+  }
+
+  @Test
+  void aCommitReachesASeatThatIsFarBehindTheMajority() {
+    start(5);
+    cluster.machine(4).hangDisk(ofSeconds(2));
+    String large = "x".repeat(100_000);
+    IDS.subList(0, 30).forEach(id -> write(0, id, large));
+    simulation.runFor(ofSeconds(4));
+
+    assertThat(LogDisk.of(cluster.machine(4)).entries())
+        .filteredOn(entry -> entry.head().state().length() > large.length())
+        .hasSize(30);
+  }
+
+  @Test
+  void aLaterPromiseFencesOffAnEarlierOne() {
+    start(5);
+    RecordPromise<String> earlier = cluster.await(store(0).promise("ada"));
+    write(1, "ada", "later");
+
+    assertFailsWith(earlier.commit("earlier"), RecordFencedException.class);
+    assertThatThrownBy(() -> earlier.commit("again").isDone())
+        .isInstanceOf(IllegalStateException.class);
+    assertThat(valueOf(store(2).read("ada"))).isEqualTo("later");
+  }
+
+  @Test
+  void aReadIsUnsettledFromAPromiseUntilItsCommit() {
+    start(5);
+    write(0, "ada", "old");
+    RecordPromise<String> promise = cluster.await(store(1).promise("ada"));
+    assertThat(cluster.await(store(2).read("ada"))).isInstanceOf(RecordRead.Unsettled.class);
+
+    cluster.await(promise.commit(promise.value()));
+    simulation.runFor(ofMillis(100));
+
+    assertThat(valueOf(store(2).read("ada"))).isEqualTo("old");
+  }
+
+  @Test
+  void aGroupOfThreeCommitsOnThreeDisksAndSaysIfItHasOnlyTwo() {
+    start(3);
+    assertThat(IDS.stream().map(id -> write(0, id, id))).allMatch(RecordCommit::hasThreeCopies);
+
+    cluster.machine(2).hangDisk(ofMinutes(1));
+    long began = simulation.now();
+
+    assertThat(IDS.stream().map(id -> write(0, id, "2"))).noneMatch(RecordCommit::hasThreeCopies);
+    assertThat(simulation.now() - began).isLessThan(ofSeconds(10).toNanos());
+  }
+
+  @Test
+  void eachRecordIsListedInItsShardUntilItIsDeleted() {
+    start(5);
+    writeAll();
+    write(0, IDS.getFirst(), "");
+    simulation.runFor(ofSeconds(1));
+
+    for (int shard = 0; shard < RecordStore.SHARDS; shard++) {
+      int wanted = shard;
+      assertThat(cluster.await(store(1).ids(shard)))
+          .containsExactlyInAnyOrderElementsOf(
+              IDS.stream().skip(1).filter(id -> store(1).shardOf(id) == wanted).toList());
+    }
+    assertThat(valueOf(store(1).read(IDS.getFirst()))).isEmpty();
+  }
+
+  @Test
+  void aReadWithoutAMajorityTimesOut() {
+    start(3);
+    simulation.network().isolate(cluster.machine(0));
+
+    assertFailsWith(store(0).read("ada"), TimeoutException.class);
+  }
+
+  @Test
+  void aCancelledPromiseIsNeverSent() {
+    start(3);
+    IDS.forEach(id -> store(0).promise(id).cancel(false));
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(stored()).allMatch(List::isEmpty);
+  }
+
+  @Test
+  void readsBeyondTheBoundAreRefusedAndCancelledOnesMakeRoom() {
+    start(3);
+    var open = IntStream.range(0, RecordStore.MAX_OPEN).mapToObj(_ -> store(0).read("a")).toList();
+    assertFailsWith(store(0).read("ada"), RejectedExecutionException.class);
+
+    open.forEach(read -> read.cancel(false));
+    write(0, "ada", "a write has room");
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(valueOf(store(0).read("ada"))).isEqualTo("a write has room");
+  }
+
+  @Test
+  void badInputIsRefusedAndChangesNothing() {
+    start(3);
+    RecordPromise<String> promise = cluster.await(store(0).promise("ada"));
+    LogService logs = cluster.machine(0).node().part(LogService.class);
+
+    assertThatThrownBy(() -> promise.commit("x".repeat(RecordStore.MAX_BYTES)).isDone())
+        .isInstanceOf(SavedStateException.class);
+    assertThatThrownBy(() -> store(0).read("\uD800").isDone()).hasMessageContaining("Unicode");
+    assertThatThrownBy(() -> logs.recordStore("a/b", String.class, ""))
+        .hasMessageContaining("slash");
+    assertThatThrownBy(() -> logs.keepSaved("motto", String.class, "", _ -> (_, _) -> {}))
+        .hasMessageContaining("another name");
+
+    String largest = "x".repeat(RecordStore.MAX_BYTES - 16);
+    cluster.await(promise.commit(largest));
+    simulation.runFor(ofSeconds(1));
+    assertThat(valueOf(store(1).read("ada"))).hasSameSizeAs(largest);
+  }
+
+  private void start(int nodes) {
+    simulation.start(cluster, nodes);
+    cluster.awaitReady();
+    simulation.runFor(ofSeconds(2));
+  }
+
+  private RecordStore<String> store(int node) {
+    return cluster.machine(node).node().part(Installed.class).store();
+  }
+
+  private RecordCommit write(int node, String id, String value) {
+    return cluster.await(store(node).promise(id).thenCompose(promise -> promise.commit(value)));
+  }
+
+  private void writeAll() {
+    IDS.forEach(id -> write(0, id, id));
+    simulation.runFor(ofMillis(100));
+  }
+
+  private String valueOf(CompletableFuture<RecordRead<String>> read) {
+    return switch (cluster.await(read)) {
+      case RecordRead.Settled<String> settled -> settled.value();
+      case RecordRead.Unsettled<String> _ -> throw new AssertionError("The read is unsettled");
+    };
+  }
+
+  private void assertFailsWith(CompletableFuture<?> call, Class<? extends Exception> type) {
+    simulation.runUntil(ofSeconds(6), call::isDone);
+    assertThat(call.exceptionNow()).isInstanceOf(type);
+  }
+
+  private List<List<SeatEntry>> stored() {
+    return simulation.machines().stream()
+        .filter(Machine::isRunning)
+        .map(machine -> LogDisk.of(machine).entries())
+        .toList();
+  }
+}
