@@ -25,7 +25,9 @@ public final class Lease {
     return until - now > 0;
   }
 
-  /** Whether this node has heard of each revision that a copy may lack which was read from then on. */
+  /**
+   * Whether this node has heard of each revision that a copy may lack which was read from then on.
+   */
   public boolean covers(long checkedAt) {
     return checkedAt - since >= 0;
   }

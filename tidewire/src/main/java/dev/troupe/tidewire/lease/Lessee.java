@@ -104,7 +104,9 @@ final class Lessee {
       source.pid.send(new LeaseMessage.Noted(self.pid(), source.heard));
     }
     // In a later view than this node's, the seats may be others.
-    if (!grant.isPart() && grant.view() <= leases.viewNumber() && grant.askedAt() + Lease.TERM - source.until > 0) {
+    if (!grant.isPart()
+        && grant.view() <= leases.viewNumber()
+        && grant.askedAt() + Lease.TERM - source.until > 0) {
       source.until = grant.askedAt() + Lease.TERM;
       if (!isCountDue) {
         isCountDue = true;

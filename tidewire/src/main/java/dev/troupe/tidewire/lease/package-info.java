@@ -2,9 +2,9 @@
  * Lets a node go by its own copies of its users' memberships, and lets the end of one be answered
  * only when no node does so any more.
  *
- * <p>Invariant: once a revision has been {@linkplain dev.troupe.tidewire.lease.Leases#spread spread},
- * each node has heard of it, or holds no {@link dev.troupe.tidewire.lease.Lease} on that user's
- * shard that covers a copy from before it.
+ * <p>Invariant: once a revision has been {@linkplain dev.troupe.tidewire.lease.Leases#spread
+ * spread}, each node has heard of it, or holds no {@link dev.troupe.tidewire.lease.Lease} on that
+ * user's shard that covers a copy from before it.
  *
  * <p>Every node is a {@code Grantor} to every other. A {@code Lessee} holds a shard while most of
  * its seats have granted. A {@code Revocation} goes to most of the same seats, and each confirms it

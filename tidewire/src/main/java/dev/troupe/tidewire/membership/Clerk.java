@@ -78,7 +78,8 @@ final class Clerk implements Behavior<ClerkMessage> {
   public void onStart(Context<ClerkMessage> context) {
     self = context;
     listing = new Listing(self, office);
-    new TreeMap<>(note.get().unfinished()).forEach((user, version) -> account(user).inherit(version));
+    new TreeMap<>(note.get().unfinished())
+        .forEach((user, version) -> account(user).inherit(version));
     List.copyOf(accounts.values()).forEach(this::proceed);
     self.sendEvery(BETWEEN_LOOKS, Due.LOOK);
   }

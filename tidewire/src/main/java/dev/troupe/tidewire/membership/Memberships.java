@@ -48,8 +48,8 @@ public final class Memberships {
   /**
    * Holds no lease until {@link #start}.
    *
-   * @param listener takes note of a revision before it returns, and says whether a copy on this node
-   *     may now be trusted less. It must not block
+   * @param listener takes note of a revision before it returns, and says whether a copy on this
+   *     node may now be trusted less. It must not block
    */
   public Memberships(Node node, KeepAliveOptions options, Predicate<Revision> listener) {
     this.node = node;
@@ -67,7 +67,9 @@ public final class Memberships {
     node.spawn(new Spares(this));
   }
 
-  /** A copy is good only under its user's lease, and only if the listener was there for the read. */
+  /**
+   * A copy is good only under its user's lease, and only if the listener was there for the read.
+   */
   public Leases leases() {
     return leases;
   }

@@ -6,7 +6,7 @@
  * <p>Invariant: nobody is told a version that is not committed, and a copy differs from a record
  * only while a clerk's note names that user.
  *
- * <p>Start at {@link dev.troupe.tidewire.membership.Memberships}; then read {@code Clerk}. The model
- * is {@code record.pml}.
+ * <p>Start at {@link dev.troupe.tidewire.membership.Memberships}; then read {@code Clerk}. The
+ * model is {@code record.pml}.
  */
 package dev.troupe.tidewire.membership;

@@ -72,8 +72,8 @@ public record Stays(
   }
 
   /**
-   * A copy for sessions, which takes less memory. It lacks the marks and {@link Stay#touched}, so it
-   * can follow changes but not decide them.
+   * A copy for sessions, which takes less memory. It lacks the marks and {@link Stay#touched}, so
+   * it can follow changes but not decide them.
    */
   public Stays lean() {
     var shared = HashMap.<String, Stay>newHashMap(open.size());

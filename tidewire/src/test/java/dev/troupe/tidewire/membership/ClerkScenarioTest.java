@@ -100,7 +100,8 @@ class ClerkScenarioTest {
   private static void flood(World world, int turn) {
     boolean areOwn = world.agenda.random.nextBoolean();
     for (int room = 0; room <= Stays.MAX_MARKS; room++) {
-      var leave = new Intent(new Effect.Out(turn + "/" + room, null, !areOwn), Version.NONE, areOwn);
+      var leave =
+          new Intent(new Effect.Out(turn + "/" + room, null, !areOwn), Version.NONE, areOwn);
       world.deliver(new ClerkMessage.Amend("ada", leave, World.pid(_ -> {})));
     }
   }

@@ -66,7 +66,8 @@ class ClerkTest {
     assertThat(await(join("ada", "attic"))).isInstanceOf(Done.class);
 
     assertThat(await(remove("ada", "hall", first.touched()))).isInstanceOf(Done.class);
-    assertThat(await(join("ada", "hall"))).isInstanceOfSatisfying(Stale.class, it -> assertThat(it.isRemoved()).isTrue());
+    assertThat(await(join("ada", "hall")))
+        .isInstanceOfSatisfying(Stale.class, it -> assertThat(it.isRemoved()).isTrue());
   }
 
   @Test

@@ -15,8 +15,8 @@ import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of a real {@link Clerk}, with a mailbox and a saved note that keep their contracts. It may
- * die between any two steps, and goes on beside its successor until it next saves.
+ * One run of a real {@link Clerk}, with a mailbox and a saved note that keep their contracts. It
+ * may die between any two steps, and goes on beside its successor until it next saves.
  */
 final class Run {
   private interface Step {

@@ -212,7 +212,8 @@ final class World {
               var names = isMember ? (Collection<?>) arguments[0] : List.of(arguments[0]);
               long order = ++writes;
               listWrites++;
-              return write(() -> names.forEach(it -> user((String) it).list(room, isMember, order)));
+              return write(
+                  () -> names.forEach(it -> user((String) it).list(room, isMember, order)));
             });
       }
 
