@@ -10,7 +10,6 @@ import dev.troupe.tidewire.chat.FromUser.Forwarded;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -89,28 +88,6 @@ class AudienceTest {
     assertThat(got.stream().takeWhile(message -> !message.equals(end)).count()).isEqualTo(6000);
   }
 
-  /** W20. */
-  @Test
-  void anAnswerWaitsBehindWhatIsHeldBack() {
-    var got = new ConcurrentLinkedQueue<SessionMessage>();
-    Pid<SessionMessage> session = session(got, true);
-    Pid<Notice.Answer> reply = node.spawn((_, _) -> {});
-    var done = new Notice.Done(1);
-    var audience = new Audience(new Blockages(node));
-    audience.add(session);
-    Pid<ForwarderMessage> user =
-        node.spawn(
-            (self, _) -> {
-              messages.forEach(message -> audience.sendAll(self, message));
-              audience.answer(self, new ForwarderMessage.Confirm(session, done, reply));
-            });
-
-    user.send(new ForwarderMessage.Retire());
-
-    await().atMost(PATIENCE).until(() -> got.size() > messages.size());
-    assertThat(List.copyOf(got).getLast()).isEqualTo(new FromUser.Saved(done, reply));
-  }
-
   private Pid<SessionMessage> session(Queue<SessionMessage> got, boolean answers) {
     return node.spawn(
         (_, message) -> {
@@ -126,7 +103,7 @@ class AudienceTest {
     var position = new Position(1, number);
     var post = new Post("ada", number % 7 == 0 ? "x".repeat(4000) : "short", number);
     return number % 1000 == 0
-        ? new FromUser.Rooms(Map.of("hall", position))
+        ? new FromUser.Copied()
         : new Forwarded(new Event.Published<>("hall", position, null, post));
   }
 }

@@ -1,140 +1,156 @@
 package dev.troupe.tidewire.chat;
 
+import static dev.troupe.tidewire.chat.Household.ROOM;
 import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.node.Node;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.supervision.RestartLimit;
-import dev.troupe.state.Agreed;
-import dev.troupe.state.SharedMap;
-import dev.troupe.state.SharedSet;
-import dev.troupe.state.State;
-import dev.troupe.state.Subscription;
-import java.time.Duration;
+import dev.troupe.tidewire.stays.Effect;
+import dev.troupe.tidewire.stays.Revision;
+import dev.troupe.tidewire.stays.Stay;
+import dev.troupe.tidewire.stays.Stays;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** A forwarder does without its user, and still misses none of its changes. */
+/** A forwarder reads its user's record as seldom as will do, and misses none of its changes. */
 class ForwarderTest {
-  /** Whether the next subscription is to a replica that never says anything. */
-  private final AtomicBoolean isNextMute = new AtomicBoolean();
-
-  private volatile boolean isAHomeBehind;
-  private final Node node =
-      Node.builder()
-          .unsafeSingleCopy()
-          .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
-          .start()
-          .awaitReady(PATIENCE);
-  private final Chat chat =
-      new Chat(withMuteReplicas(), new RestartLimit(0, Duration.ofSeconds(9)));
-
-  record Mute(CompletableFuture<Subscription> ended) implements Subscription {
-    @Override
-    public CompletableFuture<Subscription> catchUp() {
-      return CompletableFuture.failedFuture(new IllegalStateException("mute"));
-    }
-
-    @Override
-    public void close() {}
-  }
+  private final Household home = new Household();
+  private final Chat chat = home.chat;
 
   ForwarderTest() {
-    chat.whenMembersAreListed().join();
-    chat.preload("ada", "hall").join();
+    home.writeUnheard(new Effect.In(ROOM, Stay.LONG_AGO));
+    home.reads.clear();
   }
 
   @AfterEach
   void stop() {
-    node.close();
+    home.close();
   }
 
   @Test
-  void aSignInStartsNoUserAndTheForwarderEndsAfterTheLastSession() {
+  void aSignInIsOneReadAndTheForwarderEndsAfterTheLastSession() {
     var ada = new Person(chat, "ada");
-    await().atMost(PATIENCE).until(() -> ada.positions.containsKey("hall"));
-    assertThat(chat.user("ada").whereIs().join()).isEmpty();
+    await().atMost(PATIENCE).until(() -> ada.positions.containsKey(ROOM));
 
     ada.send(new Request.Close());
 
     await().atMost(PATIENCE).until(() -> chat.forwarder("ada").isEmpty());
+    assertThat(home.reads).hasSize(1);
   }
 
   @Test
-  void aUserHasNotesForAWhileAfterItsChangeAndThenStops() {
-    long began = System.nanoTime();
-    var _ = new Person(chat, "ada", "attic");
+  void sessionsThatWaitTogetherShareOneRead() {
+    home.readsEnd = new CompletableFuture<>();
+    long since = chat.nanoTime();
+    var firsts = new ArrayList<CompletableFuture<SessionMessage>>();
 
-    await().atMost(PATIENCE).until(() -> chat.hasNoNotes("ada").join());
+    for (int session = 0; session < 5; session++) {
+      firsts.add(new CompletableFuture<>());
+      open(since, firsts.getLast());
+    }
+    home.readsEnd.complete(true);
 
-    assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(User.LINGER);
-    await().atMost(PATIENCE).until(() -> chat.user("ada").whereIs().join().isEmpty());
+    firsts.forEach(first -> assertThat(first).succeedsWithin(PATIENCE));
+    assertThat(home.reads).hasSize(1);
   }
 
   @Test
-  void aSignInHasALeaveOfWhichTheForwarderHasNotHeard() {
-    isNextMute.set(true);
-    var _ = new Person(chat, "ada");
-    chat.backend().removeMember("ada", "hall", PATIENCE).join();
+  void aReadEndsWithTheLastSession() {
+    home.readsEnd = new CompletableFuture<>();
+    Pid<SessionMessage> session = open(chat.nanoTime(), new CompletableFuture<>());
+    await().atMost(PATIENCE).until(() -> !home.reads.isEmpty());
 
-    var first = new CompletableFuture<SessionMessage>();
-    Pid<SessionMessage> session = node.spawn((_, message) -> first.complete(message));
-    chat.forwarders()
-        .start("ada")
-        .send(new ForwarderMessage.Open(session, Set.of(), node.nanoTime()));
+    home.node.kill(session);
 
-    assertThat(first).succeedsWithin(PATIENCE).isEqualTo(new FromUser.Rooms(Map.of()));
+    await().atMost(PATIENCE).until(() -> chat.forwarder("ada").isEmpty());
+    assertThat(home.reads).singleElement().matches(CompletableFuture::isCancelled);
   }
 
+  /** W1222. However long that takes, a room begins without a gap. */
   @Test
-  void aLeaveThatItsReplicaLacksIsAnnounced() {
-    isNextMute.set(true);
+  void aReadThatFailsIsTriedAgainWhileASessionWaits() {
     var ada = new Person(chat, "ada");
-    isAHomeBehind = true;
+    home.close(ada);
+    ada.positions.clear();
+    home.post("first");
+    home.reads.clear();
+    home.readsEnd = CompletableFuture.failedFuture(new TimeoutException());
 
-    chat.backend().removeMember("ada", "hall", PATIENCE).join();
+    chat.open(ada).join();
+    await().atMost(PATIENCE).until(() -> home.reads.size() >= 3);
+    home.readsEnd = CompletableFuture.completedFuture(true);
 
-    assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Left("hall"));
+    assertThat(ada.hearUpTo("first")).containsExactly("first");
   }
 
   @Test
-  void aChangeThatTheUserCannotConfirmInterruptsUntilItCan() {
+  void changesThatAreHeardNeedNoRead() {
     var ada = new Person(chat, "ada");
-    Pid<?> user = chat.user("ada").reach().join();
-    node.kill(user);
-    node.whenDown(user).join();
+    var phone = new Person(chat, "ada");
+    home.reads.clear();
 
-    chat.storedRoomsOf("ada").remove("hall").join();
+    phone.insist(List.of("hall"), Request.Join::new);
+    phone.insist(List.of(ROOM), Request.Leave::new);
+
+    assertThat(ada.next(Notice.Left.class).room()).isEqualTo(ROOM);
+    await().atMost(PATIENCE).until(() -> ada.positions.containsKey("hall"));
+    assertThat(home.reads).isEmpty();
+  }
+
+  @Test
+  void aSignInHasAChangeOfWhichTheForwarderHasNotHeard() {
+    var ada = new Person(chat, "ada");
+    home.close(ada);
+    home.writeUnheard(new Effect.Out(ROOM, null, true));
+
+    chat.open(ada).join();
+
+    assertThat(ada.next(Notice.SignedIn.class).rooms()).isEmpty();
+  }
+
+  @Test
+  void soHasTheRefusalOfAStranger() {
+    var ada = new Person(chat, "ada");
+    assertThat(ada.say("hall", "hi")).isEqualTo(new Notice.Refused(7, Notice.Refusal.NOT_IN_ROOM));
+
+    home.writeUnheard(new Effect.In("hall", Stay.LONG_AGO));
+
+    assertThat(ada.say("hall", "hi")).isEqualTo(new Notice.Refused(7, Notice.Refusal.UNAVAILABLE));
+  }
+
+  @Test
+  void whoIsNotCalledOneWithoutARead() {
+    var ada = new Person(chat, "ada");
+    home.readsEnd = new CompletableFuture<>();
+
+    assertThat(ada.say("hall", "hi")).isEqualTo(new Notice.Refused(7, Notice.Refusal.UNAVAILABLE));
+  }
+
+  @Test
+  void aChangeThatCannotBeReadInterruptsUntilItCan() {
+    var ada = new Person(chat, "ada");
+    home.writeUnheard(new Effect.Out(ROOM, home.post("last"), true));
+    Stays latest = chat.memberships().read("ada").join();
+    home.readsEnd = new CompletableFuture<>();
+
+    chat.forwarders().onChange(new Revision("ada", latest.era(), latest.version(), null));
 
     assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Interrupted(Reason.TIMEOUT));
-    assertThat(ada.next(Notice.class)).isEqualTo(new Notice.SignedIn(List.of()));
-    assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Left("hall"));
+    home.readsEnd.complete(true);
+    assertThat(((Notice.SignedIn) ada.next(Notice.class)).rooms()).isEmpty();
+    assertThat(ada.next(Notice.class)).isInstanceOf(Notice.Left.class);
   }
 
-  private Node withMuteReplicas() {
-    Detour.Change subscribe =
-        real -> isNextMute.getAndSet(false) ? new Mute(new CompletableFuture<>()) : real.call();
-    Detour.Change read =
-        real ->
-            ((CompletableFuture<?>) real.call())
-                .thenApply(it -> new Agreed<>(((Agreed<?>) it).value(), !isAHomeBehind));
-    Detour.Change at = real -> Detour.of(SharedSet.class, real.call(), "readAgreed", read);
-    Detour.Change map =
-        real ->
-            Detour.of(
-                SharedMap.class,
-                Detour.of(SharedMap.class, real.call(), "at", at),
-                "subscribe",
-                subscribe);
-    State state = Detour.of(State.class, node.state(), "map", map);
-    return Detour.of(Node.class, node, "state", _ -> state);
+  private Pid<SessionMessage> open(long since, CompletableFuture<SessionMessage> first) {
+    Pid<SessionMessage> session = home.node.spawn((_, message) -> first.complete(message));
+    chat.forwarders().start("ada").send(new ForwarderMessage.Open(session, Set.of(), since));
+    return session;
   }
 }

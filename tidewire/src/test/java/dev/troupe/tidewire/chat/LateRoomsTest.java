@@ -11,11 +11,15 @@ import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
-import dev.troupe.tidewire.lease.End;
+import dev.troupe.tidewire.lease.Lapses;
+import dev.troupe.tidewire.stays.Effect;
+import dev.troupe.tidewire.stays.Revision;
+import dev.troupe.tidewire.stays.Stay;
+import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.Event;
 import java.time.Duration;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,22 +32,15 @@ class LateRoomsTest {
   private static final String ROOM = "hall";
   private static final Event<Post> LATE = new Event.Suspended<>(ROOM, Reason.TIMEOUT);
 
-  private final AtomicInteger agreedReads = new AtomicInteger();
   private volatile boolean isOverloaded;
   private volatile boolean leasesRunOut;
-  private volatile CompletableFuture<Boolean> checksEnd = CompletableFuture.completedFuture(true);
 
-  private final Node node =
-      Node.builder()
-          .unsafeSingleCopy()
-          .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
-          .start()
-          .awaitReady(PATIENCE);
-  private final Chat chat = new Chat(withFaults(), new RestartLimit(1, Duration.ofSeconds(9)));
+  private final Household home = new Household(Duration.ZERO, this::withFaults);
+  private final Node node = home.node;
+  private final Chat chat = home.chat;
 
   LateRoomsTest() {
-    chat.whenMembersAreListed().join();
-    chat.preload("ada", ROOM).join();
+    home.writeUnheard(new Effect.In(ROOM, Stay.LONG_AGO));
   }
 
   @AfterEach
@@ -80,7 +77,7 @@ class LateRoomsTest {
     post("first");
     post("withheld");
 
-    chat.leases().revoke("ada", ROOM, End.OF_NO_MEMBERSHIP).join();
+    Lapses.beginAnew(chat.leases(), "ada");
     ada.reading.complete(null);
 
     assertThat(ada.hearUpTo("withheld")).containsExactly("first", "withheld");
@@ -108,7 +105,7 @@ class LateRoomsTest {
 
   @Test
   void aNewForwarderPassesASuspensionOnBeforeItHasAList() {
-    checksEnd = new CompletableFuture<>();
+    home.readsEnd = new CompletableFuture<>();
     var first = new CompletableFuture<SessionMessage>();
     Pid<SessionMessage> session = node.spawn((_, message) -> first.complete(message));
     Pid<ForwarderMessage> forwarder = chat.forwarders().start("ada");
@@ -145,44 +142,19 @@ class LateRoomsTest {
     assertThat(listCameAs).succeedsWithin(PATIENCE).isEqualTo(WorkClass.RECOVERY);
   }
 
-  /** W853. */
-  @Test
-  void anOverloadedNodeSearchesForUnseenMembershipsOnlyOnceARoomWaits() {
-    Person ada = signIn();
-    ada.send(new Request.Close());
-    node.whenDown(ada.session()).join();
-    ada.left = Map.of();
-    isOverloaded = true;
-    int before = agreedReads.get();
-
-    ada.signIn(chat);
-    await().atMost(PATIENCE).until(() -> ada.events.poll() instanceof Event.Live);
-    ada.say(ROOM, "back");
-
-    assertThat(agreedReads).hasValue(before);
-    ada.send(new Request.Join(1, "attic"));
-    ada.next(Notice.Done.class);
-    assertThat(agreedReads).hasValueGreaterThan(before);
-  }
-
   private Person signIn() {
     var ada = new Person(chat, "ada");
     await().atMost(PATIENCE).until(() -> ada.events.poll() instanceof Event.Live);
     post("hello");
     ada.hearUpTo("hello");
-    chat.user("ada").reach().join();
     return ada;
   }
 
-  /** Her user crashes too often, and rests while the forwarder needs it. */
+  /** The node hears of a version whose change it cannot read. */
   private void distrustUntilTheNextCheck() {
-    for (int crash = 0; crash < 2; crash++) {
-      Pid<?> user =
-          await().atMost(PATIENCE).until(() -> chat.user("ada").reach().join(), node::isAlive);
-      node.kill(user);
-      node.whenDown(user).join();
-    }
-    chat.leases().revoke("ada", ROOM, End.OF_NO_MEMBERSHIP).join();
+    Stays copy = chat.memberships().read("ada").join();
+    home.readsEnd = new CompletableFuture<>();
+    chat.leases().spread(List.of(new Revision("ada", copy.era(), copy.version() + 1, null))).join();
   }
 
   private void post(String text) {
@@ -197,29 +169,15 @@ class LateRoomsTest {
     assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(LateRooms.PATIENCE);
   }
 
-  private Node withFaults() {
+  private Node withFaults(Node real) {
     var skipped = new AtomicLong();
     long term = Duration.ofSeconds(4).toNanos();
-    var door = Detour.of(AdmissionControl.class, node.admission(), "isShedding", _ -> isOverloaded);
-    Node faulty = Detour.of(Node.class, node, "admission", _ -> door);
-    Detour.Change count =
-        real -> {
-          agreedReads.incrementAndGet();
-          return real.call();
-        };
-    Detour.Change set = real -> Detour.of(SharedSet.class, real.call(), "readAgreed", count);
-    State state = Detour.of(State.class, node.state(), "set", set);
-    faulty = Detour.of(Node.class, faulty, "state", _ -> state);
-    faulty =
-        Detour.of(
-            Node.class,
-            faulty,
-            "nanoTime",
-            real -> (long) real.call() + skipped.addAndGet(leasesRunOut ? term : 0));
+    var door = Detour.of(AdmissionControl.class, real.admission(), "isShedding", _ -> isOverloaded);
+    Node faulty = Detour.of(Node.class, real, "admission", _ -> door);
     return Detour.of(
         Node.class,
         faulty,
-        "hasNoNotes",
-        real -> ((CompletableFuture<?>) real.call()).thenCombine(checksEnd, (none, _) -> none));
+        "nanoTime",
+        clock -> (long) clock.call() + skipped.addAndGet(leasesRunOut ? term : 0));
   }
 }

@@ -8,6 +8,7 @@ import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +37,11 @@ final class Person implements Client {
   volatile CompletableFuture<?> reading = CompletableFuture.completedFuture(true);
   volatile Runnable beforeCapacity = () -> {};
   volatile Duration forEachReplayedPost = Duration.ZERO;
+  volatile @Nullable Cursor cursor;
+
+  /** If it keeps this, it brings no cursor. */
   volatile @Nullable Map<String, Position> left;
+
   volatile Supplier<CompletableFuture<Boolean>> connected = Client.super::isConnected;
 
   private final String name;
@@ -74,6 +79,11 @@ final class Person implements Client {
   }
 
   @Override
+  public Optional<Cursor> cursor() {
+    return Optional.ofNullable(returning && left == null ? cursor : null);
+  }
+
+  @Override
   public Optional<Map<String, Position>> left() {
     return Optional.ofNullable(left);
   }
@@ -102,8 +112,17 @@ final class Person implements Client {
 
   @Override
   public void onNotice(Notice notice) {
-    if (notice instanceof Notice.Left(var room)) {
-      positions.remove(room);
+    if (notice instanceof Notice.Left(var room, _)
+        && positions.remove(room) instanceof Position last
+        && left instanceof Map<String, Position> earlier) {
+      var later = new HashMap<>(earlier);
+      later.put(room, last);
+      left = later;
+    } else if (notice instanceof Notice.Rejoined(var room, var position, _)) {
+      positions.put(room, position);
+    }
+    if (notice instanceof Notice.WithCursor news && news.cursor() != null) {
+      cursor = news.cursor();
     }
     notices.add(notice);
   }
@@ -176,17 +195,35 @@ final class Person implements Client {
     return type.isInstance(notice) ? type.cast(notice) : next(type);
   }
 
+  /** The room of the next {@link Notice.Left}. Skips other notices. */
+  String nextLeft() {
+    return next(Notice.Left.class).room();
+  }
+
+  /** As {@link #hearUpTo}, for all that it has got so far. */
+  List<String> takeHeard() {
+    var heard = new ArrayList<String>();
+    while (events.poll() instanceof Event<Post> event) {
+      note(event, heard);
+    }
+    return heard;
+  }
+
   /** The texts of the posts up to {@code last}, with the type's name for any event but Live. */
   List<String> hearUpTo(String last) {
     var heard = new ArrayList<String>();
     while (heard.isEmpty() || !heard.getLast().equals(last)) {
-      switch (take(events)) {
-        case Event.Published<Post> post -> heard.add(post.message().text());
-        case Event.Live<Post> _ -> {}
-        case Event<Post> other -> heard.add(other.getClass().getSimpleName());
-      }
+      note(take(events), heard);
     }
     return heard;
+  }
+
+  private static void note(Event<Post> event, List<String> heard) {
+    switch (event) {
+      case Event.Published<Post> post -> heard.add(post.message().text());
+      case Event.Live<Post> _ -> {}
+      case Event<Post> other -> heard.add(other.getClass().getSimpleName());
+    }
   }
 
   private <T> T take(BlockingQueue<T> queue) {

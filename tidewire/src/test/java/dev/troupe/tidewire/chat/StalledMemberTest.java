@@ -2,15 +2,16 @@ package dev.troupe.tidewire.chat;
 
 import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.topics.Event;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -104,9 +105,10 @@ class StalledMemberTest {
 
     laptop.signIn(chat);
     laptop.next(Notice.Left.class);
-    var spans = node.state().set("left/ada", PastMemberships.Span.class);
-    spans.clear().join();
-    await().until(() -> spans.read().join().isEmpty());
+    List<String> others = IntStream.range(0, Stays.MAX_ENDED).mapToObj(it -> "r" + it).toList();
+    close(laptop);
+    phone.insist(others, Request.Join::new);
+    phone.insist(others, Request.Leave::new);
     tablet.signIn(chat);
     tablet.next(Notice.Left.class);
 

@@ -1,0 +1,123 @@
+package dev.troupe.tidewire.chat;
+
+import static dev.troupe.tidewire.chat.Household.ROOM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.tidewire.lease.Lapses;
+import dev.troupe.tidewire.stays.Effect;
+import dev.troupe.tidewire.stays.Revision;
+import dev.troupe.tidewire.stays.Stays;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Position;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** W957. Ada's laptop stays connected, and its node does not hear of her stay in a room. */
+class UnheardStayTest {
+  private final Household home = new Household();
+  private final Chat chat = home.chat;
+  private final Person laptop;
+
+  /** A stay that had ended before the laptop was new is never told. */
+  UnheardStayTest() {
+    stayWith("old");
+    laptop = new Person(chat, "ada");
+  }
+
+  @AfterEach
+  void stop() {
+    home.close();
+  }
+
+  @Test
+  void itIsToldWhenOnlyItsEndIsHeard() {
+    assertThatItIsToldAfter(() -> hear(new Effect.Out(ROOM, null, false)));
+  }
+
+  @Test
+  void orOnlyItsVersion() {
+    assertThatItIsToldAfter(() -> hear(null));
+  }
+
+  @Test
+  void andAfterACut() {
+    assertThatItIsToldAfter(
+        () -> chat.forwarders().start("ada").send(new ForwarderMessage.CutOff()));
+  }
+
+  @Test
+  void andAfterACrashOfTheForwarder() {
+    assertThatItIsToldAfter(() -> home.node.kill(chat.forwarders().start("ada")));
+  }
+
+  @Test
+  void andUnderANewLease() {
+    assertThatItIsToldAfter(() -> Lapses.beginAnew(chat.leases(), "ada"));
+  }
+
+  @Test
+  void itComesOnceAndBeforeALaterStay() {
+    stayWith("first");
+    stayWith("second");
+    home.post("secret");
+    laptop.insist(List.of(ROOM), Request.Join::new);
+    home.post("third");
+
+    assertThat(laptop.hearUpTo("third")).containsExactly("first", "second", "third");
+  }
+
+  /** W1010. */
+  @Test
+  void oneWithoutAnEndThatBeganWhereTheClientHadLeftGetsAGap() {
+    laptop.insist(List.of(ROOM), Request.Join::new);
+    Position last = home.post("first");
+    laptop.insist(List.of(ROOM), Request.Leave::new);
+
+    home.writeUnheard(new Effect.In(ROOM, last), new Effect.Out(ROOM, null, false));
+    Lapses.beginAnew(chat.leases(), "ada");
+
+    laptop.next(Notice.Left.class);
+    assertThat(laptop.takeHeard()).containsExactly("first", "Gap");
+  }
+
+  @Test
+  void noPostFromAfterAnUnheardEndComesUnderANewLease() {
+    laptop.insist(List.of(ROOM), Request.Join::new);
+    home.writeUnheard(new Effect.Out(ROOM, home.post("first"), true));
+    home.readsEnd = new CompletableFuture<>();
+
+    Lapses.beginAnew(chat.leases(), "ada");
+    home.post("secret");
+    await()
+        .atMost(Person.PATIENCE)
+        .until(() -> laptop.events.stream().anyMatch(Event.Suspended.class::isInstance));
+    home.readsEnd.complete(true);
+
+    laptop.next(Notice.Left.class);
+    assertThat(laptop.takeHeard()).containsExactlyInAnyOrder("first", "Suspended");
+  }
+
+  private void assertThatItIsToldAfter(Runnable interruption) {
+    stayWith("first");
+    home.post("secret");
+
+    interruption.run();
+
+    laptop.next(Notice.Left.class);
+    assertThat(laptop.takeHeard()).containsExactly("first");
+  }
+
+  private void hear(@Nullable Effect effect) {
+    Stays latest = chat.memberships().read("ada").join();
+    chat.forwarders().onChange(new Revision("ada", latest.era(), latest.version(), effect));
+  }
+
+  private void stayWith(String text) {
+    home.writeUnheard(
+        new Effect.In(ROOM, home.post("secret")), new Effect.Out(ROOM, home.post(text), false));
+  }
+}
