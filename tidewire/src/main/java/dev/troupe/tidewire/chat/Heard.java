@@ -63,6 +63,15 @@ record Heard(long since, long lastAt, List<Revision> revisions) {
     return lacksOnly(copy, readAt, it -> it instanceof Effect.In || !it.room().equals(room));
   }
 
+  /** Whether all versions after one and through another are here, and none touches that room. */
+  boolean leavesAlone(String room, long after, long through) {
+    return revisions.stream()
+            .filter(it -> it.version() > after && it.version() <= through)
+            .filter(it -> it.effect() instanceof Effect effect && !effect.room().equals(room))
+            .count()
+        == through - after;
+  }
+
   private boolean lacksOnly(Stays copy, long readAt, Predicate<Effect> isHarmless) {
     if (readAt - since < 0) {
       return false;

@@ -93,45 +93,32 @@ class ChatTest {
   }
 
   @Test
-  void aMemberWhoseSessionDoesNotKnowItYetIsNotToldThatItIsNotInTheRoom() {
-    Person lu = person("lu", "study");
-    lu.session().send(new FromUser.Rooms(Map.of()));
-
-    assertThat(lu.say("study", "hello")).isEqualTo(new Refused(7, Refusal.UNAVAILABLE));
-  }
-
-  @Test
-  void aReplicaThatIsBehindTakesBackNeitherAJoinNorALeave() {
+  void aRevisionThatComesAgainTakesBackNeitherAJoinNorALeave() {
     Person host = person("rex", "stay", "gone");
-    Person rae = person("rae", "stay", "gone");
-    Map<String, Position> both = Joins.firstByRoom(chat.roomsOf("rae").read().join());
-    rae.send(new Request.Leave(1, "gone"));
-    rae.next(Done.class);
+    Person rae = person("rae", "gone");
+    rae.insist(List.of("stay"), Request.Leave::new);
+    rae.insist(List.of("stay"), Request.Join::new);
+    rae.insist(List.of("gone"), Request.Leave::new);
     host.say("gone", "not for outsiders");
     host.say("stay", "first");
     assertThat(rae.hearUpTo("first")).containsExactly("first");
 
-    // What the user is told if it changes to such a replica, and when that has caught up.
-    Pid<UserMessage> user = chat.users().get("rae").reach().join();
-    Map<String, Position> stay = Map.of("stay", Objects.requireNonNull(both.get("stay")));
-    Map<String, Position> gone = Map.of("gone", Objects.requireNonNull(both.get("gone")));
-    user.send(new Stored(gone, Set.of("stay")));
-    chat.forwarders().start("rae").send(new Stored(gone, Set.of("stay")));
+    Objects.requireNonNull(chat.forwarders().heardOf("rae"))
+        .revisions()
+        .reversed()
+        .forEach(chat.forwarders()::onChange);
+    host.say("gone", "not for outsiders");
     host.say("stay", "second");
-    await().during(Duration.ofMillis(300)).until(rae.notices::isEmpty);
-    user.send(new Stored(stay, Set.of("gone")));
-    chat.forwarders().start("rae").send(new Stored(stay, Set.of("gone")));
-    host.say("stay", "third");
 
-    assertThat(rae.hearUpTo("third")).containsExactly("second", "third");
+    assertThat(rae.hearUpTo("second")).containsExactly("second");
     assertThat(rae.notices).isEmpty();
   }
 
   @Test
   void aChangeThatTheUserHasNotMadeItselfTakesEffectToo() {
     Person sam = person("sam", "old");
-    chat.storedRoomsOf("sam").remove("old").join();
-    assertThat(sam.next(Notice.class)).isEqualTo(new Left("old"));
+    chat.backend().removeMember("sam", "old", PATIENCE).join();
+    assertThat(((Left) sam.next(Notice.class)).room()).isEqualTo("old");
     sam.events.clear();
     chat.preload("sam", "new").join();
     await().until(() -> sam.events.stream().anyMatch(Event.Live.class::isInstance));
@@ -158,7 +145,7 @@ class ChatTest {
   }
 
   @Test
-  void aRestartedUserFindsItsRoomsInSharedStateAndItsSessionsMissNothing() {
+  void aRestartedClerkAndForwarderFindTheRoomsAndTheSessionsMissNothing() {
     Person flo = person("flo", "garden");
     Person fay = person("fay", "garden");
     node.kill(chat.user("flo").start().join());
@@ -186,7 +173,7 @@ class ChatTest {
       mo.say("loft", "meanwhile");
 
       assertThat(max.next(Notice.class)).isEqualTo(new Notice.Interrupted(Reason.KILLED));
-      assertThat(max.next(Notice.class)).isEqualTo(new Notice.SignedIn(List.of("loft")));
+      assertThat(((Notice.SignedIn) max.next(Notice.class)).rooms()).containsExactly("loft");
       assertThat(max.hearUpTo("meanwhile")).containsExactly("meanwhile");
     }
   }
@@ -213,7 +200,7 @@ class ChatTest {
     xi.session().send(new Change.Expired("a change that it never began"));
 
     assertThat(xi.next(Notice.Interrupted.class).reason()).isInstanceOf(Reason.Crashed.class);
-    assertThat(xi.next(Notice.class)).isEqualTo(new Notice.SignedIn(List.of("nook")));
+    assertThat(((Notice.SignedIn) xi.next(Notice.class)).rooms()).containsExactly("nook");
   }
 
   @Test
@@ -239,65 +226,15 @@ class ChatTest {
   }
 
   @Test
-  void aSessionThatLearnsOfALeaveLateGetsNoPostTwiceAfterTheNextJoin() {
-    Person host = person("uma", "attic");
-    Person uli = person("uli", "attic");
-    Position joinedAgainAt = ((Accepted) host.say("attic", "first")).position();
-    host.say("attic", "second");
-    assertThat(uli.hearUpTo("second")).containsExactly("first", "second");
-
-    uli.session().send(new FromUser.Rooms(Map.of()));
-    uli.next(Notice.Left.class);
-    assertThat(uli.hearUpTo("Gap")).as("since no end is stored").containsExactly("Gap");
-    uli.session().send(new FromUser.Rooms(Map.of("attic", joinedAgainAt)));
-    host.say("attic", "third");
-
-    assertThat(uli.hearUpTo("third")).containsExactly("third");
-  }
-
-  @Test
-  void aSessionThatLearnsOfALeaveTogetherWithTheNextJoinIsNotToldThatItHasLeft() {
-    Person val = person("val", "cellar");
-    Position joinedAgainAt = ((Accepted) val.say("cellar", "first")).position();
-    Person host = person("vic", "cellar");
-    val.hearUpTo("first");
-
-    val.session().send(new FromUser.Rooms(Map.of("cellar", joinedAgainAt)));
-    host.say("cellar", "second");
-
-    assertThat(val.hearUpTo("second")).containsExactly("second");
-    assertThat(val.notices).noneMatch(Notice.Left.class::isInstance);
-  }
-
-  @Test
-  void aJoinThatFollowsAnUnconfirmedLeaveDoesNotGoBackToTheFirstJoin() {
-    Person tom = person("tom", "yard");
-    Position head = ((Accepted) tom.say("yard", "once")).position();
-    Pid<UserMessage> user = chat.users().get("tom").reach().join();
-
-    // The user gets the join before shared state has shown it the leave.
-    var _ =
-        user.<Answer>ask(
-            reply -> new UserMessage.Save(tom.session(), 1, "yard", null, head, false, reply),
-            PATIENCE);
-    user.<Answer>ask(
-            reply -> new UserMessage.Save(tom.session(), 2, "yard", head, null, false, reply),
-            PATIENCE)
-        .join();
-
-    assertThat(chat.storedRoomsOf("tom").at("yard").read().join()).containsExactly(head);
-  }
-
-  @Test
   void joiningAgainAndAgainStoresNoMoreAndMore() {
     Person uma = person("uma", "wing");
-    Position first = chat.storedRoomsOf("uma").at("wing").read().join().iterator().next();
+    Position first = chat.roomsOf("uma").join().get("wing");
     for (int i = 0; i < 10; i++) {
       uma.say("wing", "post " + i);
       uma.send(new Request.Join(i, "wing"));
       assertThat(uma.next(Notice.class)).isEqualTo(new Done(i));
     }
-    assertThat(chat.storedRoomsOf("uma").at("wing").read().join()).containsExactly(first);
+    assertThat(chat.roomsOf("uma").join()).containsExactly(Map.entry("wing", first));
   }
 
   @Test
@@ -313,7 +250,7 @@ class ChatTest {
 
     assertThat(List.of(oz.next(Answer.class), oz.next(Answer.class)))
         .containsExactly(new Done(1), new Done(2));
-    assertThat(chat.roomsOf("oz").read().join()).containsOnlyKeys("quick");
+    assertThat(chat.roomsOf("oz").join()).containsOnlyKeys("quick");
   }
 
   @Test
@@ -327,7 +264,7 @@ class ChatTest {
     pia.send(new Request.Join(2, "later"));
     pia.next(Done.class);
 
-    assertThat(chat.roomsOf("pia").read().join()).containsOnlyKeys("later");
+    assertThat(chat.roomsOf("pia").join()).containsOnlyKeys("later");
   }
 
   /** W34. */

@@ -101,6 +101,20 @@ class UnheardStayTest {
     assertThat(laptop.takeHeard()).containsExactlyInAnyOrder("first", "Suspended");
   }
 
+  @Test
+  void aSessionThatLearnsOfALeaveTogetherWithTheNextJoinKeepsItsPosition() {
+    laptop.insist(List.of(ROOM), Request.Join::new);
+    Position last = home.post("first");
+    laptop.hearUpTo("first");
+
+    home.writeUnheard(new Effect.Out(ROOM, last, false), new Effect.In(ROOM, last));
+    Lapses.beginAnew(chat.leases(), "ada");
+    home.post("second");
+
+    assertThat(laptop.hearUpTo("second")).filteredOn(it -> !it.equals("Suspended")).hasSize(1);
+    assertThat(((Notice.Rejoined) laptop.next(Notice.class)).position()).isEqualTo(last);
+  }
+
   private void assertThatItIsToldAfter(Runnable interruption) {
     stayWith("first");
     home.post("secret");

@@ -70,18 +70,24 @@ class UnlistedLeaveTest {
   @Test
   void itIsRefusedIfTheEndOfKeptPostsCannotBeFound() {
     Chat chat = chatThatKeepsPosts(Chat.KEEP_POSTS);
-    var phone = new Person(chat, "ada", ROOM);
+    var phone = new Person(chat, "ada");
+    var isAdded = new CompletableFuture<Boolean>();
+    var leaveHasBegun = new CompletableFuture<Boolean>();
+    phone.connected =
+        () -> {
+          leaveHasBegun.complete(true);
+          return isAdded;
+        };
+
+    phone.send(new Request.Leave(1, ROOM));
+    leaveHasBegun.join();
+    chat.backend().addMember("ada", ROOM, PATIENCE).join();
     headsFail = true;
+    isAdded.complete(true);
 
-    CompletableFuture<Notice.Answer> answer =
-        chat.users()
-            .get("ada")
-            .ask(
-                reply -> new UserMessage.Save(phone.session(), 1, ROOM, null, null, false, reply),
-                PATIENCE);
-
-    assertThat(answer.join()).isEqualTo(new Notice.Refused(1, Notice.Refusal.UNAVAILABLE));
-    assertThat(chat.roomsOf("ada").read().join()).containsKey(ROOM);
+    assertThat(phone.next(Notice.Answer.class))
+        .isEqualTo(new Notice.Refused(1, Notice.Refusal.UNAVAILABLE));
+    assertThat(chat.roomsOf("ada").join()).containsKey(ROOM);
     headsFail = false;
     phone.insist(List.of(ROOM), Request.Leave::new);
   }

@@ -50,13 +50,25 @@ class ChallengeTest {
 
   @Test
   void aChangeOfARoomThatNobodyElseHasChangedNeedsNoSecondPong() throws IOException {
-    request("join");
+    send("{\"type\":\"leave\",\"id\":0,\"room\":\"cellar\"}");
     RawClient.pong(phone, hear("(?s)\\x89\\x08(.{8})").getBytes(ISO_8859_1));
     assertThat(answer()).isEqualTo("done");
 
     assertThat(type(laptop.ask("join", "attic"))).isEqualTo("done");
 
     assertThat(ask("leave")).isEqualTo("done");
+  }
+
+  @Test
+  void aJoinThatUndoesALeaveNeedsOne() throws IOException {
+    assertThat(type(laptop.ask("leave", "hall"))).isEqualTo("done");
+
+    request("join");
+    byte[] challenge = hear("(?s)\\x89\\x08(.{8})").getBytes(ISO_8859_1);
+    assertThat(answer()).isEqualTo("refused");
+    assertThat(server.chat().roomsOf("ada").join()).isEmpty();
+
+    RawClient.pong(phone, challenge);
     assertThat(ask("join")).isEqualTo("done");
   }
 
@@ -67,7 +79,7 @@ class ChallengeTest {
     byte[] challenge = hear("(?s)\\x89\\x08(.{8})").getBytes(ISO_8859_1);
     RawClient.pong(phone); // This one answers no challenge.
     assertThat(answer()).isIn("refused", "unconfirmed");
-    assertThat(server.chat().roomsOf("ada").read().join()).containsKey("hall");
+    assertThat(server.chat().roomsOf("ada").join()).containsKey("hall");
 
     RawClient.pong(phone, challenge);
 
@@ -75,7 +87,7 @@ class ChallengeTest {
   }
 
   @Test
-  void aLateLeaveDoesNotUndoAJoinThatAnEarlierRunOfTheUserHasSaved() throws IOException {
+  void aLateLeaveDoesNotUndoAJoinThatAnEarlierRunOfTheClerkHasSaved() throws IOException {
     assertThat(type(laptop.ask("join", "hall"))).isEqualTo("done");
     Pid<?> user = server.chat().user("ada").reach().join();
     server.node().kill(user);
@@ -84,7 +96,7 @@ class ChallengeTest {
     hear("attic");
 
     assertThat(ask("leave")).isIn("refused", "unconfirmed");
-    assertThat(server.chat().roomsOf("ada").read().join()).containsKey("hall");
+    assertThat(server.chat().roomsOf("ada").join()).containsKey("hall");
   }
 
   private String ask(String type) throws IOException {

@@ -1,11 +1,9 @@
 package dev.troupe.tidewire.gateway;
 
-import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
 import static dev.troupe.tidewire.gateway.Talker.type;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.tidewire.chat.Hooks;
-import dev.troupe.tidewire.chat.StoredRooms;
 import dev.troupe.topics.Position;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,9 +39,9 @@ class LeftRoomsTest {
   }
 
   @Test
-  void homesThatHaveMissedTheLeaveGiveTheNextConnectionNoPostTwice() {
+  void anImportAfterTheLeaveGivesTheNextConnectionNoPostTwice() {
     ada.close();
-    bringTheOldJoinBack();
+    importHer();
 
     assertThat(postsUpToANewOne(signIn(Map.of(), inTheHall))).containsExactly("new");
   }
@@ -54,7 +52,7 @@ class LeftRoomsTest {
       assertThat(type(ada.ask("join", "room" + room))).isEqualTo("done");
       assertThat(type(ada.ask("leave", "room" + room))).isEqualTo("done");
     }
-    bringTheOldJoinBack();
+    importHer();
 
     assertThat(postsUpToANewOne(ada)).containsExactly("once", "new");
   }
@@ -63,7 +61,7 @@ class LeftRoomsTest {
   void norOneThatIsToldOfTheLeaveAsItComesBack() {
     Talker back = signIn(inTheHall, Map.of());
     back.first("left");
-    bringTheOldJoinBack();
+    importHer();
 
     assertThat(postsUpToANewOne(back)).containsExactly("new");
   }
@@ -102,17 +100,40 @@ class LeftRoomsTest {
     assertThat(back.first("error").path("message").asString()).contains("'left'");
   }
 
+  @Test
+  void soIsAGarbledCursor() {
+    Talker back = servers.connect(1);
+    back.send(Map.of("type", "sign_in", "token", servers.token("ada"), "cursor", "1-"));
+
+    assertThat(back.first("error").path("message").asString()).contains("'cursor'");
+  }
+
+  @Test
+  void aCursorDoesWithoutTheMap() {
+    String before = ada.first("signed_in").path("cursor").asString();
+    String after = ada.first("left").path("cursor").asString();
+    assertThat(type(ada.ask("join", "hall"))).isEqualTo("done");
+
+    assertThat(postsUpToANewOne(signInWith(after))).containsExactly("new");
+    host.say("hall", "last");
+    Talker behind = signInWith(before);
+    behind.hear("last");
+    assertThat(texts(behind)).containsExactly("once", "new", "last");
+  }
+
+  private Talker signInWith(String cursor) {
+    Talker back = servers.connect(1);
+    back.send(Map.of("type", "sign_in", "token", servers.token("ada"), "cursor", cursor));
+    return back;
+  }
+
   private Talker signIn(Map<String, String> positions, Map<String, String> left) {
     return servers.connect(1).remember(servers.token("ada"), positions, left);
   }
 
-  /** Her user then sees what it would on homes that have missed the leave. */
-  private void bringTheOldJoinBack() {
-    StoredRooms.of(servers.server(0).chat(), "ada")
-        .at("hall")
-        .add(joinedAt)
-        .retrying(PATIENCE)
-        .join();
+  /** An import may read all that is retained, but is not sent again what it has had. */
+  private void importHer() {
+    servers.server(0).chat().enroll("ada", "hall").join();
   }
 
   private List<String> postsUpToANewOne(Talker talker) {

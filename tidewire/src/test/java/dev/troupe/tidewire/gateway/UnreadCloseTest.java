@@ -79,7 +79,7 @@ class UnreadCloseTest implements Hooks {
 
       await().atMost(PATIENCE).until(() -> stalling.clientCount() == 0);
       assertThat(type(laptop.ask("join", "attic"))).isEqualTo("done");
-      assertThat(server.chat().roomsOf("ada").read().join()).containsOnlyKeys("attic");
+      assertThat(server.chat().roomsOf("ada").join()).containsOnlyKeys("attic");
     }
   }
 
@@ -108,7 +108,7 @@ class UnreadCloseTest implements Hooks {
       }
 
       assertThat(type(laptop.ask("join", "attic"))).isEqualTo("done");
-      assertThat(server.chat().roomsOf("ada").read().join()).containsKey("hall");
+      assertThat(server.chat().roomsOf("ada").join()).containsKey("hall");
     }
   }
 
