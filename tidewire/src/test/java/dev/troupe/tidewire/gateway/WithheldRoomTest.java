@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.cluster.view.View;
 import dev.troupe.node.Node;
 import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.membership.Memberships;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * W19. Ada's phone is on n0, which cannot reach some of her homes, and has been cut off from all
+ * W19. Ada's phone is on n0, which cannot reach some seats of her record, and has been cut off from all
  * for a moment. Her laptop joins a room.
  */
 class WithheldRoomTest {
@@ -27,7 +28,7 @@ class WithheldRoomTest {
   private boolean keepsLeftRooms;
 
   @Test
-  void thePhoneGetsItsPostsWhileOneHomeIsOutOfReach() throws Exception {
+  void thePhoneGetsItsPostsWhileOneSeatIsOutOfReach() throws Exception {
     joinOnTheLaptop(Set.of("n1", "n2", "n4"), 4);
   }
 
@@ -36,20 +37,20 @@ class WithheldRoomTest {
     joinOnTheLaptop(Set.of("n1", "n3", "n4"), 3, 4);
   }
 
-  /** W31. To n0 all homes were long away together, and one is not back. */
+  /** W31. To n0 all seats were long away together, and one is not back. */
   @Test
   void thePhoneGetsThemAmongSixNodesAfterALongCutThatHealsButForOneLink() throws Exception {
     joinOnTheLaptop(6, Duration.ofSeconds(3), Set.of("n1", "n2", "n4"), 4);
   }
 
-  /** W31. To n0 two homes were away while it had the third in reach. Her user reaches all three. */
+  /** W31. To n0 two seats were away while it had the third in reach. Her clerk reaches all. */
   @Test
   void andIfThatLinkFailedSecondsAfterTheOthers() throws Exception {
     joinAfterAStaggeredCut(1);
   }
 
   @Test
-  void alsoIfHerUserRunsOnThePhonesNode() throws Exception {
+  void alsoIfHerClerkRunsOnThePhonesNode() throws Exception {
     joinAfterAStaggeredCut(0);
   }
 
@@ -59,7 +60,7 @@ class WithheldRoomTest {
     joinAfterAStaggeredCut(0);
   }
 
-  private void joinAfterAStaggeredCut(int nodeOfUser) throws Exception {
+  private void joinAfterAStaggeredCut(int nodeOfClerk) throws Exception {
     try (var servers = new StallingServers(folder, 6, Hooks.none())) {
       var node = servers.server(0).node();
       await()
@@ -79,19 +80,20 @@ class WithheldRoomTest {
 
       Talker first =
           keepsLeftRooms
-              ? servers.connect(nodeOfUser).remember(servers.token(user), Map.of(), Map.of())
-              : servers.signIn(nodeOfUser, user);
-      Talker second = servers.signIn(1 - nodeOfUser, user);
-      Talker phone = nodeOfUser == 0 ? first : second;
-      joinAndPost(nodeOfUser == 0 ? second : first, room, phone);
+              ? servers.connect(nodeOfClerk).remember(servers.token(user), Map.of(), Map.of())
+              : servers.signIn(nodeOfClerk, user);
+      Talker second = servers.signIn(1 - nodeOfClerk, user);
+      Talker phone = nodeOfClerk == 0 ? first : second;
+      servers.server(nodeOfClerk).chat().user(user).reach().join();
+      joinAndPost(nodeOfClerk == 0 ? second : first, room, phone);
     }
   }
 
-  private void joinOnTheLaptop(Set<String> homes, Integer... away) throws Exception {
-    joinOnTheLaptop(5, Duration.ZERO, homes, away);
+  private void joinOnTheLaptop(Set<String> seats, Integer... away) throws Exception {
+    joinOnTheLaptop(5, Duration.ZERO, seats, away);
   }
 
-  private void joinOnTheLaptop(int nodes, Duration cutOff, Set<String> homes, Integer... away)
+  private void joinOnTheLaptop(int nodes, Duration cutOff, Set<String> seats, Integer... away)
       throws Exception {
     int inReach = nodes - 1 - away.length;
     try (var servers = new StallingServers(folder, nodes, Hooks.none())) {
@@ -101,7 +103,7 @@ class WithheldRoomTest {
           .until(() -> node.cluster().view().orElseThrow().members().size() == nodes);
       await().atMost(PATIENCE).until(() -> node.cluster().reachable().size() == nodes - 1);
       String room = name("hall", it -> isInReach(node, "room/" + it));
-      String user = userWith(node, homes);
+      String user = userWith(node, seats);
 
       servers.stall(PATIENCE, 0, away);
       await().atMost(PATIENCE).until(() -> node.cluster().reachable().size() == inReach);
@@ -127,11 +129,13 @@ class WithheldRoomTest {
         .untilAsserted(() -> assertThat(phone.heard("post")).isNotEmpty());
   }
 
-  private static String userWith(Node node, Set<String> homes) {
+  private static String userWith(Node node, Set<String> seats) {
+    View view = node.cluster().view().orElseThrow();
     return name(
         "ada",
         it ->
-            isInReach(node, "user/" + it) && homes.containsAll(node.state().homes("rooms/" + it)));
+            isInReach(node, Memberships.STAYS_OF + it)
+                && view.group(view.shardOf(Memberships.STAYS_OF + it)).seats().containsAll(seats));
   }
 
   private static boolean isInReach(Node node, String name) {
