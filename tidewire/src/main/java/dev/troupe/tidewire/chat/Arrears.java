@@ -94,15 +94,20 @@ final class Arrears {
   void adopt(Stays latest, Function<String, Optional<Position>> takeFromReader) {
     boolean isSequel = latest.era() == record.era() && latest.version() >= record.version();
     hasForgotten |= !isSequel || through() < latest.forgotten();
-    Set<Long> before = Set.copyOf(owed.keySet());
+    var before = new LinkedHashMap<>(owed);
     owed.clear();
     var changed = new HashSet<String>();
     for (EndedStay stay : isSequel ? latest.ended() : List.<EndedStay>of()) {
-      if (stay.ended() > record.version() || before.contains(stay.ended())) {
+      if (stay.ended() > record.version() || before.remove(stay.ended()) != null) {
         owed.put(stay.ended(), stay);
         changed.add(stay.room());
       }
     }
+    // Each stay that is forgotten while it is owed gets a gap, for which its room needs a position.
+    before.values().stream()
+        .filter(lost -> !beginNow.contains(lost.room()))
+        .forEach(
+            lost -> places.merge(lost.room(), lost.from(), (at, from) -> hasEpoch(at) ? at : from));
     record
         .open()
         .forEach(
@@ -159,17 +164,7 @@ final class Arrears {
         nextStarts.put(stay.ended(), next);
       }
     }
-    for (String room : List.copyOf(places.keySet())) {
-      if (starts.get(room) instanceof Position start) {
-        moveUpTo(room, start);
-      } else {
-        dropStray(room);
-      }
-    }
-    if (hasForgotten) {
-      hasForgotten = false;
-      client.onNotice(new Notice.StaysForgotten(cursor()));
-    }
+    tellWhatIsForgotten(starts);
     var needs = new ArrayList<Need>();
     var waiting = new HashSet<String>();
     for (EndedStay stay : List.copyOf(owed.values())) {
@@ -221,9 +216,12 @@ final class Arrears {
     }
   }
 
-  /** A gap must have a position in some epoch, or the first post would seem to change that. */
+  /**
+   * A gap must have a position in some epoch, or the first post would seem to change that. This one
+   * is before all posts, and beyond the start of an import, so it shows that the gap was told.
+   */
   void onEpoch(Need need, long epoch) {
-    places.put(need.room(), new Position(epoch, 0));
+    places.put(need.room(), new Position(epoch, 1));
   }
 
   /** Returns whether the stay's end has been told. */
@@ -264,6 +262,29 @@ final class Arrears {
     return true;
   }
 
+  /** {@code starts} has the first stay of each room that has one owed or open. */
+  private void tellWhatIsForgotten(Map<String, Position> starts) throws Exception {
+    var unplaced = new ArrayList<String>();
+    for (String room : List.copyOf(places.keySet())) {
+      Position place = placeOf(room);
+      if (starts.get(room) instanceof Position start) {
+        moveUpTo(room, start);
+      } else if (hasEpoch(place)) {
+        tellGap(room, place, place, Event.Cause.EVICTED);
+        drop(room);
+      } else {
+        unplaced.add(room);
+      }
+    }
+    if (hasForgotten) {
+      hasForgotten = false;
+      client.onNotice(new Notice.StaysForgotten(cursor()));
+    }
+    for (String room : unplaced) {
+      drop(room);
+    }
+  }
+
   /** What lies before the first stay that is owed or open belongs to none that the record has. */
   private void moveUpTo(String room, Position start) throws Exception {
     Position place = placeOf(room);
@@ -275,11 +296,7 @@ final class Arrears {
   }
 
   /** The client takes the user to be in a room of which the record has no stay for it. */
-  private void dropStray(String room) throws Exception {
-    Position place = placeOf(room);
-    if (hasEpoch(place)) {
-      tellGap(room, place, place, Event.Cause.EVICTED);
-    }
+  private void drop(String room) throws Exception {
     places.remove(room);
     beginNow.remove(room);
     client.onNotice(new Notice.Left(room, cursor()));

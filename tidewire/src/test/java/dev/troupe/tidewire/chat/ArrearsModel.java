@@ -132,7 +132,9 @@ final class ArrearsModel implements Arrears.Recipient {
 
   private void comeToRest() throws Exception {
     isCalm = true;
-    if (arrears == null) {
+    // A client without a cursor is told at its second sign-in of the stays from before it began.
+    while (arrears == null || connections < 2) {
+      close();
       signIn();
     }
     adopt();
@@ -145,10 +147,11 @@ final class ArrearsModel implements Arrears.Recipient {
     assertThat(truths).as("a client at rest lacks nothing").allMatch(it -> lacks(it).isEmpty());
     assertThat(positions.keySet()).isEqualTo(record.open().keySet());
     int told = story.size();
+    boolean hadCursor = cursor != null;
     close();
     signIn();
     assertThat(needs).isEmpty();
-    if (shape.kind() != Kind.LEFT) {
+    if (hadCursor) {
       assertThat(story.subList(told, story.size())).as("nothing is told again").hasSize(3);
     }
   }
@@ -363,7 +366,7 @@ final class ArrearsModel implements Arrears.Recipient {
       case Notice.StaysForgotten _ -> {
         forgettings++;
         for (Truth stay : truths) {
-          if (isForgotten(stay) && !positions.containsKey(stay.room) && !isNamed(stay.room)) {
+          if (isForgotten(stay) && !positions.containsKey(stay.room) && !isOwedAGap(stay.room)) {
             room(stay.room).gotOrSignalled.addAll(lacks(stay));
           }
         }
@@ -420,9 +423,16 @@ final class ArrearsModel implements Arrears.Recipient {
     return copy.ended().stream().anyMatch(it -> it.ended() == stay.ended && it.until() == null);
   }
 
-  private boolean isNamed(String room) {
+  /** Whether the record names the room, in a stay with a start that a gap could have. */
+  private boolean isOwedAGap(String room) {
+    long told = cursor == null ? Long.MAX_VALUE : cursor.through();
     return copy.open().containsKey(room)
-        || (arrears instanceof Arrears open && open.holds(room));
+        || copy.ended().stream()
+            .anyMatch(
+                it ->
+                    it.room().equals(room)
+                        && it.ended() > told
+                        && !(cursor != null && cursor.later().contains(it.ended())));
   }
 
   private void assertNoHoleBefore(String room, long offset) {
