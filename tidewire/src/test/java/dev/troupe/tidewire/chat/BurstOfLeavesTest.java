@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class BurstOfLeavesTest {
   private static final int LEAVES = 120;
   private static final List<String> ROOMS =
-      IntStream.range(0, Chat.MAX_ROOMS_OF_USER).mapToObj("%064d"::formatted).toList();
+      IntStream.range(0, 1000).mapToObj("%064d"::formatted).toList();
 
   @Test
   void leavesOnOneDeviceDoNotOverflowTheSessionOfAnotherThatWaitsForItsClient() {

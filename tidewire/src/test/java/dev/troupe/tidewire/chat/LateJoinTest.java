@@ -5,171 +5,107 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
-import dev.troupe.process.Pid;
 import dev.troupe.process.supervision.RestartLimit;
-import dev.troupe.state.SharedMap;
-import dev.troupe.state.SharedSet;
-import dev.troupe.state.State;
-import dev.troupe.state.Write;
-import dev.troupe.state.WriteOutcome;
+import dev.troupe.tidewire.stays.Effect;
+import dev.troupe.tidewire.stays.Intent;
+import dev.troupe.tidewire.stays.Verdict;
+import dev.troupe.tidewire.stays.Version;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
+import java.time.Duration;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** W10 and L9. A write whose outcome is unknown may take effect at any time, or never. */
+/** W10 and L9. A commit whose outcome is unknown may take effect at any time, or never. */
 class LateJoinTest {
-  private static final WriteOutcome UNKNOWN = new WriteOutcome.Unknown("It is on its way");
+  private enum Fate {
+    PROMPT,
+    LATE,
+    UNANSWERED
+  }
 
-  private final CompletableFuture<Detour.RealCall> firstJoin = new CompletableFuture<>();
+  private final Queue<Detour.RealCall> lateCommits = new ConcurrentLinkedQueue<>();
+  private volatile Fate ofCommits = Fate.PROMPT;
   private final Node node =
       Node.builder()
           .unsafeSingleCopy()
           .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
           .start()
           .awaitReady(PATIENCE);
-  private final SharedMap<String, SharedSet<Position>, Set<Position>> rooms =
-      node.state().map("rooms/ada", String.class, Joins.KIND);
+  private final Chat chat =
+      new Chat(StagedRecords.changingCommits(node, this::commit), RestartLimit.DEFAULT);
 
   @AfterEach
   void stop() {
     node.close();
   }
 
-  @Test
-  void anUnconfirmedJoinThatTakesEffectLateDoesNotPassTheLimit() {
-    Person ada = withHerLastJoinUnconfirmed(delayingTheFirstJoin());
-
-    assertThatAnotherJoinDoesNotPassTheLimit(ada);
-  }
-
-  @Test
-  void norDoesOneThatAnEarlierRunOfTheUserHasMade() {
-    Chat chat = delayingTheFirstJoin();
-    Person ada = withHerLastJoinUnconfirmed(chat);
-
-    restartHerUser(chat);
-
-    assertThatAnotherJoinDoesNotPassTheLimit(ada);
-  }
-
-  @Test
-  void norDoManyThatItHasMadeFarFromTheLimit() {
-    var late = new ConcurrentLinkedQueue<Detour.RealCall>();
-    var outcome = CompletableFuture.completedFuture(UNKNOWN);
-    Chat chat =
-        changingJoins(
-            "add",
-            real -> late.size() < 101 && late.add(real) ? new StagedWrite(outcome) : real.call());
-    fill(Chat.MAX_ROOMS_OF_USER - 101);
-    var ada = new Person(chat, "ada");
-    IntStream.range(0, 101).forEach(room -> ask(ada, new Request.Join(1, "late " + room)));
-    restartHerUser(chat);
-
-    ask(ada, new Request.Join(2, "cellar"));
-    late.forEach(real -> ((Write) real.call()).join());
-
-    assertThat(rooms.readAgreed().join().value().size())
-        .isLessThanOrEqualTo(Chat.MAX_ROOMS_OF_USER);
-  }
-
-  @Test
-  void norDoesOneThatItHasMadeWhileItHadFewRooms() {
-    Chat chat = delayingTheFirstJoin();
-    var ada = new Person(chat, "ada");
-    ask(ada, new Request.Join(1, "attic"));
-    restartHerUser(chat);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnconfirmedJoinThatArrivesLateNeitherPassesTheLimitNorUndoesAnother(boolean isClerkNew) {
     fillAllPlacesButOne();
+    joinUnconfirmed("attic", Fate.LATE, isClerkNew);
 
-    await().atMost(PATIENCE).until(() -> ada.positions.size() >= Chat.MAX_ROOMS_OF_USER - 1);
-    assertThatAnotherJoinDoesNotPassTheLimit(ada);
+    boolean isIn = change(new Effect.In("cellar", new Position(1, 1))) instanceof Verdict.Done;
+    letLateCommitsArrive();
+
+    var rooms = chat.roomsOf("ada").join().keySet();
+    assertThat(rooms).hasSize(Chat.MAX_ROOMS_OF_USER);
+    assertThat(rooms.contains("cellar")).isEqualTo(isIn);
   }
 
   @Test
-  void anEarlierRunsJoinThatIsLostIsWrittenAgainAndKeepsItsPlace() {
-    Chat chat = delayingTheFirstJoin();
-    withHerLastJoinUnconfirmed(chat);
-    restartHerUser(chat);
-    // The old session might ask the dead run first, and then could only answer "unconfirmed".
+  void oneThatAnEarlierRunHasCommittedKeepsItsPlaceAndIsListed() {
+    fillAllPlacesButOne();
+    joinUnconfirmed("attic", Fate.UNANSWERED, true);
+
+    await().atMost(PATIENCE).until(() -> chat.memberLists().of("attic").contains("ada").join());
+    assertThat(change(new Effect.In("cellar", new Position(1, 1))))
+        .isEqualTo(Verdict.Denied.TOO_MANY_ROOMS);
+
+    var base = chat.memberships().read("ada").join().asBase();
+    var leave = new Intent(new Effect.Out("attic", null, false), base, true);
+    assertThat(chat.memberships().change("ada", leave, PATIENCE).join())
+        .isInstanceOf(Verdict.Done.class);
+    assertThat(change(new Effect.In("cellar", new Position(1, 1)))).isInstanceOf(Verdict.Done.class);
+  }
+
+  @Test
+  void aClientKeepsItsPositionIfAnUnconfirmedJoinIsMadeAgain() {
     var ada = new Person(chat, "ada");
-
-    assertThat(ask(ada, new Request.Join(2, "cellar")))
-        .isEqualTo(new Notice.Refused(2, Notice.Refusal.TOO_MANY_ROOMS));
-    await().atMost(PATIENCE).until(() -> rooms.read().join().containsKey("attic"));
-  }
-
-  @Test
-  void leavingThatRoomFreesItsPlace() {
-    Person ada = withHerLastJoinUnconfirmed(delayingTheFirstJoin());
-
-    assertThat(ask(ada, new Request.Leave(2, "attic"))).isEqualTo(new Notice.Done(2));
-    assertThat(ask(ada, new Request.Join(3, "cellar"))).isEqualTo(new Notice.Done(3));
-  }
-
-  /** The user's replica shows the join, and dies with the only copy. */
-  @Test
-  void aClientKeepsItsPositionIfAnUnconfirmedJoinIsLostAndMadeAgain() {
-    var outcome = new CompletableFuture<WriteOutcome>();
-    Chat chat =
-        changingJoins(
-            "add", real -> firstJoin.complete(real) ? new StagedWrite(outcome) : real.call());
-    var ada = new Person(chat, "ada");
+    ofCommits = Fate.UNANSWERED;
     ada.send(new Request.Join(1, "attic"));
-    assertThat(firstJoin).succeedsWithin(PATIENCE);
-    Position joinedAt = chat.rooms().get("attic").head().join();
-    chat.users().get("ada").send(new Stored(Map.of("attic", joinedAt), Set.of()));
-    await().atMost(PATIENCE).until(() -> ada.positions.containsKey("attic"));
-    outcome.complete(UNKNOWN);
     assertThat(ada.next(Notice.Answer.class)).isInstanceOf(Notice.Unconfirmed.class);
+    ofCommits = Fate.PROMPT;
+    await().atMost(PATIENCE).until(() -> ada.positions.containsKey("attic"));
 
-    assertThatASecondJoinCostsHerNoPost(chat, ada);
-  }
-
-  /**
-   * She was a member long ago, and the replica that her user reads has yet to hear of her leave.
-   */
-  @Test
-  void orIfARepeatedJoinIsTidiedUpByAReplicaThatIsBehind() {
-    Detour.Change behind =
-        real ->
-            ((CompletableFuture<?>) real.call())
-                .thenApply(
-                    joins -> {
-                      var all = new HashSet<Object>((Set<?>) joins);
-                      all.add(Joins.LONG_AGO);
-                      return all;
-                    });
-    Chat chat = changingJoins("read", behind);
-
-    assertThatASecondJoinCostsHerNoPost(chat, new Person(chat, "ada", "attic"));
+    assertThatASecondJoinCostsHerNoPost(ada);
   }
 
   /** W13. She joined in an epoch that began on a node whose clock was ahead. */
   @Test
   void orIfTheRoomsNumbersHaveFallenSinceSheJoined() {
-    var chat = new Chat(node, RestartLimit.DEFAULT);
     long ahead = chat.rooms().get("attic").head().join().offset() + 300_000_000;
-    rooms.at("attic").add(new Position(1, ahead)).join();
+    change(new Effect.In("attic", new Position(1, ahead)));
     var ada = new Person(chat, "ada");
     await().atMost(PATIENCE).until(() -> ada.events.poll() instanceof Event.Live);
 
-    assertThatASecondJoinCostsHerNoPost(chat, ada);
+    assertThatASecondJoinCostsHerNoPost(ada);
   }
 
-  private void assertThatASecondJoinCostsHerNoPost(Chat chat, Person ada) {
+  private void assertThatASecondJoinCostsHerNoPost(Person ada) {
     ada.send(new Request.Close());
     node.whenDown(ada.session()).join();
     var host = new Person(chat, "host", "attic");
     host.say("attic", "meanwhile");
     var _ = new Person(chat, "ada", "attic");
-    // Whatever that join leads to has happened once a later one has taken effect.
-    var _ = new Person(chat, "ada", "cellar", "garden");
 
     ada.signIn(chat);
     host.say("attic", "last");
@@ -177,55 +113,48 @@ class LateJoinTest {
     assertThat(ada.hearUpTo("last")).containsExactly("meanwhile", "last");
   }
 
-  private void assertThatAnotherJoinDoesNotPassTheLimit(Person ada) {
-    ask(ada, new Request.Join(2, "cellar"));
-    if (firstJoin.isDone()) {
-      ((Write) firstJoin.join().call()).join();
-    }
-
-    assertThat(rooms.readAgreed().join().value().size())
-        .isLessThanOrEqualTo(Chat.MAX_ROOMS_OF_USER);
-  }
-
-  private void restartHerUser(Chat chat) {
-    Pid<?> user = chat.user("ada").reach().join();
-    node.kill(user);
-    node.whenDown(user).join();
-  }
-
   private void fillAllPlacesButOne() {
-    fill(Chat.MAX_ROOMS_OF_USER - 1);
+    StagedRecords.fill(
+        chat, "ada", IntStream.range(1, Chat.MAX_ROOMS_OF_USER).mapToObj(it -> "r" + it).toList());
   }
 
-  private void fill(int places) {
-    IntStream.rangeClosed(1, places)
-        .mapToObj(room -> rooms.at("room " + room).add(Joins.LONG_AGO).retrying(PATIENCE))
-        .toList()
-        .forEach(Write::join);
+  private void joinUnconfirmed(String room, Fate fate, boolean isClerkNew) {
+    ofCommits = fate;
+    var join = new Intent(new Effect.In(room, new Position(1, 1)), Version.NONE, true);
+    assertThat(chat.memberships().change("ada", join, Duration.ofMillis(500))).failsWithin(PATIENCE);
+    await().atMost(PATIENCE).until(() -> !lateCommits.isEmpty());
+    if (isClerkNew) {
+      StagedRecords.killClerk(node, chat, "ada");
+    }
+    ofCommits = Fate.PROMPT;
   }
 
-  private Person withHerLastJoinUnconfirmed(Chat chat) {
-    fillAllPlacesButOne();
-    var ada = new Person(chat, "ada");
-    ask(ada, new Request.Join(1, "attic"));
-    return ada;
+  private Verdict change(Effect effect) {
+    return await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .until(
+            () ->
+                chat.memberships()
+                    .change("ada", new Intent(effect, Version.NONE, true), PATIENCE)
+                    .join(),
+            _ -> true);
   }
 
-  private static Notice.Answer ask(Person person, Request request) {
-    person.send(request);
-    return person.next(Notice.Answer.class);
+  private void letLateCommitsArrive() {
+    lateCommits.forEach(real -> ((CompletableFuture<?>) real.call()).handle((_, _) -> true).join());
   }
 
-  private Chat delayingTheFirstJoin() {
-    var outcome = CompletableFuture.completedFuture(UNKNOWN);
-    return changingJoins(
-        "add", real -> firstJoin.complete(real) ? new StagedWrite(outcome) : real.call());
+  private Object commit(Detour.RealCall real) {
+    return switch (ofCommits) {
+      case PROMPT -> real.call();
+      case LATE -> giveUp(real);
+      case UNANSWERED -> ((CompletableFuture<?>) real.call()).thenCompose(_ -> giveUp(real));
+    };
   }
 
-  private Chat changingJoins(String method, Detour.Change change) {
-    Detour.Change at = real -> Detour.of(SharedSet.class, real.call(), method, change);
-    Detour.Change map = real -> Detour.of(SharedMap.class, real.call(), "at", at);
-    State state = Detour.of(State.class, node.state(), "map", map);
-    return new Chat(Detour.of(Node.class, node, "state", _ -> state), RestartLimit.DEFAULT);
+  private CompletableFuture<Object> giveUp(Detour.RealCall real) {
+    lateCommits.add(real);
+    return CompletableFuture.failedFuture(new TimeoutException());
   }
 }

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Users that start on node 1, with sessions on node 0 and rooms on node 2. */
+/** Clerks that start on node 1, with sessions on node 0 and rooms on node 2. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class MovingTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -58,7 +58,7 @@ class MovingTest {
       this.name = name;
       rooms.forEach(room -> chats.get(2).room(room).start(Placement.NEAR_CALLER).join());
       rooms.forEach(room -> chats.get(1).preload(name, room).retrying(PATIENCE).join());
-      chats.get(1).user(name).start(Placement.NEAR_CALLER).join();
+      SOON.until(() -> startsOnNodeOne(chats.get(1).user(name)));
       chats.get(node).open(this).join();
       awaitLive(rooms);
     }
@@ -187,9 +187,10 @@ class MovingTest {
     end.complete(true);
     mover.join();
 
-    assertThat(fay.upsets).containsOnly(new Notice.Left("fen"));
+    assertThat(fay.upsets)
+.isNotEmpty().allMatch(it -> it instanceof Notice.Left left && left.room().equals("fen"));
     SOON.untilAsserted(
-        () -> assertThat(chats.getFirst().roomsOf("fay").read().join()).containsOnlyKeys("field"));
+        () -> assertThat(chats.getFirst().roomsOf("fay").join()).containsOnlyKeys("field"));
   }
 
   @Test
@@ -223,9 +224,9 @@ class MovingTest {
 
   /** W45. The move used to wait for the answer to a mark, and then for that to its renewal. */
   @Test
-  void aClientThatHasStoppedReadingDoesNotHoldUpTheMoveOfItsUser() {
+  void aClientThatHasStoppedReadingDoesNotHoldUpTheMoveOfItsClerk() {
     Kept<?> user = chats.get(1).user("gus");
-    user.start(Placement.NEAR_CALLER).join();
+    SOON.until(() -> startsOnNodeOne(user));
     var gus = new Person(chats.getFirst(), "gus", "porch");
     var host = new Person(chats.get(2), "host of the porch", "porch");
     host.say("porch", "first");
@@ -245,6 +246,7 @@ class MovingTest {
   @Test
   void onlyARunningProcessMovesAndOnlyToANodeInReach() {
     Kept<?> user = chats.getFirst().user("eve");
+    SOON.until(() -> user.whereIs().join().isEmpty());
     assertThat(user.moveTo("n1").join()).isFalse();
     Pid<?> first = user.start(Placement.NEAR_CALLER).join();
     assertThat(user.moveTo("n9").join()).isFalse();
@@ -254,6 +256,12 @@ class MovingTest {
     var down = nodes.getFirst().whenDown(first);
     SOON.until(() -> user.moveTo("n1").join());
     assertThat(down.join()).isEqualTo(Kept.MOVED);
+  }
+
+  /** It may be running already, for another user. */
+  private static boolean startsOnNodeOne(Kept<?> clerk) {
+    return clerk.start(Placement.NEAR_CALLER).join().node().name().equals("n1")
+        || clerk.moveTo("n1").join();
   }
 
   private CompletableFuture<Boolean> invite(String user) {

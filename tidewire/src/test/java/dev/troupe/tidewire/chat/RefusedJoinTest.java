@@ -6,13 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
-import dev.troupe.state.SharedMap;
-import dev.troupe.state.SharedSet;
-import dev.troupe.state.State;
-import dev.troupe.state.WriteOutcome;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,9 +21,16 @@ class RefusedJoinTest {
           .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
           .start()
           .awaitReady(PATIENCE);
-  private final CompletableFuture<WriteOutcome> outcome = new CompletableFuture<>();
-  private final AtomicInteger toRefuse = new AtomicInteger();
-  private final Chat chat = refusingJoins();
+  private final CompletableFuture<Object> stagedPromise = new CompletableFuture<>();
+  private final AtomicBoolean isNextStaged = new AtomicBoolean();
+  private volatile boolean areCommitsUnanswered;
+  private final Chat chat =
+      new Chat(
+          StagedRecords.changing(
+              StagedRecords.changingCommits(node, this::commit),
+              "promise",
+              real -> isNextStaged.getAndSet(false) ? stagedPromise : real.call()),
+          RestartLimit.DEFAULT);
   private final Person host = new Person(chat, "host", "attic");
   private final Person phone = new Person(chat, "ada");
   private final Person laptop = new Person(chat, "ada");
@@ -38,7 +42,10 @@ class RefusedJoinTest {
 
   @Test
   void twoThatOverlapLeaveNothingBehind() throws InterruptedException {
-    overlapTwoJoins(2);
+    beginAJoinThatWillBeRefused();
+    laptop.send(new Request.Join(2, "attic"));
+    Thread.sleep(Duration.ofMillis(300)); // Nothing shows that the clerk has taken it up.
+    refuseIt();
     laptop.next(Notice.Refused.class);
     host.say("attic", "secret");
 
@@ -48,15 +55,23 @@ class RefusedJoinTest {
   }
 
   @Test
-  void oneThatOverlapsARefusedOneBeginsAtItsOwnPosition() throws InterruptedException {
-    overlapTwoJoins(1);
+  void oneThatFollowsARefusedOneBeginsAtItsOwnPosition() {
+    beginAJoinThatWillBeRefused();
+    host.say("attic", "before");
+    refuseIt();
+
+    laptop.send(new Request.Join(2, "attic"));
 
     assertThatSheHearsOnlyWhatFollows();
   }
 
   @Test
   void anImportAfterOneReadsAllThatIsRetained() {
-    importAfter(new WriteOutcome.Refused(WriteOutcome.Why.UNAVAILABLE, "Two disks"));
+    host.say("attic", "old");
+    beginAJoinThatWillBeRefused();
+    refuseIt();
+
+    importAndWelcomeHer();
 
     assertThat(laptop.hearUpTo("welcome")).endsWith("old", "since", "welcome");
   }
@@ -64,31 +79,32 @@ class RefusedJoinTest {
   /** That join may have taken effect, and an import does not move the start of a member. */
   @Test
   void butAnImportAfterAnUnconfirmedJoinReadsFromThatJoin() {
-    importAfter(new WriteOutcome.Unknown("It is on its way"));
+    host.say("attic", "old");
+    areCommitsUnanswered = true;
+    phone.send(new Request.Join(1, "attic"));
+    assertThat(phone.next(Notice.Answer.class)).isInstanceOf(Notice.Unconfirmed.class);
+    areCommitsUnanswered = false;
+
+    importAndWelcomeHer();
 
     assertThat(laptop.hearUpTo("welcome")).containsExactly("since", "welcome");
   }
 
-  private void importAfter(WriteOutcome ofTheJoin) {
-    host.say("attic", "old");
-    toRefuse.set(1);
-    outcome.complete(ofTheJoin);
-    phone.send(new Request.Join(1, "attic"));
-    phone.next(Notice.Answer.class);
+  private void importAndWelcomeHer() {
     host.say("attic", "since");
     chat.enroll("ada", "attic").join();
     host.say("attic", "welcome");
   }
 
-  private void overlapTwoJoins(int refused) throws InterruptedException {
-    toRefuse.set(refused);
+  private void beginAJoinThatWillBeRefused() {
+    isNextStaged.set(true);
     phone.send(new Request.Join(1, "attic"));
-    await().atMost(PATIENCE).until(() -> toRefuse.get() < refused);
-    host.say("attic", "before");
-    laptop.send(new Request.Join(2, "attic"));
-    Thread.sleep(Duration.ofMillis(300)); // Nothing shows that the user has taken it up.
-    outcome.complete(new WriteOutcome.Refused(WriteOutcome.Why.UNAVAILABLE, "Two disks"));
-    phone.next(Notice.Refused.class);
+    await().atMost(PATIENCE).until(() -> !isNextStaged.get());
+  }
+
+  private void refuseIt() {
+    stagedPromise.completeExceptionally(new TimeoutException());
+    assertThat(phone.next(Notice.Answer.class)).isInstanceOf(Notice.Refused.class);
   }
 
   private void assertThatSheHearsOnlyWhatFollows() {
@@ -98,12 +114,10 @@ class RefusedJoinTest {
     assertThat(laptop.hearUpTo("welcome")).containsExactly("welcome");
   }
 
-  private Chat refusingJoins() {
-    Detour.Change add =
-        real -> toRefuse.getAndDecrement() > 0 ? new StagedWrite(outcome) : real.call();
-    Detour.Change at = real -> Detour.of(SharedSet.class, real.call(), "add", add);
-    Detour.Change map = real -> Detour.of(SharedMap.class, real.call(), "at", at);
-    State state = Detour.of(State.class, node.state(), "map", map);
-    return new Chat(Detour.of(Node.class, node, "state", _ -> state), RestartLimit.DEFAULT);
+  private Object commit(Detour.RealCall real) {
+    var commit = (CompletableFuture<?>) real.call();
+    return areCommitsUnanswered
+        ? commit.thenCompose(_ -> CompletableFuture.failedFuture(new TimeoutException()))
+        : commit;
   }
 }

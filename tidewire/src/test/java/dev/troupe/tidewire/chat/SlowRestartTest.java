@@ -16,9 +16,9 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** L8. A list that is called complete has every member, however long a user takes to come back. */
+/** L8. A list that is called complete has every member, however long a clerk takes to come back. */
 class SlowRestartTest {
-  private volatile CompletableFuture<Boolean> stateMayAnswer =
+  private volatile CompletableFuture<Boolean> recordsMayAnswer =
       CompletableFuture.completedFuture(true);
 
   private final Node node =
@@ -34,22 +34,22 @@ class SlowRestartTest {
   }
 
   @Test
-  void aUserThatHasYetToHearOfItsRoomsIsNotLeftOut() {
-    var chat = new Chat(withSlowState(node), RestartLimit.DEFAULT);
+  void aUserWhoseClerkHasYetToReadItsRecordIsNotLeftOut() {
+    var chat = new Chat(StagedRecords.changing(node, "promise", this::promise), RestartLimit.DEFAULT);
     var host = new Person(chat, "host", "hall");
     var _ = new Person(chat, "ada", "hall");
     await().atMost(PATIENCE).until(() -> members(host).complete());
 
-    stateMayAnswer = new CompletableFuture<>();
+    recordsMayAnswer = new CompletableFuture<>();
     node.kill(chat.user("ada").reach().join());
     Executor later = CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS);
-    stateMayAnswer.completeAsync(() -> true, later);
+    recordsMayAnswer.completeAsync(() -> true, later);
 
     assertThatNoCompleteListLacksAda(host);
   }
 
   @Test
-  void norIsOneThatWasGivenUpAndHasNoSession() {
+  void norIsOneWhoseClerkWasGivenUp() {
     var chat = new Chat(node, new RestartLimit(0, Duration.ofSeconds(3)));
     var host = new Person(chat, "host", "hall");
     var ada = new Person(chat, "ada", "hall");
@@ -63,7 +63,7 @@ class SlowRestartTest {
   }
 
   @Test
-  void norIsOneThatWasImportedAndHasNeverRun() {
+  void norIsOneThatWasImportedAndHasNeverSignedIn() {
     var chat = new Chat(node, RestartLimit.DEFAULT);
     var host = new Person(chat, "host", "hall");
     await().atMost(PATIENCE).until(() -> members(host).complete());
@@ -73,7 +73,7 @@ class SlowRestartTest {
     assertThatNoCompleteListLacksAda(host);
   }
 
-  /** T31. Her user's last run is remembered for 2 s, and stands in for her. */
+  /** T31. Her clerk's last run is remembered for 2 s, and stands in for her. */
   @Test
   void oneWhoLeavesJustAfterARestartIsNotOnACompleteList() {
     var chat = new Chat(node, RestartLimit.DEFAULT);
@@ -90,7 +90,7 @@ class SlowRestartTest {
     assertThat(list.users()).containsExactly("host");
   }
 
-  /** It watches for longer than a user that has crashed is remembered, and until she is back. */
+  /** It watches for longer than a clerk that has crashed is remembered, and until she is back. */
   private static void assertThatNoCompleteListLacksAda(Person host) {
     long end = System.nanoTime() + Duration.ofMillis(2500).toNanos();
     await()
@@ -108,18 +108,7 @@ class SlowRestartTest {
     return asker.next(Notice.Members.class);
   }
 
-  private Node withSlowState(Node node) {
-    Detour.Change later =
-        subscribe -> {
-          var started = stateMayAnswer.thenApply(_ -> subscribe.call());
-          return Detour.of(
-              Subscription.class,
-              started,
-              "catchUp",
-              _ -> started.thenCompose(it -> ((Subscription) it).catchUp()));
-        };
-    Detour.Change map = real -> Detour.of(SharedMap.class, real.call(), "subscribe", later);
-    State state = Detour.of(State.class, node.state(), "map", map);
-    return Detour.of(Node.class, node, "state", _ -> state);
+  private Object promise(Detour.RealCall real) {
+    return recordsMayAnswer.thenCompose(_ -> (CompletableFuture<?>) real.call());
   }
 }

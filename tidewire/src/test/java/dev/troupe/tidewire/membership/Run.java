@@ -57,6 +57,11 @@ final class Run {
     post(() -> clerk.onMessage(context, message));
   }
 
+  /** As after a stop that was called off, which may come at any time. */
+  void callIdle() {
+    post(() -> clerk.onIdle(context));
+  }
+
   private void post(Step step) {
     if (isConfirming) {
       mailbox.addFirst(step);
@@ -143,7 +148,7 @@ final class Run {
                                 : () -> otherwise.accept(failure)));
       }
       case "sendEvery" -> tick((Duration) arguments[0], (ClerkMessage) arguments[1]);
-      case "idleTimeout" -> post(() -> clerk.onIdle(context));
+      case "idleTimeout" -> callIdle();
       case "stop" -> die();
       default -> throw new UnsupportedOperationException(method);
     }

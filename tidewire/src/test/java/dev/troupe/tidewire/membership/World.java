@@ -139,6 +139,9 @@ final class World {
   }
 
   void afterAStepOf(Run run) {
+    if (agenda.strikes()) {
+      run.callIdle(); // W352.
+    }
     if (agenda.random.nextDouble() < replacements) {
       if (agenda.random.nextBoolean()) {
         run.die();
