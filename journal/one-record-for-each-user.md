@@ -1,0 +1,49 @@
+# One record for each user
+
+**The problem.** A user's rooms were a shared map, its past stays a shared set, and its unfinished changes the notes of an entity. No read of those three was sure to be whole, so a session guessed what a returning client had missed, from replicas, notes, revocations and times of day. Each wrong guess got a cure of its own, and that code doubled within a few days. Then it failed in four ways:
+
+- One clock that was 3 s off hid a stay from a returning client, with no gap.
+- On thirty machines 409 deliveries were skipped after an unconfirmed leave, and 17,000 gaps were false.
+- Its searches for missed stays overwhelmed that cluster at half the load, and took a fifth of a recovery.
+- Six bugs stayed open: W351, W691, W1012, W1015, W1040 and W1162.
+
+## The options
+
+| Option | What stands against it |
+| --- | --- |
+| Keep the shared state, read it once for each user, and tell a gap wherever a stay is in doubt | It is right, but with a zone lost every read is in doubt, so every returning client gets gaps |
+| Make each user an entity with saved state | A sign-in would start an entity or read its log, and a crowd of joins starts one for each user. That was [W351](bugs/W351-a-crowd-of-joins-collapses.md) |
+| **One fenced, versioned record for each user, written by a few entities in batches** | A change rewrites the whole record, and every node hears of every change |
+
+Only the last was built. [Two exhaustive models](../experiments/stays-models/README.md) came first, and catch 24 planted mistakes.
+
+## The rules
+
+A record (`Stays`) has a version, the open stays, the last 1,000 ended ones, and for each room the version at which it was last *touched*. A request brings a *base*, and is *stale* if it would alter a membership that was touched after that. Its sender then shows that it still waits, reads the room's head again, and repeats it. So a request that was given up undoes no later one, and the writer never waits for a sender. A change that alters nothing touches its room too, since otherwise an older opposite one could follow it.
+
+Rooms that the user is not in keep their version as a *mark*. A dropped mark raises the `floor`, which stands for all rooms without one. That makes some requests stale needlessly, and none fresh wrongly. The marks of removals are kept apart, so that no number of leaves pushes one out.
+
+A `Clerk` takes each change through a promise, a save of its note, a commit, and then the spread and the room's list. A sign-in reads a majority of the record's replicas, and a client brings a cursor: the version up to which it has been told of every end.
+
+## What the building changed
+
+| The design said | What was built, and why |
+| --- | --- |
+| One clerk for each of 512 shards | There are 64. At 29,000 joins a second, 512 clerks would each get one join in 18 ms, so no batch would form. That is arithmetic; 512 were not run |
+| A clerk works in batches that wait for all their users | Each user goes at its own pace, and all that reach a step during one turn of the mailbox share its save or its write. A record without a majority would otherwise hold its batch up for 5 s |
+| In a group of three, `done` means two disks | It means three. A commit that has reached only two writes its revisions to shared state as *spares*, where a stand-in takes the third copy. The first pass in a new era replays them, and a sweep drops them. The room's list could not serve: it has no versions, so after a loss nobody could tell whether it or the record is older. The whole record could not either, since it may exceed a write's 1 MiB |
+| A revocation carries a node's whole batch | It carries those revisions of a millisecond whose shards have the same seats. That leaves the modelled protocol of the leases as it was. A grant carries at most 4,096, and does not hold until the lessee has all that are confirmed |
+| Clerks run for good | One stops after 5 idle seconds, so in a quiet cluster a death stalls no change |
+| `time` in `signed_in` carries the version | It stays a time of day, and a client without a cursor is served as one that sent no `since` |
+
+With fewer than three nodes in reach a clerk refuses a change at once. It could commit it on two disks, but could never write its list, and so never answer.
+
+## The checks
+
+`ClerkScenarioTest` runs the real clerk in virtual time, among stand-ins that keep only their contracts. It adds what the models leave out: five seats, several users and rooms, overlapping passes, a join's early answer, dropped marks, spares, progress, and a clerk that is replaced after any step, with or without dying. The patches `verify/planted/stays-*` hold the models' mistakes and some of the code's own. Ten of the fourteen fall within 40 seeds. A promise after the note takes 219, and a list's old write that is tried again takes 288, so the test runs 400. The scenario missed a dropped mark that raises no floor, which `StaysTest` catches.
+
+## What it costs
+
+- A change rewrites its record, which is about 500 KB for 10,000 rooms.
+- Each revision reaches every node from each of its shard's seats, so that cost grows with the cluster.
+- A clerk's death stalls the changes of all its users until its lease has run out, where a user's entity used to start beside its caller.
