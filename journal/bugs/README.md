@@ -609,7 +609,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1001](W1001-a-quiet-moment-shrinks-the-heap.md). A quiet moment shrinks the heap, and a busy node then collects without a break
 - [W1010](W1010-a-second-stay-without-an-end-passes-for-told.md). A second stay without an end passes for one that was told
 - [W1011](W1011-a-restart-gives-a-gap-for-mere-doubt.md). A restart of one node gives a client a gap for mere doubt
-- [W1012](W1012-a-pruned-stay-is-not-told.md). An unseen stay whose span has been pruned is not told (*open*)
+- [W1012](W1012-a-pruned-stay-is-not-told.md). An unseen stay whose span has been pruned is not told
 - [W1013](W1013-a-search-beyond-a-cut-passes-for-complete.md). A search that cannot reach a stay's disks passes for complete
 - [W1100](W1100-a-new-room-waits-while-a-home-is-dead.md). While a home is dead, a join just after a sign-in is unconfirmed
 - [W1101](W1101-new-rooms-get-gaps-after-a-zone-is-lost.md). After a zone is lost, a join just after a sign-in gets a needless gap
@@ -617,7 +617,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1151](W1151-a-pruned-stay-hides-one-without-an-end.md). Once an earlier stay is pruned, one without an end passes for told
 - [W1170](W1170-a-slow-seats-question-keeps-what-was-read.md). A slow seat's open question keeps what was read
 - [W1014](W1014-a-held-retry-is-published-twice.md). A retry that is sent in time and then held up is published twice
-- [W1015](W1015-a-mark-outlasts-what-a-client-remembers.md). A mark outlasts what a client remembers, and gives a needless gap (*open*)
+- [W1015](W1015-a-mark-outlasts-what-a-client-remembers.md). A mark outlasts what a client remembers, and gives a needless gap
 - [T1020](T1020-history-shows-what-a-second-restore-brought-back.md). History shows messages from before a join, once a second restore has brought them back
 - [T1021](T1021-keys-that-are-read-back-have-no-bound.md). Keys that are read back have no bound
 - [S1022](S1022-lost-blocks-are-given-up-in-silence.md). Blocks that no seat has are given up in silence
@@ -652,7 +652,11 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D1139](D1139-jobs-that-a-scheduled-method-hands-over.md). Jobs that a `@Scheduled` method hands to an executor lose the node
 - [N1160](N1160-passivation-drops-what-follows-a-move.md). Passivation drops what is chained to a move that ended nothing (open)
 - [D1161](D1161-a-durable-kind-hides-disks-in-doubt.md). With a durable kind, `status` and `down` overlook disks in doubt
-- [W1162](W1162-needless-gaps-after-a-zone-is-lost.md). While three nodes are away, a returning client gets a needless gap (open)
+- [W1162](W1162-needless-gaps-after-a-zone-is-lost.md). While three nodes are away, a returning client gets a needless gap
+- [W1220](W1220-a-wrong-clock-hides-a-stay.md). One wrong clock hides a stay from a returning client
+- [W1221](W1221-an-upgrade-hides-a-removed-stay.md). After an upgrade, a stay that ended by a removal is skipped in silence
+- [W1222](W1222-a-gap-at-a-position-of-no-epoch.md). A gap at a position of no epoch makes a durable room seem to change its epoch
+- [W1223](W1223-the-last-posts-of-a-stay-never-come.md). The last posts of a stay never come while agreed reads are stuck
 - [N1163](N1163-an-idle-stop-after-a-move-loses-mail.md). A stop for idleness in the callback of the entity's own move loses messages
 - [N1164](N1164-an-old-idle-callback-holds-senders-back.md). An old callback of `onIdle` holds senders back for ever (open)
 - [D1165](D1165-a-long-scheduled-run-hands-a-job-over-late.md). A job that a long `@Scheduled` run hands over at its end loses the node

@@ -1,4 +1,4 @@
-# W1012. An unseen stay whose span has been pruned is not told (partly open)
+# W1012. An unseen stay whose span has been pruned is not told
 
 **Found by** a model's test of returning clients on real nodes.
 
@@ -12,7 +12,7 @@
 
 **Cost.** A user has up to 1,000 spans in place of 400, and each search and each leave reads them. Marks do not expire.
 
-**What is open.** A user has marks of only 600 rooms, so an unseen stay is still not told once its user has left 600 to 1,000 other rooms that had posts. `PruningTest#everyRoomKeepsItsMark` shows that.
+**What that left.** A user has marks of only 600 rooms, so an unseen stay is still not told once its user has left 600 to 1,000 other rooms that had posts. `PruningTest#everyRoomKeepsItsMark` shows that.
 
 **Attempt: keep every mark.** In the case `very-old-stays` of `verify/cases/chat-fixes-3`, a laptop misses 1,200 stays and then signs in three times. Each row is one run on real nodes.
 
@@ -26,3 +26,5 @@ A client remembers 1,000 rooms, so it is told of the rest again at every sign-in
 **What would do.** A gap must name its room, so the marks must all be stored, apart from the spans. And a client must bring the time up to which it has been told, which the protocol lacks: `since` is its first sign-in, and never advances.
 
 **Second attempt.** It mends a part. If all 600 marks are taken and a client has missed the oldest, it may have missed stays whose marks have gone. Each room that waits for that search then begins with a gap, so a room that the user is in again has no silent hole. `UnseenMembershipsTest#aNewRoomBeginsWithAGapIfItsMarkMayHaveGone` failed without it. Most of those gaps stand for no post. A forgotten room that the user is not in at that search cannot be named, and stays untold.
+
+**Closed** by the [cursor](../a-cursor-for-returning-clients.md). The record says up to which version it has forgotten stays. A client that is behind that gets a gap in each room that can be named, and `stays_forgotten` for the rest. One that keeps no cursor ignores that notice, and is promised only the last 600 rooms. `MissedStaysTest#andANoticeStandsForItIfNoGapCanNameTheRoom` replaces the marked test.

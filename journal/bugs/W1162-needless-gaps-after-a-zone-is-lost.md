@@ -1,4 +1,4 @@
-# W1162. While three nodes are away, a returning client gets a needless gap (open)
+# W1162. While three nodes are away, a returning client gets a needless gap
 
 **Found by** a model's attempt to break the fix of [W1150](W1150-a-known-stay-hides-a-later-one.md) on real nodes. That fix caused it, and is kept, since it ended a silent loss.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A stay may be stored only on three absent nodes. A node rules that out if it has heard of every end since they went, and finds a span for each. It no longer can once any node has started, or a span was pruned.
 
-**Fix.** None was tried.
+**Fix.** A majority of [one record](../one-record-for-each-user.md) has every stay, so no read is in doubt.
 
-**Test.** `AbsentHomeTest#aClientThatLacksNothingGetsNoGapThoughOlderSpansWerePruned`, marked as a race, since it showed in one run of two. On real nodes, the case `chat-fixes-4/gaps-after-a-lost-zone`.
+**Test.** `AbsentHomeTest#aClientThatLacksNothingGetsNoGapThoughOlderSpansWerePruned`, marked as a race, since it showed in one run of two. `MissedStaysTest#aClientThatLacksNothingGetsNoGapAfterManyStays` replaces it. On real nodes, the case `chat-fixes-4/gaps-after-a-lost-zone`.
 
 **Cost.** None.

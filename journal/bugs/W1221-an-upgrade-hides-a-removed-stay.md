@@ -1,0 +1,13 @@
+# W1221. After an upgrade, a stay that ended by a removal is skipped in silence
+
+**Found by** a model's upgrade of real nodes from `3cbd999b` to `b09d7e51`.
+
+**How it showed.** While a client was away, its user joined a room and was removed by the server API. After the upgrade the client got neither those posts nor a gap. If the user had joined again, the room went on beyond the hole. That hit 14 and 11 of 300 pairs of user and room.
+
+**Cause.** `3cbd999b` stored a span only for a user's own leave. Its successor took a whole read of the spans for a whole list of stays.
+
+**Fix.** A converted record says that it has forgotten stays. A client from before the conversion has no cursor, so each room in which it has not reached the first known stay begins with a lost gap. `stays_forgotten` stands for the rooms that cannot be named.
+
+**Test.** `MissedStaysTest#aRoomBeginsWithAGapIfAStayInItIsForgotten`, and the tests of the conversion.
+
+**Cost.** Most of those gaps stand for no post. They recur for each new room until the client keeps a cursor.
