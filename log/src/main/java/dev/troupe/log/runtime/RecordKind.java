@@ -134,7 +134,7 @@ final class RecordKind<S> implements RecordStore<S> {
     public CompletableFuture<RecordCommit> commit(S next) {
       Bytes state = encode(next);
       values.checkSavable(id, state, holder.copiesOfRecords(), MAX_BYTES);
-      Head proposed = takeBase().withState(state);
+      Head proposed = takeBase().withState(state).withReminders(List.of());
       String name = prefix + id;
       return write(name, this::onCommitted)
           .start(asker -> RecordRound.toCommit(holder, name, proposed, asker));
@@ -158,7 +158,7 @@ final class RecordKind<S> implements RecordStore<S> {
 
     private Bytes encode(S next) {
       if (Objects.requireNonNull(next, "next").equals(values.initial)) {
-        return value.equals(values.initial) ? found : Bytes.EMPTY;
+        return value.equals(next) && !values.isOwn(value, found) ? found : Bytes.EMPTY;
       }
       Bytes own = values.encode(next);
       boolean isAllKnown = found.length() == 0 || own.equals(found) || values.isOwn(value, found);

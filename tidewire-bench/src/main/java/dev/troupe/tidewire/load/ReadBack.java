@@ -80,8 +80,7 @@ final class ReadBack {
       window.run(
           () ->
               chat.roomsOf(user)
-                  .readAgreed()
-                  .thenAccept(it -> check(user, it.value().keySet(), rooms.getValue())));
+                  .thenAccept(it -> check(user, it.keySet(), rooms.getValue())));
     }
     window.finish();
   }

@@ -1,46 +1,58 @@
 package dev.troupe.tidewire.chat;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.troupe.log.RecordStore;
+import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.state.Page;
 import dev.troupe.state.SharedRegister;
+import dev.troupe.state.SharedSet;
+import dev.troupe.tidewire.membership.Fanout;
+import dev.troupe.tidewire.membership.Memberships;
+import dev.troupe.tidewire.membership.Reachability;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
- * Brings all {@link MemberLists} into line with their users' rooms, once for each name that the
- * cluster has. Folders from before those lists lack them, and a restore brings a list and its users
+ * Brings all {@link MemberLists} into line with the users' records, once for each name that the
+ * cluster has. Earlier formats may have left them wrong, and a restore brings a list and its users
  * back at different ages. Each node runs this until it has been done, and the first by name does
  * it.
  */
 final class Backfill implements Behavior<Boolean> {
   /** It holds the name of the cluster in which this was last done. */
-  private static final String DONE_IN = "members-are-listed-in";
+  private static final String DONE_IN = "members-match-records-in";
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
-  private static final Duration TO_ASK_A_USER = Duration.ofSeconds(30);
 
-  /** The bound on the work under way, in both passes. */
-  private static final int MEMBERSHIPS_AT_ONCE = 256;
+  // These bound the work under way: 8 shards or rooms, with 32 memberships each.
+  private static final int PARTS_AT_ONCE = 8;
+  private static final int USERS_AT_ONCE = 8;
+  private static final int ROOMS_AT_ONCE = 4;
+  private static final int MEMBERS_AT_ONCE = 32;
+  private static final int MEMBERS_A_PAGE = 1000;
 
-  private static final int USERS_AT_ONCE = 64;
-  private static final int ROOMS_AT_ONCE = 8;
-
+  private final Node node;
   private final Chat chat;
+  private final Memberships memberships;
   private final SharedRegister<String> doneIn;
 
-  /** First each user enters itself, and then each list is searched for those who are no members. */
-  private boolean areUsersListed;
+  /** First each shard's users are entered, and then each list is searched for strangers. */
+  private int shardsDone;
 
-  /** The last key that is done. */
+  /** The last list that is done. */
   private String after = "";
 
-  Backfill(Chat chat) {
+  Backfill(Node node, Chat chat) {
+    this.node = node;
     this.chat = chat;
-    doneIn = chat.state().register(DONE_IN, String.class);
+    memberships = chat.memberships();
+    doneIn = node.state().register(DONE_IN, String.class);
   }
 
   @Override
@@ -50,117 +62,112 @@ final class Backfill implements Behavior<Boolean> {
 
   @Override
   public void onMessage(Context<Boolean> self, Boolean look) {
-    self.onComplete(
-        doneIn.read(),
-        names -> {
-          if (names.equals(Set.of(chat.clusterName()))) {
-            chat.memberLists().backfilled().complete(null);
-            self.stop();
-          } else if (chat.isFirstNode() && seesAllKeys()) {
-            self.onComplete(
-                areUsersListed
-                    ? chat.state().keys(MemberLists.MEMBERS_OF, after, ROOMS_AT_ONCE)
-                    : chat.state().keys(Chat.ROOMS_OF, after, USERS_AT_ONCE),
-                page -> relist(self, page),
-                _ -> lookLater(self));
-          } else {
-            lookLater(self);
-          }
-        },
-        _ -> lookLater(self));
+    then(self, chat.conversion().whenUsable().thenCompose(_ -> doneIn.read()), it -> goOn(self, it));
   }
 
-  private void relist(Context<Boolean> self, Page<String> page) {
+  private void goOn(Context<Boolean> self, Set<String> doneNames) {
+    if (doneNames.equals(Set.of(node.clusterName()))) {
+      chat.memberLists().backfilled().complete(null);
+      self.stop();
+    } else if (!Reachability.isFirst(node) || !seesAllKeys()) {
+      lookLater(self);
+    } else if (shardsDone < RecordStore.SHARDS) {
+      enterMoreUsers(self);
+    } else {
+      then(
+          self,
+          node.state().keys(Memberships.MEMBERS_OF, after, PARTS_AT_ONCE),
+          lists -> searchLists(self, lists));
+    }
+  }
+
+  private void enterMoreUsers(Context<Boolean> self) {
+    List<Integer> shards = IntStream.range(shardsDone, shardsDone + PARTS_AT_ONCE).boxed().toList();
+    then(
+        self,
+        Fanout.forEach(shards, PARTS_AT_ONCE, this::enterUsersIn),
+        _ -> {
+          shardsDone += PARTS_AT_ONCE;
+          self.pid().send(true);
+        });
+  }
+
+  private CompletableFuture<Void> enterUsersIn(int shard) {
+    return memberships
+        .usersIn(shard)
+        .thenCompose(users -> Fanout.forEach(users, USERS_AT_ONCE, this::enter));
+  }
+
+  private CompletableFuture<Void> enter(String user) {
+    return memberships
+        .read(user)
+        .thenCompose(
+            stays ->
+                Fanout.forEach(
+                    List.copyOf(stays.open().keySet()),
+                    ROOMS_AT_ONCE,
+                    room -> relistUnless(memberships.membersOf(room).contains(user), room, user)));
+  }
+
+  private void searchLists(Context<Boolean> self, Page<String> lists) {
     if (!seesAllKeys()) {
       lookLater(self);
       return;
     }
-    self.onComplete(
-        forEach(page.items(), this::relist),
+    then(
+        self,
+        Fanout.forEach(lists.items(), PARTS_AT_ONCE, this::dropStrangers),
         _ -> {
-          after = page.items().isEmpty() ? after : page.items().getLast();
-          if (page.more()) {
+          after = lists.items().isEmpty() ? after : lists.items().getLast();
+          if (lists.more()) {
             self.pid().send(true);
-          } else if (areUsersListed) {
-            self.onComplete(
-                doneIn.set(chat.clusterName()), _ -> self.pid().send(true), _ -> lookLater(self));
           } else {
-            areUsersListed = true;
-            after = "";
-            self.pid().send(true);
+            then(self, doneIn.set(node.clusterName()), _ -> self.pid().send(true));
           }
-        },
-        _ -> lookLater(self));
+        });
   }
 
-  private CompletableFuture<?> relist(String key) {
-    if (!areUsersListed) {
-      return enter(key.substring(Chat.ROOMS_OF.length()));
-    }
-    String room = key.substring(MemberLists.MEMBERS_OF.length());
-    return chat.memberLists()
-        .of(room)
-        .page(MEMBERSHIPS_AT_ONCE / ROOMS_AT_ONCE)
+  private CompletableFuture<Void> dropStrangers(String key) {
+    String room = key.substring(Memberships.MEMBERS_OF.length());
+    return memberships
+        .membersOf(room)
+        .page(MEMBERS_A_PAGE)
         .thenCompose(first -> dropStrangers(room, first));
   }
 
-  private CompletableFuture<Boolean> enter(String user) {
-    if (!Chat.isName(user)) {
-      return CompletableFuture.completedFuture(true);
-    }
-    return chat.users()
-        .get(user)
-        .<FromUser.Rooms>ask(reply -> new UserMessage.ListRooms(Set.of(), reply), TO_ASK_A_USER)
-        .thenCompose(rooms -> enter(user, List.copyOf(rooms.joinedAt().keySet())));
-  }
-
-  private CompletableFuture<Boolean> enter(String user, List<String> rooms) {
-    if (rooms.isEmpty()) {
-      return CompletableFuture.completedFuture(true);
-    }
-    int some = Math.min(rooms.size(), MEMBERSHIPS_AT_ONCE / USERS_AT_ONCE);
-    return forEach(
-            rooms.subList(0, some),
-            room -> relistUnless(chat.memberLists().of(room).contains(user), room, user))
-        .thenCompose(_ -> enter(user, rooms.subList(some, rooms.size())));
-  }
-
-  private CompletableFuture<Boolean> dropStrangers(String room, Page<String> listed) {
-    return forEach(listed.items(), user -> dropIfAStranger(room, user))
+  private CompletableFuture<Void> dropStrangers(String room, Page<String> listed) {
+    SharedSet<String> members = memberships.membersOf(room);
+    List<String> users = listed.items().stream().filter(Chat::isName).toList();
+    return Fanout.forEach(users, MEMBERS_AT_ONCE, user -> dropIfAStranger(room, user))
         .thenCompose(
             _ ->
                 listed.more()
-                    ? chat.memberLists()
-                        .of(room)
-                        .page(listed.items().getLast(), MEMBERSHIPS_AT_ONCE / ROOMS_AT_ONCE)
+                    ? members
+                        .page(listed.items().getLast(), MEMBERS_A_PAGE)
                         .thenCompose(next -> dropStrangers(room, next))
-                    : CompletableFuture.completedFuture(true));
+                    : completedFuture(null));
   }
 
   private CompletableFuture<Boolean> dropIfAStranger(String room, String user) {
     return relistUnless(
-        chat.storedRoomsOf(user).at(room).read().thenApply(joins -> !joins.isEmpty()), room, user);
+        memberships.read(user).thenApply(stays -> stays.open().containsKey(room)), room, user);
   }
 
-  /** The user decides, and so also where the read fails. */
+  /** The clerk decides, and so also where the read fails. */
   private CompletableFuture<Boolean> relistUnless(
       CompletableFuture<Boolean> isInLine, String room, String user) {
     return isInLine
         .exceptionally(_ -> false)
-        .thenCompose(
-            fits ->
-                fits
-                    ? CompletableFuture.completedFuture(true)
-                    : chat.backend().relist(user, Set.of(room)));
-  }
-
-  private static CompletableFuture<Void> forEach(
-      List<String> names, Function<String, CompletableFuture<?>> task) {
-    return CompletableFuture.allOf(names.stream().map(task).toArray(CompletableFuture<?>[]::new));
+        .thenCompose(fits -> fits ? completedFuture(true) : memberships.relist(user, Set.of(room)));
   }
 
   private boolean seesAllKeys() {
-    return chat.takesClients() && chat.reachesAllNodes() && !chat.state().isConverging();
+    return chat.takesClients() && Reachability.seesAllKeys(node);
+  }
+
+  private static <T> void then(
+      Context<Boolean> self, CompletableFuture<T> step, Context.Callback<T> next) {
+    self.onComplete(step, next, _ -> lookLater(self));
   }
 
   private static void lookLater(Context<Boolean> self) {

@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** One node's access to the users' records. Nothing here is tried twice. Thread-safe. */
 public final class Memberships {
@@ -43,6 +45,7 @@ public final class Memberships {
   private final Node node;
   private final RecordStore<Stays> records;
   private final Leases leases;
+  private final Supplier<CompletableFuture<Void>> whenUsable;
   private final KeepAlive<ClerkMessage> clerks;
 
   /**
@@ -50,9 +53,11 @@ public final class Memberships {
    *
    * @param listener takes note of a revision before it returns, and says whether a copy on this node
    *     may now be trusted less. It must not block
+   * @param whenUsable what reads and changes wait for, since earlier formats may have to be converted
    */
-  public Memberships(Node node, KeepAliveOptions options, Predicate<Revision> listener) {
+  public Memberships(Node node, KeepAliveOptions options, Predicate<Revision> listener, Supplier<CompletableFuture<Void>> whenUsable) {
     this.node = node;
+    this.whenUsable = whenUsable;
     records = node.recordStore(RECORDS, Stays.class, Stays.NONE);
     leases = new Leases(node, STAYS_OF, listener);
     var office = new NodesOffice();
@@ -79,6 +84,10 @@ public final class Memberships {
    * @return fails within 10 s. Cancelling it ends the read
    */
   public CompletableFuture<Stays> read(String user) {
+    return onceUsable(() -> readNow(user));
+  }
+
+  private CompletableFuture<Stays> readNow(String user) {
     CompletableFuture<RecordRead<Stays>> read = records.read(user);
     var result = new CompletableFuture<Stays>();
     var _ =
@@ -107,7 +116,7 @@ public final class Memberships {
    * @return fails if the outcome is unknown, after {@code patience} at the latest
    */
   public CompletableFuture<Verdict> change(String user, Intent intent, Duration patience) {
-    return clerk(user).ask(reply -> new ClerkMessage.Amend(user, intent, reply), patience);
+    return onceUsable(() -> clerk(user).ask(reply -> new ClerkMessage.Amend(user, intent, reply), patience));
   }
 
   /**
@@ -154,9 +163,12 @@ public final class Memberships {
 
   /** Whether all members are in reach, and none has an earlier name. */
   boolean isFirstOfAllNodes() {
-    var others = node.cluster().reachable();
-    return 1 + others.size() >= members()
-        && others.stream().allMatch(it -> it.name().compareTo(node.id().name()) > 0);
+    return Reachability.isFirst(node) && Reachability.absentFrom(node).isEmpty();
+  }
+
+  private <T> CompletableFuture<T> onceUsable(Supplier<CompletableFuture<T>> call) {
+    CompletableFuture<Void> usable = whenUsable.get();
+    return usable.state() == Future.State.SUCCESS ? call.get() : usable.thenCompose(_ -> call.get());
   }
 
   private int members() {

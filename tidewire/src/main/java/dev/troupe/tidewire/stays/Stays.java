@@ -59,6 +59,11 @@ public record Stays(
         : new Stays(other, version, open, ended, forgotten, leaves, removals, floor);
   }
 
+  /** The same record, of a user who may have had stays before all that it tells of. */
+  public Stays havingForgotten() {
+    return new Stays(era, version, open, ended, Math.max(1, forgotten), leaves, removals, floor);
+  }
+
   /** Whether {@link #after} may be given the revision's effect, and then yields its version. */
   public boolean isFollowedBy(Revision revision) {
     return revision.era() == era && revision.version() == version + 1 && revision.effect() != null;
