@@ -38,7 +38,7 @@ public final class Fanout<T> {
   private void goOn() {
     for (T item = next(); item != null; item = next()) {
       CompletableFuture<Boolean> ended =
-          CompletableFuture.completedFuture(item).thenCompose(it -> task.apply(it)).handle((_, why) -> onEnd(why));
+          CompletableFuture.completedFuture(item).thenCompose(it -> task.apply(it).thenApply(_ -> true)).handle((_, why) -> onEnd(why));
       if (!ended.isDone()) {
         var _ = ended.thenRun(this::goOn);
         return;

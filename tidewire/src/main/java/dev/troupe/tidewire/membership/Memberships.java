@@ -72,7 +72,9 @@ public final class Memberships {
     node.spawn(new Spares(this));
   }
 
-  /** A copy is good only under its user's lease, and only if the listener was there for the read. */
+  /**
+   * A copy is good only under its user's lease, and only if the listener was there for the read.
+   */
   public Leases leases() {
     return leases;
   }
