@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** W12. What a stranger sends leaves nothing behind in the parser that all clients share. */
@@ -26,6 +25,6 @@ class InboundTest {
 
   private static String nameOfTheRoom() throws Inbound.Invalid {
     Inbound message = Inbound.parse(MESSAGE.getBytes(UTF_8));
-    return message.positions(Optional.empty()).orElseThrow().keySet().iterator().next();
+    return message.resumption(Resumption.NONE).positions().orElseThrow().keySet().iterator().next();
   }
 }
