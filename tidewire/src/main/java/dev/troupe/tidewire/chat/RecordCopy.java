@@ -9,6 +9,7 @@ import dev.troupe.tidewire.lease.Lease;
 import dev.troupe.tidewire.stays.Stays;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +106,7 @@ final class RecordCopy {
   void onDue(Due due) {
     if (due == Due.RETRY) {
       retry = null;
-      review();
+      WorkClass.RECOVERY.run(this::review); // Reads fail for a crowd at once.
     } else if (deadline != null) {
       deadline = null;
       listener.onUnknown(self, Reason.TIMEOUT);
@@ -153,35 +154,40 @@ final class RecordCopy {
         chat.forwarders().leaseWaiters().add(user); // The next lease might not cover a read.
       } else if (read == null && retry == null) {
         // A lease runs out for a crowd at once, whose reads and replays would fill the live queue.
-        (copy != null && !lease.covers(readAt) ? WorkClass.RECOVERY : WorkClass.current())
-            .run(this::beginRead);
+        beginRead(copy != null && !lease.covers(readAt) ? WorkClass.RECOVERY : WorkClass.current());
       }
     }
   }
 
-  private void beginRead() {
+  private void beginRead(WorkClass urgency) {
     long began = chat.nanoTime();
-    CompletableFuture<Stays> begun = chat.memberships().read(user);
+    CompletableFuture<Stays> begun = urgency.call(() -> chat.memberships().read(user));
     read = begun;
+    // A read ends as live work, and so would all the feeds and replays that follow from it.
+    var ended = new CompletableFuture<Optional<Stays>>();
+    var _ =
+        begun.whenComplete(
+            (found, _) -> urgency.run(() -> ended.complete(Optional.ofNullable(found))));
     self.onComplete(
-        begun,
+        ended,
         found -> {
           if (read == begun) {
             read = null;
-            failures = 0;
-            readAt = began;
-            boolean isNews =
-                copy == null || found.era() != copy.era() || found.version() > copy.version();
-            isAwaited = true;
-            review(isNews ? found.lean() : copy);
-          }
-        },
-        _ -> {
-          if (read == begun) {
-            read = null;
-            retry = self.sendAfter(RETRIES.delay(++failures, ThreadLocalRandom.current()), Due.RETRY);
+            found.ifPresentOrElse(stays -> onRead(stays, began), this::retryLater);
           }
         });
+  }
+
+  private void onRead(Stays found, long began) {
+    failures = 0;
+    readAt = began;
+    isAwaited = true;
+    boolean isNews = copy == null || found.era() != copy.era() || found.version() > copy.version();
+    review(isNews ? found.lean() : copy);
+  }
+
+  private void retryLater() {
+    retry = self.sendAfter(RETRIES.delay(++failures, ThreadLocalRandom.current()), Due.RETRY);
   }
 
   private void endRead() {

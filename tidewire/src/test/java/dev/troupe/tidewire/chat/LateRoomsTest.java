@@ -11,7 +11,6 @@ import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
-import dev.troupe.tidewire.lease.Lapses;
 import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Revision;
 import dev.troupe.tidewire.stays.Stay;
@@ -20,6 +19,7 @@ import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.Event;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -77,7 +77,7 @@ class LateRoomsTest {
     post("first");
     post("withheld");
 
-    Lapses.beginAnew(chat.leases(), "ada");
+    hearOfAnUnknownChange();
     ada.reading.complete(null);
 
     assertThat(ada.hearUpTo("withheld")).containsExactly("first", "withheld");
@@ -150,10 +150,14 @@ class LateRoomsTest {
     return ada;
   }
 
-  /** The node hears of a version whose change it cannot read. */
   private void distrustUntilTheNextCheck() {
-    Stays copy = chat.memberships().read("ada").join();
     home.readsEnd = new CompletableFuture<>();
+    hearOfAnUnknownChange();
+  }
+
+  private void hearOfAnUnknownChange() {
+    home.writeUnheard(new Effect.In(ROOM, Stay.LONG_AGO));
+    Stays copy = Objects.requireNonNull(chat.forwarders().copyOf("ada")).stays();
     chat.leases().spread(List.of(new Revision("ada", copy.era(), copy.version() + 1, null))).join();
   }
 

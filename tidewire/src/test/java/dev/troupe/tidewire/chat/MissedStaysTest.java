@@ -334,14 +334,24 @@ class MissedStaysTest {
   private List<String> returnUntilLeft() {
     laptop.signIn(chat);
     while (!laptop.next(Notice.Left.class).room().equals(ROOM)) {}
-    return laptop.takeHeard();
+    return heardInTheRoom();
   }
 
   private List<String> returnAfterANewJoin() {
     join();
     home.post("next");
     laptop.signIn(chat);
-    return laptop.hearUpTo("next");
+    await().atMost(PATIENCE).until(() -> laptop.events.stream().anyMatch(this::isLiveInTheRoom));
+    return heardInTheRoom();
+  }
+
+  private boolean isLiveInTheRoom(Event<Post> event) {
+    return event instanceof Event.Live && event.topic().equals(ROOM);
+  }
+
+  private List<String> heardInTheRoom() {
+    laptop.events.removeIf(it -> !it.topic().equals(ROOM));
+    return laptop.takeHeard();
   }
 
   private void readAPostAndGoAway() {
