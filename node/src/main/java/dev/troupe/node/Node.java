@@ -15,6 +15,7 @@ import io.micrometer.core.instrument.binder.MeterBinder;
 import io.netty.channel.IoEventLoopGroup;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -93,6 +94,15 @@ public interface Node extends Processes, Names, Persistence, PubSub, AutoCloseab
    * @throws IllegalStateException saying what it is waiting for, if the time runs out or it stops
    */
   Node awaitReady(Duration timeout);
+
+  /**
+   * Tells operators what the application waits for before it can serve, such as a migration of its
+   * data. While {@code obstacle} gives a text, {@code /ready} says no, and {@code bin/troupe status}
+   * shows that this node "is waiting for" that text. {@link #isReady} does not change.
+   *
+   * @param obstacle it is called on any thread, and must not block
+   */
+  void reportWaitingFor(Supplier<Optional<String>> obstacle);
 
   /**
    * Founds a new cluster once so many nodes are in touch, every seed among them, and none of them

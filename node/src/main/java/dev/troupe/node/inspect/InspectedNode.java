@@ -32,6 +32,7 @@ public record InspectedNode(
     Health health,
     ToLongFunction<Cause> stalls,
     Supplier<Phase> phase,
+    Obstacles obstacles,
     Optional<Supplier<StreamStatistics>> streams,
     Supplier<Optional<Instant>> certificateExpiry) {
   /** Where a node is in its life. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param view the number of the newest that it has heard of
  * @param detoured the peers that it reaches only through another node
  * @param ailment what is wrong with its machine, or what it rests from
- * @param waitingFor why it is no member, or has no leader
+ * @param waitingFor why it is no member, has no leader, or its application cannot serve
  * @param catchingUp shards that it is a home of, and cannot answer for yet
  * @param behind the numbers of those shards
  * @param lagging shards that it answers for, but of which it is still fetching much that it missed
@@ -77,7 +77,7 @@ public record Vitals(
         subject.cluster().reachable().stream().map(Member::name).toList(),
         subject.streams().map(streams -> streams.get().detoured()).orElse(List.of()),
         subject.health().ailment(),
-        membership.waitingFor().orElse(null),
+        membership.waitingFor().or(subject.obstacles()::first).orElse(null),
         state.shardsCatchingUp(),
         new TreeSet<>(subject.state().shardsBehind()),
         new TreeSet<>(subject.state().shardsLagging()),

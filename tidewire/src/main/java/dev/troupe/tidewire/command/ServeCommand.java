@@ -95,7 +95,7 @@ final class ServeCommand implements Callable<Integer> {
     CompletableFuture<Integer> status =
         server.node().whenStopped().handle((_, failure) -> failure == null ? 0 : NODE_FAILED);
     // The other nodes may be started hours later. Meanwhile this one logs what it is waiting for.
-    while (!server.node().isReady() && !status.isDone()) {
+    while (!server.chat().hasStarted() && !status.isDone()) {
       Thread.sleep(POLL);
     }
     if (keepPosts.isZero() && server.chat().clusterKeepsPosts()) {

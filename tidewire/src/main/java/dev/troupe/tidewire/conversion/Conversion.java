@@ -51,6 +51,7 @@ public final class Conversion {
 
   /** Only users that {@code isName} accepts are converted. */
   public void start(Memberships memberships, Predicate<String> isName) {
+    node.reportWaitingFor(this::obstacle);
     node.spawn(new Watcher(new Pages(node.state(), earlier, memberships, isName)));
   }
 
@@ -64,8 +65,7 @@ public final class Conversion {
     return isPending;
   }
 
-  /** While it is pending, what an operator should know of it. It follows "is waiting for". */
-  public Optional<String> obstacle() {
+  private Optional<String> obstacle() {
     if (!isPending) {
       return Optional.empty();
     }

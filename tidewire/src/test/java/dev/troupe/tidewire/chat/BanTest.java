@@ -37,7 +37,7 @@ class BanTest implements Hooks {
       permission.complete(true);
 
       assertThat(ada.next(Notice.Answer.class)).isInstanceOf(Notice.Refused.class);
-      assertThat(chat.roomsOf("ada").read().join()).isEmpty();
+      assertThat(chat.roomsOf("ada").join()).isEmpty();
     }
   }
 }

@@ -35,7 +35,7 @@ class EarlyMembershipsTest {
       await()
           .atMost(PATIENCE)
           .untilAsserted(
-              () -> assertThat(chat.roomsOf("ada").read().join()).containsOnlyKeys("attic"));
+              () -> assertThat(chat.roomsOf("ada").join()).containsOnlyKeys("attic"));
 
       chat.backend().removeMember("ada", "attic", PATIENCE).join(); // W350.
       assertThat(ada.next(Notice.Left.class).room()).isEqualTo("attic");

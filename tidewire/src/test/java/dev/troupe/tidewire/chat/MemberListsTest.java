@@ -7,10 +7,13 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
-import dev.troupe.state.SharedMap;
+import dev.troupe.state.Kind;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
+import dev.troupe.tidewire.stays.Effect;
+import dev.troupe.tidewire.stays.Stay;
+import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.topics.Position;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +44,7 @@ class MemberListsTest {
     node.state().set("rooms/" + users.getFirst(), String.class).add("hall").join(); // Format 2.
     users.stream()
         .skip(1)
-        .map(user -> node.state().map("rooms/" + user, String.class, Joins.KIND))
+        .map(user -> node.state().map("rooms/" + user, String.class, Kind.set(Position.class)))
         .map(rooms -> rooms.at("hall").add(new Position(1, 1)).retrying(PATIENCE))
         .toList()
         .forEach(Write::join);
@@ -68,13 +71,8 @@ class MemberListsTest {
   /** W638. */
   @Test
   void afterARestoreTheFirstCompleteListFitsTheUsersRooms() {
-    node.state().flag("members-are-listed").enable().join(); // Format 7.
-    node.state().register("members-are-listed-in", String.class).set("before the restore").join();
-    node.state()
-        .map("rooms/ada", String.class, Joins.KIND)
-        .at("hall")
-        .add(new Position(1, 1))
-        .join();
+    node.state().register("members-match-records-in", String.class).set("before the restore").join();
+    storeRecord("ada", List.of("hall"));
     node.state()
         .set("members/hall", String.class)
         .addAll(IntStream.range(0, 100).mapToObj(it -> "gone " + it).toList())
@@ -87,11 +85,7 @@ class MemberListsTest {
   @Test
   void thatPassTakesAUsersRoomsAFewAtATime() {
     List<String> rooms = IntStream.range(0, 60).mapToObj(it -> "room " + it).toList();
-    var stored = node.state().map("rooms/ada", String.class, Joins.KIND);
-    rooms.stream()
-        .map(room -> stored.at(room).add(Joins.LONG_AGO).retrying(PATIENCE))
-        .toList()
-        .forEach(Write::join);
+    storeRecord("ada", rooms);
     var open = new AtomicInteger();
     var most = new AtomicInteger();
     Executor slowly = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
@@ -101,13 +95,12 @@ class MemberListsTest {
           return ((CompletableFuture<?>) read.call())
               .whenCompleteAsync((_, _) -> open.decrementAndGet(), slowly);
         };
-    Detour.Change room = at -> Detour.of(SharedSet.class, at.call(), "readAgreed", counted);
     State state =
         Detour.of(
             State.class,
             node.state(),
-            "map",
-            map -> Detour.of(SharedMap.class, map.call(), "at", room));
+            "set",
+            set -> Detour.of(SharedSet.class, set.call(), "contains", counted));
 
     var chat = new Chat(Detour.of(Node.class, node, "state", _ -> state), RestartLimit.DEFAULT);
 
@@ -129,6 +122,13 @@ class MemberListsTest {
     chat.enroll("cy", "hall").join();
 
     assertThat(membersOf(chat, "hall")).containsExactly("cy");
+  }
+
+  /** As a backup may have it, without its rooms' lists. */
+  private void storeRecord(String user, List<String> rooms) {
+    var promise = node.recordStore("stays", Stays.class, Stays.NONE).promise(user).join();
+    var joins = rooms.stream().map(room -> new Effect.In(room, Stay.LONG_AGO)).toList();
+    promise.commit(Stays.NONE.after(joins).inEra(promise.era())).join();
   }
 
   private static List<String> membersOf(Chat chat, String room) {
