@@ -7,7 +7,11 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
-import dev.troupe.state.SharedMap;
+import dev.troupe.log.RecordStore;
+import dev.troupe.state.Kind;
+import dev.troupe.tidewire.stays.Effect;
+import dev.troupe.tidewire.stays.Stay;
+import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
@@ -21,7 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Members are listed though they have no session, and their users do not run. */
+/** Members are listed though they have no session. */
 class MemberListsTest {
   private final Node node =
       Node.builder()
@@ -41,7 +45,7 @@ class MemberListsTest {
     node.state().set("rooms/" + users.getFirst(), String.class).add("hall").join(); // Format 2.
     users.stream()
         .skip(1)
-        .map(user -> node.state().map("rooms/" + user, String.class, Joins.KIND))
+        .map(user -> node.state().map("rooms/" + user, String.class, Kind.set(Position.class)))
         .map(rooms -> rooms.at("hall").add(new Position(1, 1)).retrying(PATIENCE))
         .toList()
         .forEach(Write::join);
@@ -51,47 +55,41 @@ class MemberListsTest {
     assertThat(membersOf(chat, "hall")).containsExactlyInAnyOrderElementsOf(users);
   }
 
+  /** W351. */
   @Test
-  @KnownBug("W351")
   void aCrowdJoinsWithoutAStartForEachUser() {
     var chat = new Chat(node, RestartLimit.DEFAULT);
 
     long started =
-        IntStream.range(0, 20)
-            .mapToObj(it -> new Person(chat, "user " + it, "hall").user())
-            .filter(user -> chat.user(user).whereIs().join().isPresent())
+        IntStream.range(0, 1300)
+            .mapToObj(it -> "user " + it)
+            .filter(user -> chat.user(user).id().equals(chat.user("ada").id()))
+            .map(user -> new Person(chat, user, "hall"))
+            .map(person -> chat.user(person.user()).reach().join())
+            .distinct()
             .count();
 
-    assertThat(started).isLessThan(2);
+    assertThat(started).isOne();
   }
 
   /** W638. */
   @Test
   void afterARestoreTheFirstCompleteListFitsTheUsersRooms() {
-    node.state().flag("members-are-listed").enable().join(); // Format 7.
-    node.state().register("members-are-listed-in", String.class).set("before the restore").join();
-    node.state()
-        .map("rooms/ada", String.class, Joins.KIND)
-        .at("hall")
-        .add(new Position(1, 1))
-        .join();
+    node.state().register("members-match-records-in", String.class).set("before the restore").join();
     node.state()
         .set("members/hall", String.class)
         .addAll(IntStream.range(0, 100).mapToObj(it -> "gone " + it).toList())
         .join();
 
-    assertThat(membersOf(new Chat(node, RestartLimit.DEFAULT), "hall")).containsExactly("ada");
+    var chat = new Chat(withRestoredRooms(List.of("hall")), RestartLimit.DEFAULT);
+
+    assertThat(membersOf(chat, "hall")).containsExactly("ada");
   }
 
   /** W876. */
   @Test
   void thatPassTakesAUsersRoomsAFewAtATime() {
     List<String> rooms = IntStream.range(0, 60).mapToObj(it -> "room " + it).toList();
-    var stored = node.state().map("rooms/ada", String.class, Joins.KIND);
-    rooms.stream()
-        .map(room -> stored.at(room).add(Joins.LONG_AGO).retrying(PATIENCE))
-        .toList()
-        .forEach(Write::join);
     var open = new AtomicInteger();
     var most = new AtomicInteger();
     Executor slowly = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
@@ -101,19 +99,21 @@ class MemberListsTest {
           return ((CompletableFuture<?>) read.call())
               .whenCompleteAsync((_, _) -> open.decrementAndGet(), slowly);
         };
-    Detour.Change room = at -> Detour.of(SharedSet.class, at.call(), "readAgreed", counted);
     State state =
         Detour.of(
             State.class,
             node.state(),
-            "map",
-            map -> Detour.of(SharedMap.class, map.call(), "at", room));
+            "set",
+            set -> Detour.of(SharedSet.class, set.call(), "contains", counted));
 
-    var chat = new Chat(Detour.of(Node.class, node, "state", _ -> state), RestartLimit.DEFAULT);
+    var chat =
+        new Chat(
+            Detour.of(Node.class, withRestoredRooms(rooms), "state", _ -> state),
+            RestartLimit.DEFAULT);
 
     assertThat(chat.whenMembersAreListed()).succeedsWithin(PATIENCE.multipliedBy(2));
-    assertThat(rooms).allMatch(it -> chat.memberLists().of(it).contains("ada").join());
     assertThat(most.get()).isBetween(1, 8);
+    assertThat(rooms).allMatch(it -> chat.memberLists().of(it).contains("ada").join());
   }
 
   @Test
@@ -129,6 +129,22 @@ class MemberListsTest {
     chat.enroll("cy", "hall").join();
 
     assertThat(membersOf(chat, "hall")).containsExactly("cy");
+  }
+
+  /** Ada's record has them, and no list does. */
+  @SuppressWarnings("unchecked") // The chat declares one store.
+  private Node withRestoredRooms(List<String> rooms) {
+    Stays stays =
+        Stays.NONE.after(rooms.stream().map(room -> new Effect.In(room, Stay.LONG_AGO)).toList());
+    return Detour.of(
+        Node.class,
+        node,
+        "recordStore",
+        declare -> {
+          var records = (RecordStore<Stays>) declare.call();
+          records.promise("ada").join().commit(stays).join();
+          return records;
+        });
   }
 
   private static List<String> membersOf(Chat chat, String room) {
