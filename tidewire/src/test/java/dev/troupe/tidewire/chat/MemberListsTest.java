@@ -7,13 +7,14 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.log.RecordStore;
 import dev.troupe.state.Kind;
-import dev.troupe.state.SharedSet;
-import dev.troupe.state.State;
-import dev.troupe.state.Write;
 import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Stay;
 import dev.troupe.tidewire.stays.Stays;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
+import dev.troupe.state.Write;
 import dev.troupe.topics.Position;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Members are listed though they have no session, and their users do not run. */
+/** Members are listed though they have no session. */
 class MemberListsTest {
   private final Node node =
       Node.builder()
@@ -54,38 +55,41 @@ class MemberListsTest {
     assertThat(membersOf(chat, "hall")).containsExactlyInAnyOrderElementsOf(users);
   }
 
+  /** W351. */
   @Test
-  @KnownBug("W351")
   void aCrowdJoinsWithoutAStartForEachUser() {
     var chat = new Chat(node, RestartLimit.DEFAULT);
 
     long started =
-        IntStream.range(0, 20)
-            .mapToObj(it -> new Person(chat, "user " + it, "hall").user())
-            .filter(user -> chat.user(user).whereIs().join().isPresent())
+        IntStream.range(0, 1300)
+            .mapToObj(it -> "user " + it)
+            .filter(user -> chat.user(user).id().equals(chat.user("ada").id()))
+            .map(user -> new Person(chat, user, "hall"))
+            .map(person -> chat.user(person.user()).reach().join())
+            .distinct()
             .count();
 
-    assertThat(started).isLessThan(2);
+    assertThat(started).isOne();
   }
 
   /** W638. */
   @Test
   void afterARestoreTheFirstCompleteListFitsTheUsersRooms() {
     node.state().register("members-match-records-in", String.class).set("before the restore").join();
-    storeRecord("ada", List.of("hall"));
     node.state()
         .set("members/hall", String.class)
         .addAll(IntStream.range(0, 100).mapToObj(it -> "gone " + it).toList())
         .join();
 
-    assertThat(membersOf(new Chat(node, RestartLimit.DEFAULT), "hall")).containsExactly("ada");
+    var chat = new Chat(withRestoredRooms(List.of("hall")), RestartLimit.DEFAULT);
+
+    assertThat(membersOf(chat, "hall")).containsExactly("ada");
   }
 
   /** W876. */
   @Test
   void thatPassTakesAUsersRoomsAFewAtATime() {
     List<String> rooms = IntStream.range(0, 60).mapToObj(it -> "room " + it).toList();
-    storeRecord("ada", rooms);
     var open = new AtomicInteger();
     var most = new AtomicInteger();
     Executor slowly = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
@@ -102,11 +106,14 @@ class MemberListsTest {
             "set",
             set -> Detour.of(SharedSet.class, set.call(), "contains", counted));
 
-    var chat = new Chat(Detour.of(Node.class, node, "state", _ -> state), RestartLimit.DEFAULT);
+    var chat =
+        new Chat(
+            Detour.of(Node.class, withRestoredRooms(rooms), "state", _ -> state),
+            RestartLimit.DEFAULT);
 
     assertThat(chat.whenMembersAreListed()).succeedsWithin(PATIENCE.multipliedBy(2));
-    assertThat(rooms).allMatch(it -> chat.memberLists().of(it).contains("ada").join());
     assertThat(most.get()).isBetween(1, 8);
+    assertThat(rooms).allMatch(it -> chat.memberLists().of(it).contains("ada").join());
   }
 
   @Test
@@ -124,11 +131,20 @@ class MemberListsTest {
     assertThat(membersOf(chat, "hall")).containsExactly("cy");
   }
 
-  /** As a backup may have it, without its rooms' lists. */
-  private void storeRecord(String user, List<String> rooms) {
-    var promise = node.recordStore("stays", Stays.class, Stays.NONE).promise(user).join();
-    var joins = rooms.stream().map(room -> new Effect.In(room, Stay.LONG_AGO)).toList();
-    promise.commit(Stays.NONE.after(joins).inEra(promise.era())).join();
+  /** Ada's record has them, and no list does. */
+  @SuppressWarnings("unchecked") // The chat declares one store.
+  private Node withRestoredRooms(List<String> rooms) {
+    Stays stays =
+        Stays.NONE.after(rooms.stream().map(room -> new Effect.In(room, Stay.LONG_AGO)).toList());
+    return Detour.of(
+        Node.class,
+        node,
+        "recordStore",
+        declare -> {
+          var records = (RecordStore<Stays>) declare.call();
+          records.promise("ada").join().commit(stays).join();
+          return records;
+        });
   }
 
   private static List<String> membersOf(Chat chat, String room) {
