@@ -3,6 +3,7 @@ package dev.troupe.tidewire.membership;
 import dev.troupe.log.RecordCommit;
 import dev.troupe.log.RecordPromise;
 import dev.troupe.log.Saved;
+import dev.troupe.log.SavedStateException;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.state.WriteOutcome;
@@ -21,6 +22,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes the records of a share of the users. It runs once in the cluster, and only while it has
@@ -44,6 +47,7 @@ final class Clerk implements Behavior<ClerkMessage> {
   /** It stops when it has had no work for so long. */
   static final Duration LINGER = Duration.ofSeconds(5);
 
+  private static final Logger LOG = LoggerFactory.getLogger(Clerk.class);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
   private static final String RESUME = "resume";
   private static final Duration BETWEEN_REMINDERS = Duration.ofSeconds(10);
@@ -209,8 +213,16 @@ final class Clerk implements Behavior<ClerkMessage> {
   private void commit(Promised pass) {
     Account account = pass.account();
     Round round = account.decide(pass.stays());
+    CompletableFuture<RecordCommit> committed;
+    try {
+      committed = pass.promise().commit(round.stays.version() == 0 ? Stays.NONE : round.stays);
+    } catch (SavedStateException refusal) { // One record must not stop the others.
+      LOG.error("The record of '{}' cannot be stored", account.user(), refusal);
+      onNoPromise(account, refusal);
+      return;
+    }
     self.onComplete(
-        pass.promise().commit(round.stays.version() == 0 ? Stays.NONE : round.stays),
+        committed,
         commit -> onCommit(account, round, commit),
         _ -> {
           account.onNoCommit();

@@ -1,5 +1,7 @@
 package dev.troupe.tidewire.stays;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.troupe.tidewire.stays.Stays.Mark;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,6 +22,9 @@ public final class Draft {
   private long version;
   private long forgotten;
   private long floor;
+
+  /** Of the open stays' rooms. It is negative until it is needed. */
+  private int nameBytes = -1;
 
   /** Begins as that record. */
   public Draft(Stays stays) {
@@ -54,9 +59,15 @@ public final class Draft {
     return alters(intent.effect()) && touched(intent.effect().room()).number() > base;
   }
 
-  /** Whether it would take the user beyond {@link Stays#MAX_OPEN} rooms. */
+  /** Whether it would take the user beyond {@link Stays#MAX_OPEN} or {@link Stays#MAX_NAME_BYTES}. */
   public boolean lacksRoomFor(Effect effect) {
-    return effect instanceof Effect.In && alters(effect) && open.size() >= Stays.MAX_OPEN;
+    if (effect instanceof Effect.Out || !alters(effect)) {
+      return false;
+    }
+    if (nameBytes < 0) {
+      nameBytes = open.keySet().stream().mapToInt(Draft::bytesOf).sum();
+    }
+    return open.size() >= Stays.MAX_OPEN || nameBytes + bytesOf(effect.room()) > Stays.MAX_NAME_BYTES;
   }
 
   /** Whether it would push out the mark of a change from after that version. */
@@ -73,6 +84,9 @@ public final class Draft {
   /** Makes the change without any check, and returns its version. */
   public long apply(Effect effect) {
     version++;
+    if (nameBytes >= 0 && alters(effect)) {
+      nameBytes += (effect instanceof Effect.In ? 1 : -1) * bytesOf(effect.room());
+    }
     switch (effect) {
       case Effect.In in -> enter(in);
       case Effect.Out out -> exit(out);
@@ -127,6 +141,10 @@ public final class Draft {
   /** The user's own leave never clears the mark of a removal. */
   private SequencedMap<String, Long> marksFor(Effect.Out out) {
     return out.isRemoval() || isRemoved(out.room()) ? removals : leaves;
+  }
+
+  private static int bytesOf(String room) {
+    return room.getBytes(UTF_8).length;
   }
 
   private static SequencedMap<String, Long> byRoom(List<Mark> marks) {

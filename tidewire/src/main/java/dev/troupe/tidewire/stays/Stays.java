@@ -34,6 +34,9 @@ public record Stays(
   /** A user in so many rooms is refused another. */
   public static final int MAX_OPEN = 10_000;
 
+  /** So is one whose rooms' names would take more than this in UTF-8. Then all of a record fits. */
+  public static final int MAX_NAME_BYTES = 2 << 20;
+
   /** So many ended stays are kept. */
   public static final int MAX_ENDED = 1000;
 

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
-/** W873. The user's question whether a change is still open is long on its way. */
+/** W873. A removal's own read fails, and the clerk's answer that it is stale is long on its way. */
 class LateQuestionTest {
   private final AtomicBoolean isNextLate = new AtomicBoolean();
 
@@ -20,8 +22,9 @@ class LateQuestionTest {
             .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
             .start()
             .awaitReady(PATIENCE)) {
+      Node blind = StagedRecords.changing(node, "read", _ -> CompletableFuture.failedFuture(new TimeoutException()));
       Backend backend =
-          new Chat(Detour.of(Node.class, node, "nanoTime", this::readClock), RestartLimit.DEFAULT)
+          new Chat(Detour.of(Node.class, blind, "nanoTime", this::readClock), RestartLimit.DEFAULT)
               .backend();
       backend.addMember("ada", "hall", PATIENCE).join();
       isNextLate.set(true);
@@ -33,15 +36,15 @@ class LateQuestionTest {
   }
 
   private Object readClock(Detour.RealCall clock) {
-    boolean isForTheQuestion =
+    boolean isForTheAnswer =
         StackWalker.getInstance()
             .walk(
                 frames ->
                     frames.anyMatch(
                         it ->
                             it.getClassName().equals(Enrolment.class.getName())
-                                && it.getMethodName().equals("tell")));
+                                && it.getMethodName().equals("onStale")));
     return (long) clock.call()
-        + (isForTheQuestion && isNextLate.getAndSet(false) ? PATIENCE.toNanos() : 0);
+        + (isForTheAnswer && isNextLate.getAndSet(false) ? PATIENCE.toNanos() : 0);
   }
 }

@@ -15,6 +15,9 @@ import java.util.ArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.troupe.tidewire.stays.Draft;
 
 /** What the users' records cost a node. */
 class StoredStaysTest {
@@ -44,28 +47,31 @@ class StoredStaysTest {
     assertThat(saves()).isEqualTo(before);
   }
 
-  /** So no change is ever refused for the size of its record. */
-  @Test
-  void theLargestRecordFits() {
+  /** So no leave is ever refused for the size of its record. */
+  @ParameterizedTest
+  @ValueSource(ints = {52, Chat.MAX_NAME_LENGTH})
+  void theLargestRecordFits(int length) {
     var far = new Position(Long.MIN_VALUE, Long.MAX_VALUE - 1);
-    var effects = new ArrayList<Effect>();
-    for (int room = 0; room < 2 * Stays.MAX_MARKS; room++) {
-      effects.add(new Effect.In(longestName(room), far));
-      effects.add(new Effect.Out(longestName(room), far, room % 2 == 0));
-    }
-    IntStream.range(0, Stays.MAX_OPEN)
-        .forEach(room -> effects.add(new Effect.In(longestName(5000 + room), far)));
     Stays none = Stays.NONE;
-    Stays largest =
-        new Stays(-1, 1L << 40, none.open(), none.ended(), 0, none.leaves(), none.removals(), 0)
-            .after(effects);
+    var draft =
+        new Draft(
+            new Stays(-1, 1L << 40, none.open(), none.ended(), 0, none.leaves(), none.removals(), 0));
+    for (int room = 0; room < 2 * Stays.MAX_MARKS; room++) {
+      draft.apply(new Effect.In(name(room, Chat.MAX_NAME_LENGTH), far));
+      draft.apply(new Effect.Out(name(room, Chat.MAX_NAME_LENGTH), far, room % 2 == 0));
+    }
+    int rooms = 0;
+    while (!draft.lacksRoomFor(new Effect.In(name(5000 + rooms, length), far))) {
+      draft.apply(new Effect.In(name(5000 + rooms++, length), far));
+    }
+    assertThat(rooms).isEqualTo(length > 52 ? 8192 : Stays.MAX_OPEN);
     RecordStore<Stays> records = node.recordStore("largest", Stays.class, Stays.NONE);
 
-    assertThat(records.promise("ada").join().commit(largest)).succeedsWithin(PATIENCE);
+    assertThat(records.promise("ada").join().commit(draft.toStays())).succeedsWithin(PATIENCE);
   }
 
-  private static String longestName(int number) {
-    return Character.toString(0x20000 + number).repeat(Chat.MAX_NAME_LENGTH);
+  private static String name(int number, int length) {
+    return Character.toString(0x20000 + number).repeat(length);
   }
 
   private long saves() {
