@@ -92,7 +92,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S45](S45-a-revoked-constant-comes-back.md). A new enum constant that an earlier run has taken out comes back
 - [S46](S46-a-page-lacks-what-lies-behind-a-new-constant.md). A page lacks elements under another version's key, if the first there has a new constant
 - [S47](S47-a-late-row-hides-a-revocation.md). A kept process's late write hides another writer's revocation of a new constant
-- [S48](S48-a-cleared-field-comes-back-in-a-cut.md). In a partition, a `set` after a `clear` brings back a field that the `clear` had seen (*open*)
+- [S48](S48-a-cleared-field-comes-back-in-a-cut.md). In a partition, a `set` after a `clear` brings back a field that the `clear` had seen
 - [S49](S49-a-reminder-removes-what-a-setting-told-apart.md). After a restart, a reminder removes an add that a setting had told apart
 - [S50](S50-a-replaced-jar-gives-a-false-fingerprint.md). In an upgrade, a reminder removes an add that the old version had told apart
 - [S51](S51-a-dead-stand-in-keeps-a-write-open.md). A stand-in that dies before its announcement keeps a write open for ever

@@ -19,7 +19,7 @@ If that row was replaced by one that the `set` does not see, the two are concurr
 
 **Cost.** One more round of questions for a `set` of a record while the nodes disagree about its rows: in a cut, or while another write to that register is on its way. Speed was not measured. No format has changed.
 
-**Still open.** `HeirsTest#anOwnerThatAClearHasSeenStaysAwayThoughNoHomeAnswersTheNextSet` is marked. The homes' side of a cut clears the register, and an old version on the other side then sets it. After the heal it has `owner=bob`. That `set` has not seen the `clear`, so the two count as concurrent.
+**What stayed open.** The homes' side of a cut clears the register, and an old version on the other side then sets it. After the heal it has `owner=bob`. That `set` has not seen the `clear`, so the two count as concurrent.
 
 **Tried again.** The writer's side has the same disks and messages whether or not the other side has cleared the register. So it must do the same in both, and it has four choices.
 
@@ -30,5 +30,11 @@ If that row was replaced by one that the `set` does not see, the two are concurr
 | Neither copies from the row nor replaces it, if no home answers | This was built, and the marked test passed. But without the `clear`, the overwritten value stayed beside the new one, which lacked the field. `HeirsTest#withoutTheClearThatSetKeepsTheOwner` shows that |
 | Is refused if no home answers | This was built. `SparedValuesTest#theyAreKeptByASaveThatCannotReachTheOneBefore` and `withOneVersionAClearLeavesOneValue` then fail, as a side with three nodes must take writes. Nor would it help a side that has one home |
 
-So no fix is possible at the write. Readers could drop the field later, if each copied field named the row that it came from, and each `clear` left a record until the horizon had passed it.
+We concluded that no fix is possible at the write. Readers could drop the field later, if each copied field named the row that it came from, and each `clear` left a record until the horizon had passed it.
 That brings back the lineages whose fixes caused S44 and this bug. It was not built.
+
+**Second fix.** That conclusion was wrong: the refusal had only been too wide. A `set` is now refused only if it would really copy unknown fields, and a removal may be out of its reach (`Holders.mayHideARemoval`). A `clear` needs a home and three disks, so that is when no home answers, or a home and three nodes in all are away. Former homes and former members count too, since the three may have been removed meanwhile; the first form of the fix forgot them.
+
+An old version therefore cannot write such a register in a cut of three, or after the loss of a zone until its nodes are back or given up. A rolling restart is not affected, nor is one version that declares its removed fields.
+
+`HeirsTest#anOwnerThatAClearHasSeenStaysAwayThoughNoHomeAnswersTheNextSet` and both cases of `anOwnerThatWasClearedBeyondACutStaysAway` failed without it. Six tests had demanded such a write in a cut. They now demand its refusal, and reach their old state by a write of the new version, or after the heal with two nodes away.

@@ -2,6 +2,7 @@ package dev.troupe.state.peer;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Horizon;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
@@ -143,6 +144,18 @@ public final class Holders {
     int unasked = counted + inDoubt >= copies ? counted : formerRunning;
     int missingDisks = counted - unasked + inDoubt;
     return new Roll(holders(shard, call.number), away + unasked, copies - missingDisks);
+  }
+
+  /**
+   * Whether a removal may have been acknowledged of which no node in reach has heard. That takes
+   * three disks and the answer of a home, which may have been replaced since.
+   */
+  public boolean mayHideARemoval(int shard) {
+    Group group = peers.view().group(shard);
+    int away = peers.view().members().size() - peers.membersInReach().size();
+    boolean hasAllHomes =
+        peers.homesInReach(shard).size() == group.homes().size() && group.formerHomes().isEmpty();
+    return away + former.size() >= copies && !(hasAllHomes && former.isEmpty());
   }
 
   /** The copies of a write are under distinct names, so none is counted twice. */

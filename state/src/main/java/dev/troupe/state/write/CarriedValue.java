@@ -93,6 +93,18 @@ record CarriedValue(List<Bytes> values, List<Row> replaced, Bytes alone) {
     return rows.stream().filter(row -> !dots.contains(row.writer(), row.counter())).toList();
   }
 
+  /** Whether it has any part that the writer's version does not know. */
+  boolean addsTo(Bytes written) {
+    return !values.equals(List.of(written));
+  }
+
+  /** To copy such parts could undo their removal, and to drop them could lose a write. */
+  static String doubt(Mutation.Replace replace) {
+    return ("'%s' has fields that only another version knows, and nodes that are out of reach may"
+            + " have cleared them. Try again, write from a node of that version, or use overwrite")
+        .formatted(replace.key());
+  }
+
   static WriteOutcome.Refused refusal(Mutation.Replace replace, DecodeException problem) {
     return new WriteOutcome.Refused(
         WriteOutcome.Why.UNKNOWN_PARTS,

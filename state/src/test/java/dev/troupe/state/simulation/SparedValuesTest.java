@@ -410,7 +410,9 @@ class SparedValuesTest {
   void withOneVersionAClearLeavesOneValue() {
     cluster.author = new User(2);
     await(on(1).set(titled("carried")));
-    setBeyondACut(1, titled("second"));
+    cutOffFromTheHomes();
+    assertThat(await(on(1).set(titled("second")).outcome()))
+        .isInstanceOf(WriteOutcome.Refused.class);
     cluster.author = null;
     await(on(5).clear());
     cluster.author = new User(3);
@@ -465,12 +467,8 @@ class SparedValuesTest {
 
   /** What follows is written by the entity's second run. */
   private void setBeyondACut(Object profile) {
-    setBeyondACut(0, profile);
-  }
-
-  private void setBeyondACut(int machine, Object profile) {
     cutOffFromTheHomes();
-    await(on(machine).set(profile));
+    await(on(0).set(profile));
     cluster.author = new User(2);
   }
 

@@ -6,6 +6,7 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.simulation.Trial;
 import dev.troupe.state.SharedRegister;
+import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.simulation.Release.Device;
 import java.time.Duration;
@@ -39,7 +40,7 @@ class UpgradeTest {
   }
 
   @Test
-  void theyAreKeptByASaveThatCannotReachTheOneBefore() {
+  void aSaveThatCannotReachTheOneBeforeIsRefusedAndKeepsThemAfterTheHeal() {
     List<String> side = List.of(name(1), name(3), name(5));
     for (int next = 0; homes().stream().anyMatch(side::contains); next++) {
       key = "twin/" + next;
@@ -54,8 +55,11 @@ class UpgradeTest {
             .network()
             .isolate(side.stream().map(simulation::machine).toArray(Machine[]::new));
     simulation.runFor(Duration.ofSeconds(5));
-    await(on(1).set(device.withCount(2)));
+    Write save = on(1).set(device.withCount(2));
+    assertThat(await(save.outcome())).isInstanceOf(WriteOutcome.Refused.class);
     cut.heal();
+    awaitRest();
+    await(save.retry());
     awaitRest();
 
     assertThat(read(0).count()).isEqualTo(2);

@@ -62,15 +62,31 @@ class UpgradedEntitiesTest {
 
   @Test
   void itsLaterOnesNeedNoHome() {
+    await(on(1).set(Release.OLD.create()));
+    Device device = read(1).iterator().next();
+
+    Runnable heal = cutOffFromTheHomes();
+    await(on(1).set(device.withCount(2)));
+    heal.run();
+
+    assertThat(read(1)).singleElement().returns(2, Device::count);
+  }
+
+  /** S48. The homes may have cleared those fields. */
+  @Test
+  void unlessTheyCarryFieldsOfAnotherVersion() {
     await(on(0).set(Release.NEW.create()));
     Device device = read(1).iterator().next();
     cluster.author = new User(2);
     await(on(1).set(device.withCount(1)));
 
     Runnable heal = cutOffFromTheHomes();
-    await(on(1).set(device.withCount(2)));
+    Write save = on(1).set(device.withCount(2));
+    assertThat(await(save.outcome())).isInstanceOf(WriteOutcome.Refused.class);
     heal.run();
 
+    assertKept(1);
+    await(save.retry());
     assertKept(2);
   }
 
