@@ -12,6 +12,10 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "Fewer than two more failures can be borne. Restart nothing; bring the node back, or add one."}
+      - alert: TroupeShardsStopped
+        expr: troupe_shards_stopped > 0
+        labels: {severity: critical}
+        annotations: {summary: "Acknowledged writes may be lost, and their shards wait. Run troupe status, and then troupe accept-loss."}
       - alert: TroupeHasNoLeader
         expr: troupe_leader_known == 0
         for: 1m

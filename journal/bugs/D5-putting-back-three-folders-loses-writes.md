@@ -38,7 +38,20 @@ One more field in the vitals that nodes exchange for `status`. After three disks
 
 **Review.** By reading only. The new test is stricter than the one that it replaces, which a change of the guide alone would have satisfied.
 
-**Still open.** `FormerMembersTest#aWriteOutlivesTheRollbackOfAllItsHomes` is marked, and demands the write. It loses three disks, which is one more than P4 assumes.
+## A loss that is on record stops its shard
+
+The proof below covers the loss, but not what came after it: a loss that *was* recorded only gave a warning, while saved entities started from older values and agreed reads returned them.
+Until `accept-loss`, seats now answer no promise and no read of such a shard, and agreed reads of it fail at once. The errors, `status` and the gauge `shards_stopped` name the command.
+
+| Question | Chosen | Why |
+| --- | --- | --- |
+| Do commits stop too? | No | A log that was open before the loss has all that it acknowledged, and its next commit puts its state back on three disks |
+| Do plain reads and writes of shared state stop? | No | A plain read never promised to be current, and a write loses nothing more |
+| Is it a problem or a warning of `status`? | A warning | The exit code says whether a node may be restarted, and a restart on a newer folder may be the cure |
+
+The false alarm of [D610](D610-volumes-that-move-begin-a-new-epoch.md) now needs an operator, as does most of a restore. A reader learns of the record from its own view, so an agreed read can still succeed in the moment between the homes' hearing of it and its own.
+
+`FormerMembersTest#agreedReadsOfTheirShardFailUntilAnOperatorAcceptsTheLoss` and `SavedStoriesTest#theLossOfThreeSeatsStopsTheirEntitiesUntilItIsAccepted` failed before. The marked test that demanded the write itself is gone: it lost three disks, which is one more than P4 assumes, and that loss is now among the limits.
 
 ## Why no fix is possible
 

@@ -8,4 +8,6 @@
 
 **Why it is open.** A moved volume and a snapshot of it look the same. To trust them would let restored snapshots give positions again within one epoch, in silence, which is worse than a needless gap. Only an operator knows which they are, and `confirm` has no way to say so. No fix was built.
 
+A recorded loss now [stops its shard](D5-putting-back-three-folders-loses-writes.md#a-loss-that-is-on-record-stops-its-shard), so this also needs `accept-loss`.
+
 **Test.** `CopiesStoriesTest#soundVolumesThatComeBackOnOtherMachinesKeepTheEpoch` is marked.

@@ -269,7 +269,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D2](D2-a-node-on-a-hung-disk-never-exits.md). A node that fails while its disk hangs never exits
 - [D3](D3-starting-on-a-hung-disk.md). A node that starts on a disk that hangs keeps every later start from becoming ready
 - [D4](D4-a-blocked-log-blocks-the-watchdog.md). When the log blocks, the watchdog blocks too
-- [D5](D5-putting-back-three-folders-loses-writes.md). The guide called it harmless to put back some folders, and three lose writes (*a limit*) (*open*)
+- [D5](D5-putting-back-three-folders-loses-writes.md). The guide called it harmless to put back some folders, and three lose writes (*a limit*)
 - [D6](D6-down-counts-an-empty-disk-as-a-copy.md). `bin/troupe down` takes a home with an empty disk for a copy
 - [D7](D7-the-token-goes-to-a-stranger-on-a-stale-port.md). After a node is killed, `bin/troupe` sends the token to whoever has its port
 - [D8](D8-a-drain-leaves-too-few-nodes.md). A drain that would leave fewer than three nodes is not refused

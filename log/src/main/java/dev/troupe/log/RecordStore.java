@@ -10,7 +10,8 @@ import java.util.concurrent.CompletableFuture;
  * writer, such as an entity for each {@linkplain #shardOf shard}. Thread-safe.
  *
  * <p>The calls of a node share messages and syncs. A future fails with {@link
- * java.util.concurrent.TimeoutException} if it has waited 5 s for its turn, or for its replicas. It
+ * java.util.concurrent.TimeoutException} if it has waited 5 s for its turn, or for its replicas,
+ * which answer no read or promise after a loss of disks until an operator has accepted that. It
  * fails at once with {@link java.util.concurrent.RejectedExecutionException} if the node has {@link
  * #MAX_OPEN} calls of that sort open. Cancel a future, and nothing more is sent for it.
  *

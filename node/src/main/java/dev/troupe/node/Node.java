@@ -168,6 +168,12 @@ public interface Node extends Processes, Names, Persistence, PubSub, AutoCloseab
   void confirmReplacement();
 
   /**
+   * Passes on an operator's word that the shards with a loss on record may go on with what is left,
+   * as {@code bin/troupe accept-loss} does. It covers the losses that this node has heard of.
+   */
+  void acceptLoss();
+
+  /**
    * Netty event loops for your own NIO sockets, which this node's workers serve between turns. One
    * thread then reads a request and runs the process that it is for, and wakes no other. The caller
    * shuts them down.

@@ -2,11 +2,13 @@ package dev.troupe.node;
 
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.log.Saved;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.process.Behavior;
+import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Pid;
 import dev.troupe.suite.Cores;
 import java.io.IOException;
@@ -69,8 +71,14 @@ class SavedStateInAClusterTest {
     Files.move(folder.resolve("lost"), folder.resolve("n1/logs"));
     startAll(0);
 
-    addToAll(0, 5);
     await().atMost(PATIENCE).untilAsserted(() -> assertThat(shardsOnRecord()).hasSize(8));
+    var counter = counters.getFirst().get("0");
+    assertThatThrownBy(() -> counter.<Long>call(reply -> new Add(0, reply), PATIENCE))
+        .isInstanceOf(CallFailedException.class);
+
+    nodes.getFirst().acceptLoss();
+    await().atMost(PATIENCE).until(() -> shardsOnRecord().isEmpty());
+    addToAll(0, 5);
   }
 
   @Test

@@ -30,7 +30,8 @@ public interface Shared<V, C> {
    * But for 3 s after a heal it takes all three, and while they may be {@linkplain
    * State#isConverging converging} it takes all in reach.
    *
-   * @return fails with {@link StateUnavailableException} if they have not agreed after 4 s
+   * @return fails with {@link StateUnavailableException} if they have not agreed after 4 s, or at
+   *     once while a loss of the key's shard is on record that no operator has accepted
    */
   CompletableFuture<Agreed<V>> readAgreed();
 

@@ -8,7 +8,7 @@ import java.util.TreeSet;
 
 /**
  * The shards whose homes all had old, empty or damaged disks at once, so that acknowledged writes
- * may be gone. They stay on record until an operator accepts the loss.
+ * may be gone. They stay on record, and refuse agreed reads, until an operator accepts the loss.
  *
  * @param shards each with the number of the view that recorded its loss
  * @param homes the names of their homes at that time
@@ -16,6 +16,11 @@ import java.util.TreeSet;
 public record Loss(Map<Integer, Long> shards, Set<String> homes) {
   /** Nothing is on record. */
   public static final Loss NONE = new Loss(Map.of(), Set.of());
+
+  /** Why a shard with a loss on record has refused something, be that of state or of logs. */
+  public static final String STOPPED =
+      "its shard is stopped, since acknowledged writes may be lost. See 'bin/troupe status', and run"
+          + " 'bin/troupe accept-loss' to go on with what is left";
 
   /** Makes the collections immutable, in an order that is the same on every node. */
   public Loss {

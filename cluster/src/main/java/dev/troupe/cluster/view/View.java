@@ -184,6 +184,13 @@ public record View(
         seats.size() - (group.dismissesLast() ? 1 : 0));
   }
 
+  /** How many shards wait for an operator to accept a loss, of shared state or of logs. */
+  public int stoppedShards() {
+    var stopped = new TreeSet<>(loss.shards().keySet());
+    stopped.addAll(logs.unaccepted());
+    return stopped.size();
+  }
+
   private long admittedIn(String name) {
     return requireNonNull(admitted.get(name));
   }

@@ -37,7 +37,7 @@ public final class RecordRound extends RoundOwner {
     void onContested();
 
     /** It has taken too long, or the asker no longer waits. */
-    void onGivenUp();
+    void onGivenUp(String why);
   }
 
   private enum Purpose {
@@ -93,7 +93,7 @@ public final class RecordRound extends RoundOwner {
   /** Returns whether it has taken the turn. */
   boolean begin() {
     if (isOverdue(holder.now())) {
-      asker.onGivenUp();
+      asker.onGivenUp(holder.whyUnanswered(shard()));
       return false;
     }
     hasTurn = true;
@@ -143,7 +143,7 @@ public final class RecordRound extends RoundOwner {
       asker.onContested();
     } else if (isOverdue(holder.now())) {
       endTurn();
-      asker.onGivenUp();
+      asker.onGivenUp(holder.whyUnanswered(shard()));
     } else {
       ask();
     }
@@ -154,7 +154,7 @@ public final class RecordRound extends RoundOwner {
     if (isOverdue(now)) {
       late.cancel();
       endTurn();
-      asker.onGivenUp();
+      asker.onGivenUp(holder.whyUnanswered(shard()));
     } else if (!late.isWorkedOn(now)) {
       endTurn(); // A group that is down must not hold up the others.
     }

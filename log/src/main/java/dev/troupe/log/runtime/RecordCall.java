@@ -2,7 +2,6 @@ package dev.troupe.log.runtime;
 
 import dev.troupe.log.RecordStore;
 import dev.troupe.log.holder.RecordRound;
-import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.Head;
 import dev.troupe.process.WorkClass;
 import java.util.concurrent.CompletableFuture;
@@ -65,13 +64,11 @@ final class RecordCall<T> implements RecordRound.Asker {
   }
 
   @Override
-  public void onGivenUp() {
+  public void onGivenUp(String why) {
     end(
         () ->
             future.completeExceptionally(
-                new TimeoutException(
-                    "Too few of the record's replicas have answered within %d s"
-                        .formatted(LogTiming.COMMIT.toSeconds()))));
+                new TimeoutException("The record is out of reach: " + why)));
   }
 
   private void end(Runnable answer) {

@@ -137,7 +137,11 @@ public final class LogSeats {
     return taken[shard] > 0;
   }
 
-  boolean hasUnacceptedLoss(int shard) {
+  /**
+   * Whether a loss is on record that no operator has accepted. None of the shard's logs is opened
+   * then, since it might start from less than was acknowledged.
+   */
+  public boolean hasUnacceptedLoss(int shard) {
     return view != null && view.logs().lostIn(shard) > view.logs().acceptedThrough();
   }
 

@@ -107,6 +107,7 @@ public final class DiskFaults {
   private void look() {
     simulation.guard(() -> newestView().ifPresent(scaling::check));
     simulation.guard(() -> newestView().ifPresent(this::checkNoLossIsRecorded));
+    SavingNode.acceptAnyLoss(simulation);
     if (newestView().filter(this::isWhole).isPresent()) {
       lost.clear();
     }

@@ -17,6 +17,7 @@ import dev.troupe.log.SavedStateException;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.state.disk.MemoryStorage.Condition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -67,6 +68,27 @@ class RecordStoreStoriesTest {
     assertThat(LogDisk.of(cluster.machine(4)).entries())
         .filteredOn(entry -> entry.head().state().length() > large.length())
         .hasSize(30);
+  }
+
+  /** D5. */
+  @Test
+  void afterALossOfThreeDisksNoRecordIsReadOrPromisedUntilThatIsAccepted() {
+    start(5);
+    write(0, "ada", "carpe diem");
+    List<Machine> lost = simulation.machines().subList(0, 3);
+    lost.forEach(Machine::crash);
+    lost.forEach(machine -> LogDisk.of(machine).become(Condition.DAMAGED));
+    lost.forEach(Machine::start);
+    cluster.awaitReady();
+    simulation.runFor(ofSeconds(5));
+
+    for (CompletableFuture<?> call : List.of(store(4).read("ada"), store(4).promise("ada"))) {
+      assertFailsWith(call, TimeoutException.class);
+      assertThat(call.exceptionNow()).hasMessageContaining("bin/troupe accept-loss");
+    }
+    SavingNode.acceptAnyLoss(simulation);
+
+    assertThat(valueOf(store(4).read("ada"))).isEqualTo("carpe diem");
   }
 
   @Test

@@ -348,6 +348,7 @@ class RecordsStoriesTest extends RecordsStories {
     clusterName = "second";
     simulation.machines().forEach(Machine::start);
     simulation.runFor(ofSeconds(40));
+    SavingNode.acceptAnyLoss(simulation);
 
     Machine reader = cluster.machine(0);
     assertThat(ids)

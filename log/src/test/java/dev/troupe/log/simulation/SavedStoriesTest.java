@@ -188,7 +188,7 @@ class SavedStoriesTest {
 
   /** S221. No disk has the save any more, so all that can be done is to say so. */
   @Test
-  void theLossOfThreeSeatsIsOnRecordBeforeAnEntityStartsAndUntilItIsAccepted() {
+  void theLossOfThreeSeatsStopsTheirEntitiesUntilItIsAccepted() {
     start(5);
     saveOnlyOnTheHomes(0, "ada");
     List<Machine> homes = seats("ada").subList(0, 3);
@@ -202,15 +202,17 @@ class SavedStoriesTest {
         () -> homes.stream().anyMatch(it -> it.node().part(LogService.class).whenReady().isDone()));
     assertThat(homes).anyMatch(it -> view(it.index()).logs().unaccepted().contains(shard));
     cluster.awaitReady();
-    assertThat(add(0, "ada", 1)).isEqualTo(new Outcome.Replied<>(1L));
+    assertThat(add(0, "ada", 0)).isNotInstanceOf(Outcome.Replied.class);
     long recordedIn = view(0).roster(shard).lostIn();
 
     restartAll(() -> {});
     assertThat(view(0).logs().unaccepted()).contains(shard);
+    assertThat(add(0, "ada", 0)).isNotInstanceOf(Outcome.Replied.class);
     cluster.machine(0).node().part(Membership.class).acceptLoss(view(0).number());
     simulation.runFor(ofSeconds(5));
     assertThat(view(0).logs().unaccepted()).isEmpty();
     assertThat(view(0).roster(shard).lostIn()).isEqualTo(recordedIn);
+    assertThat(add(0, "ada", 1)).isEqualTo(new Outcome.Replied<>(1L));
   }
 
   @Test

@@ -71,4 +71,13 @@ public final class SavingNode {
     whole.settlesWith(service::settledView);
     return node.attach(service);
   }
+
+  /** Does what an operator would who finds a loss of logs on record. */
+  public static void acceptAnyLoss(Simulation simulation) {
+    for (SimulatedNode node : simulation.nodes()) {
+      node.view()
+          .filter(view -> !view.logs().unaccepted().isEmpty())
+          .ifPresent(view -> node.part(Membership.class).acceptLoss(view.number()));
+    }
+  }
 }

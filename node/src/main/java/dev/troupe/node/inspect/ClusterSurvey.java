@@ -329,7 +329,8 @@ public final class ClusterSurvey {
       warnings.add(
           ("Most seats of %d shards had old, empty or damaged folders 'logs' at the same time, or"
                   + " were given up: SAVED STATE AND DURABLE POSTS MAY BE LOST. Keep their newer"
-                  + " folders, if there are any. This warning stays until you run 'accept-loss'")
+                  + " folders, if there are any. No saved entity or durable topic of those shards"
+                  + " starts until you run 'bin/troupe accept-loss'")
               .formatted(view.logs().unaccepted().size()));
     }
     if (view.horizon().awaitsAcceptance()) {
@@ -384,7 +385,7 @@ public final class ClusterSurvey {
   private static String describe(Loss loss) {
     return ("%s had old, empty or damaged data folders at the same time, and %d shards had no other"
             + " home: ACKNOWLEDGED WRITES MAY BE LOST. Keep their newer folders, if there are any."
-            + " This warning stays until you run 'accept-loss'")
+            + " Agreed reads of those shards fail until you run 'bin/troupe accept-loss'")
         .formatted(loss.homes(), loss.shards().size());
   }
 

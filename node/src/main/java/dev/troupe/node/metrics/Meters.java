@@ -4,6 +4,7 @@ import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.stream.StreamEnding;
 import dev.troupe.cluster.stream.StreamStatistics;
+import dev.troupe.cluster.view.View;
 import dev.troupe.log.runtime.LogStatus;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.health.Ailment;
@@ -74,6 +75,7 @@ public final class Meters implements MeterBinder {
           "sick", it -> it.health().ailment() == ailment ? 1 : 0, "cause", TagValues.of(ailment));
     }
     node.gauge("members", it -> it.cluster().view().map(view -> view.members().size()).orElse(0));
+    node.gauge("shards.stopped", it -> it.cluster().view().map(View::stoppedShards).orElse(0));
     node.gauge("peers.reachable", it -> it.cluster().reachable().size());
     var expiry = subject.certificateExpiry();
     if (expiry.get().isPresent()) {

@@ -169,7 +169,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
     localPresence = new LocalPresence(host, peers, writer, watch);
     notes = new Notes(host, peers, reader);
     mutator =
-        new Mutator(host, peers, holders, reader, writer, localPresence, notes, queue.clients(), copies);
+        new Mutator(
+            host, peers, holders, reader, writer, localPresence, notes, queue.clients(), copies);
     holders.onWriters(List.of(mutator.firstWriter(), localPresence.firstWriter()));
     admission = new WriteAdmission(host, mutator);
     review = new OnDemandTimer(host, BETWEEN_REVIEWS, this::review);

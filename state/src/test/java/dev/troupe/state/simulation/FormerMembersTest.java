@@ -2,6 +2,7 @@ package dev.troupe.state.simulation;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
@@ -13,6 +14,7 @@ import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
+import dev.troupe.state.StateUnavailableException;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.service.StateService;
 import java.util.HashMap;
@@ -158,6 +160,7 @@ class FormerMembersTest {
     List<Machine> rolledBack = rollBackAllHomesAfterAWrite();
 
     assertThat(rolledBack).allMatch(it -> it.node().part(Membership.class).hasOldFolder());
+    acceptLoss();
     assertThat(read(others().getFirst()).byAllHomes()).isFalse();
 
     for (Machine machine : rolledBack) {
@@ -170,13 +173,20 @@ class FormerMembersTest {
     assertThat(read(others().getFirst()).byAllHomes()).isFalse();
   }
 
-  /** Three disks are lost, which is one more than P4 assumes. */
+  /** D5. */
   @Test
-  @KnownBug("D5")
-  void aWriteOutlivesTheRollbackOfAllItsHomes() {
+  void agreedReadsOfTheirShardFailUntilAnOperatorAcceptsTheLoss() {
     rollBackAllHomesAfterAWrite();
 
-    assertThat(read(others().getFirst()).value()).containsOnly("hall");
+    for (Machine reader : simulation.machines()) {
+      assertThatThrownBy(() -> read(reader))
+          .cause()
+          .isInstanceOf(StateUnavailableException.class)
+          .hasMessageContaining("bin/troupe accept-loss");
+    }
+    acceptLoss();
+
+    assertThat(read(others().getFirst()).value()).isEmpty();
   }
 
   /** D5. No disk has the write any more, so all that can be done is to say so. */
@@ -193,8 +203,7 @@ class FormerMembersTest {
     assertThat(view.loss().homes())
         .containsExactlyInAnyOrderElementsOf(rolledBack.stream().map(Machine::name).toList());
 
-    others().getFirst().node().part(Membership.class).acceptLoss(view.number());
-    simulation.runFor(ofSeconds(5));
+    acceptLoss();
 
     assertThat(simulation.nodes()).allMatch(it -> it.view().orElseThrow().loss().equals(Loss.NONE));
   }
@@ -336,6 +345,12 @@ class FormerMembersTest {
     var scenario = new ReplacedZoneScenario(simulation, ofSeconds(600));
     simulation.start(scenario, ReplacedZoneScenario.MACHINES);
     simulation.runUntilPasses(ofSeconds(60), scenario::checkProgress);
+  }
+
+  private void acceptLoss() {
+    Membership membership = others().getFirst().node().part(Membership.class);
+    membership.acceptLoss(membership.status().view());
+    simulation.runFor(ofSeconds(5));
   }
 
   private void replace(Machine dead) {

@@ -76,7 +76,9 @@ class DurableExpiryTest {
       cluster.machine(other).emptyDisk();
     }
 
-    var history = restart(Duration.ZERO).getFirst().get("hall").history(null, 9, null);
+    Topic<String> last = restart(Duration.ZERO).getFirst().get("hall");
+    SavingNode.acceptAnyLoss(cluster.simulation());
+    var history = last.history(null, 9, null);
     assertThat(cluster.await(history).messages())
         .map(Event.Published::message)
         .containsExactly("x", "y", "z");
