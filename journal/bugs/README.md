@@ -426,6 +426,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N460](N460-a-zone-dies-during-a-repair.md). A zone that dies while a lost node is being replaced stops the cluster for good (*open*)
 - [N461](N461-replacing-a-zone-stops-its-groups.md). A minute after a zone has died, its groups stop while their new seats catch up
 - [W462](W462-the-audit-counts-a-killed-nodes-last-moment-twice.md). On separate machines the audit counts a killed node's last moment twice
+- [W1340](W1340-the-audit-depends-on-the-order-of-entries.md). The audit's counts depend on the order in which it reads
 - [D463](D463-openings-time-out-in-their-own-queue.md). After a power cut, durable topics are opened again and again
 
 **Seen from outside**

@@ -101,6 +101,7 @@ public final class Audit {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    histories.values().forEach(History::settle);
     return histories;
   }
 

@@ -4,10 +4,10 @@ import dev.troupe.tidewire.workload.Event;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** What an audit has found. Thread-safe. */
@@ -80,7 +80,7 @@ public final class Findings {
 
   private final Map<Count, Long> counts = new EnumMap<>(Count.class);
   private final Map<Event, Map<Timing, Double>> timings = new HashMap<>();
-  private final Map<String, Cases> violations = new LinkedHashMap<>();
+  private final Map<String, Cases> violations = new TreeMap<>();
   private final Map<Integer, Posts> bystandersPosts = new ConcurrentHashMap<>();
   private final Traces traces = new Traces();
 

@@ -24,10 +24,29 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The entries of all nodes under one key. */
+/**
+ * The entries of all nodes under one key. They come in any order, and {@link #settle} puts them in
+ * one that depends on nothing but themselves, so that the same ledgers always give the same counts.
+ */
 final class History {
   /** A node is dead so many microseconds after its time, and no client can have come back yet. */
   static final long KILLED_WITHIN = 3_000_000;
+
+  private static final Comparator<Post> BY_ANSWER =
+      Comparator.comparingLong(Post::answered)
+          .thenComparingLong(Post::due)
+          .thenComparingInt(Post::user)
+          .thenComparing(Post::toString);
+  private static final Comparator<Stretch> BY_CLIENT_AND_TIME =
+      Comparator.comparingInt(Stretch::user)
+          .thenComparingInt(it -> it.seat().device())
+          .thenComparingLong(Stretch::to)
+          .thenComparingLong(Stretch::from)
+          .thenComparing(Stretch::toString);
+  private static final Comparator<Change> BY_REQUEST =
+      Comparator.comparingLong(Change::asked)
+          .thenComparingLong(Change::answered)
+          .thenComparing(Change::toString);
 
   final List<Post> posts = new ArrayList<>();
   final List<Stretch> stretches = new ArrayList<>();
@@ -48,14 +67,7 @@ final class History {
   void add(Entry entry) {
     switch (entry) {
       case Post post -> posts.add(post);
-      case Stretch stretch -> {
-        stretches.add(stretch);
-        stretchesByClient
-            .computeIfAbsent(
-                Popularity.session(stretch.user(), stretch.seat().device()),
-                _ -> new ArrayList<>(1))
-            .add(stretch);
-      }
+      case Stretch stretch -> stretches.add(stretch);
       case Late late -> lates.add(late);
       case Jump jump -> jumps.add(jump);
       case Stored read -> stored = read;
@@ -69,23 +81,35 @@ final class History {
     }
   }
 
+  /** Comes once, after the last {@link #add} and before any question. */
+  void settle() {
+    posts.sort(BY_ANSWER);
+    stretches.sort(BY_CLIENT_AND_TIME);
+    changesByUser.values().forEach(changes -> changes.sort(BY_REQUEST));
+    for (Stretch stretch : stretches) {
+      stretchesByClient
+          .computeIfAbsent(
+              Popularity.session(stretch.user(), stretch.seat().device()), _ -> new ArrayList<>(1))
+          .add(stretch);
+    }
+    stretchesByClient.values().forEach(History::dropWhatNeverLeftItsNode);
+  }
+
   List<Change> changes(int user) {
     return changesByUser.getOrDefault(user, List.of());
   }
 
   /** One client's stretches, in order of time. */
   List<Stretch> timeline(int user, int device) {
-    List<Stretch> timeline = stretchesByClient.get(Popularity.session(user, device));
-    if (timeline == null) {
-      return List.of();
-    }
-    timeline.sort(Comparator.comparingLong(Stretch::to));
+    return stretchesByClient.getOrDefault(Popularity.session(user, device), List.of());
+  }
+
+  private static void dropWhatNeverLeftItsNode(List<Stretch> timeline) {
     for (int i = timeline.size() - 1; i >= 0; i = Math.min(i, timeline.size()) - 1) {
       if (timeline.get(i).ended() == Cause.DISPLACED) {
         dropWhatNeverLeftItsNode(timeline, timeline.get(i));
       }
     }
-    return timeline;
   }
 
   /**
@@ -96,7 +120,7 @@ final class History {
     timeline.stream()
         .filter(it -> it.from() == kept.from() && it.seat().node() != kept.seat().node())
         .filter(it -> it.began() == kept.began())
-        .findAny()
+        .findFirst()
         .ifPresent(
             twin ->
                 timeline.removeIf(
@@ -108,7 +132,7 @@ final class History {
 
   /**
    * The accepted posts, in order of epoch and offset. One that was entered just before its node was
-   * killed, and again by its poster's next node, is here once.
+   * killed, and again by its poster's next node, is here once, with its first answer.
    */
   List<Post> accepted() {
     if (accepted == null) {
