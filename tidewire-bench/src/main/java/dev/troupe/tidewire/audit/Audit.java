@@ -134,10 +134,12 @@ public final class Audit {
       Membership membership = members.membership(user);
       for (int device = 0; device < world.sessions(user) && members.hasFinished(user); device++) {
         List<Stretch> timeline = history.timeline(user, device);
-        deliveries.check(timeline, membership, members.recordedFrom(user, timeline));
-        signals.check(timeline);
+        List<Fork> forks = history.forks(user, device);
+        deliveries.check(timeline, forks, membership, members.recordedFrom(user, timeline));
+        signals.check(timeline, forks);
         if (members.hasAllChanges(user)) {
-          joins.check(timeline, membership);
+          joins.check(timeline, 0, membership);
+          forks.forEach(fork -> joins.check(fork.timeline(), fork.first(), membership));
         }
       }
     }

@@ -7,6 +7,7 @@ import dev.troupe.tidewire.ledger.Entry.Late;
 import dev.troupe.tidewire.ledger.Entry.Seat;
 import dev.troupe.tidewire.ledger.Entry.Stretch;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Sets what one client got in one room, across all its sessions, against all posts of the room.
@@ -35,13 +36,13 @@ record DeliveryAudit(
    *
    * @param recordedFrom what it got of posts that were due before this time is not known
    */
-  void check(List<Stretch> timeline, Membership membership, long recordedFrom) {
+  void check(List<Stretch> timeline, List<Fork> forks, Membership membership, long recordedFrom) {
     long[] counts = new long[Count.values().length];
     posts.forEachOutside(
         timeline,
         post -> {
           if (membership.isSurelyInside(post.due(), post.answered() + FIVE_SECONDS)) {
-            Count verdict = judgeMissed(timeline, post, recordedFrom);
+            Count verdict = judgeMissed(timeline, forks, post, recordedFrom);
             counts[verdict.ordinal()]++;
             if (isDurable && verdict != Count.UNAUDITED) {
               findings.violation(
@@ -53,7 +54,12 @@ record DeliveryAudit(
     for (Count kind : List.of(Count.LOST, Count.SIGNALLED, Count.UNPROMISED, Count.UNAUDITED)) {
       findings.add(kind, counts[kind.ordinal()]);
     }
-    for (int i = 0; i < timeline.size(); i++) {
+    checkFrom(0, timeline);
+    forks.forEach(fork -> checkFrom(fork.first(), fork.timeline()));
+  }
+
+  private void checkFrom(int first, List<Stretch> timeline) {
+    for (int i = first; i < timeline.size(); i++) {
       Stretch stretch = timeline.get(i);
       checkEpochIsNew(timeline, i);
       if (stretch.isLive() && !stretch.seat().slow()) {
@@ -87,7 +93,8 @@ record DeliveryAudit(
     return "";
   }
 
-  private Count judgeMissed(List<Stretch> timeline, Known post, long recordedFrom) {
+  private Count judgeMissed(
+      List<Stretch> timeline, List<Fork> forks, Known post, long recordedFrom) {
     if (post.due() <= recordedFrom) {
       return Count.UNAUDITED;
     }
@@ -95,10 +102,8 @@ record DeliveryAudit(
     boolean overdue = false;
     for (int i = 0; i < timeline.size(); i++) {
       Stretch stretch = timeline.get(i);
-      boolean promises = stretch.isLive() && stretch.from() + skew < post.due();
-      promised |= promises;
-      // A client that was told too late was told. That counts once, as a late signal.
-      overdue |= promises && hadTimeFor(post, stretch) && !endedInALateSignal(stretch);
+      promised |= promises(stretch, post);
+      overdue |= isOverdue(post, stretch, forks);
       if (stretch.to() + skew < post.due()) {
         promised &= stretch.ended() != Cause.LEFT;
       } else if (stretch.ended().isGap() && i + 1 < timeline.size()) {
@@ -115,6 +120,33 @@ record DeliveryAudit(
       }
     }
     return Count.UNPROMISED;
+  }
+
+  private boolean promises(Stretch stretch, Known post) {
+    return stretch.isLive() && stretch.from() + skew < post.due();
+  }
+
+  /** A copy says only what the client took along. The killed node knows how the stretch went on. */
+  private boolean isOverdue(Known post, Stretch stretch, List<Fork> forks) {
+    for (Fork fork : forks) {
+      if (fork.copy().equals(stretch)) {
+        return fork.own().stream().noneMatch(it -> has(it, post))
+            && Stream.concat(fork.own().stream(), Stream.of(fork.openEnd()))
+                .anyMatch(it -> isOverdue(post, it));
+      }
+    }
+    return isOverdue(post, stretch);
+  }
+
+  /** A client that was told too late was told. That counts once, as a late signal. */
+  private boolean isOverdue(Known post, Stretch stretch) {
+    return promises(stretch, post) && hadTimeFor(post, stretch) && !endedInALateSignal(stretch);
+  }
+
+  private static boolean has(Stretch stretch, Known post) {
+    return stretch.epoch() == post.epoch()
+        && stretch.after() < post.offset()
+        && post.offset() <= stretch.last();
   }
 
   /** A gap covers only what lies between the client's positions before and after it. */

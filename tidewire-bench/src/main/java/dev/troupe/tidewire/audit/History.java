@@ -1,6 +1,5 @@
 package dev.troupe.tidewire.audit;
 
-import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.tidewire.ledger.Entry.Answer;
 import dev.troupe.tidewire.ledger.Entry.Change;
@@ -59,6 +58,7 @@ final class History {
   final List<Probe> probes = new ArrayList<>();
   final Int2ObjectMap<List<Change>> changesByUser = new Int2ObjectOpenHashMap<>(0);
   private final Long2ObjectMap<List<Stretch>> stretchesByClient = new Long2ObjectOpenHashMap<>(0);
+  private final Long2ObjectMap<List<Fork>> forksByClient = new Long2ObjectOpenHashMap<>(0);
   private @Nullable List<Post> accepted;
 
   /** Null unless the room was read back. */
@@ -92,7 +92,12 @@ final class History {
               Popularity.session(stretch.user(), stretch.seat().device()), _ -> new ArrayList<>(1))
           .add(stretch);
     }
-    stretchesByClient.values().forEach(History::dropWhatNeverLeftItsNode);
+    for (var client : stretchesByClient.long2ObjectEntrySet()) {
+      List<Fork> forks = Fork.splitOff(client.getValue());
+      if (!forks.isEmpty()) {
+        forksByClient.put(client.getLongKey(), forks);
+      }
+    }
   }
 
   List<Change> changes(int user) {
@@ -104,30 +109,9 @@ final class History {
     return stretchesByClient.getOrDefault(Popularity.session(user, device), List.of());
   }
 
-  private static void dropWhatNeverLeftItsNode(List<Stretch> timeline) {
-    for (int i = timeline.size() - 1; i >= 0; i = Math.min(i, timeline.size()) - 1) {
-      if (timeline.get(i).ended() == Cause.DISPLACED) {
-        dropWhatNeverLeftItsNode(timeline, timeline.get(i));
-      }
-    }
-  }
-
-  /**
-   * A killed node may have ended a stretch in its last moment, which the client's next node got as
-   * still open. The client then knows only the latter, and is owed all that came after it.
-   */
-  private static void dropWhatNeverLeftItsNode(List<Stretch> timeline, Stretch kept) {
-    timeline.stream()
-        .filter(it -> it.from() == kept.from() && it.seat().node() != kept.seat().node())
-        .filter(it -> it.began() == kept.began())
-        .findFirst()
-        .ifPresent(
-            twin ->
-                timeline.removeIf(
-                    it ->
-                        it.seat().equals(twin.seat())
-                            && it.from() >= twin.from()
-                            && it.from() < kept.to() + KILLED_WITHIN));
+  /** What killed nodes told a client, and it did not take along. */
+  List<Fork> forks(int user, int device) {
+    return forksByClient.getOrDefault(Popularity.session(user, device), List.of());
   }
 
   /**

@@ -17,8 +17,8 @@ record JoinAudit(long skew, KnownPosts posts, Explanations explanations, Finding
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
   private static final long NEVER = Long.MAX_VALUE / 2;
 
-  /** Checks one client. All joins and leaves of its user must be known. */
-  void check(List<Stretch> timeline, Membership membership) {
+  /** Checks one client from its stretch {@code first} on. All its user's changes must be known. */
+  void check(List<Stretch> timeline, int first, Membership membership) {
     long signedIn = LONG_AGO;
     long heardOfRoom = LONG_AGO;
     // The client has been told of each leave before this time, by a notice or by a gap.
@@ -31,13 +31,15 @@ record JoinAudit(long skew, KnownPosts posts, Explanations explanations, Finding
       noticedUpTo = stretch.isLive() ? toldUpTo : noticedUpTo;
       signedIn = stretch.began() == Cause.SIGNING_IN ? stretch.from() : signedIn;
       heardOfRoom = before == Cause.LEFT ? stretch.from() : heardOfRoom;
-      checkPosts(stretch, membership, Math.max(signedIn, toldUpTo), heardOfRoom);
+      if (i >= first) {
+        checkPosts(stretch, membership, Math.max(signedIn, toldUpTo), heardOfRoom);
+      }
       before = stretch.ended();
       boolean isMovedOn = before == Cause.INVALID_POSITION || before == Cause.REJOINED;
       if (before == Cause.LEFT || isMovedOn) {
         long left = membership.nextLeave(noticedUpTo).orElse(NEVER);
         long rejoined = membership.nextJoin(left).orElse(NEVER);
-        if (isMovedOn && rejoined > stretch.to() + skew) {
+        if (i >= first && isMovedOn && rejoined > stretch.to() + skew) {
           findings.violation("A position was denied to a user who had not joined again", stretch);
         }
         toldUpTo = left <= stretch.to() + skew ? rejoined : toldUpTo;

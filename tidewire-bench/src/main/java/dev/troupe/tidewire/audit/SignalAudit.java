@@ -52,9 +52,14 @@ final class SignalAudit {
   }
 
   /** Checks one client's stretches. */
-  void check(List<Stretch> timeline) {
+  void check(List<Stretch> timeline, List<Fork> forks) {
     timeOutages(timeline);
-    for (int i = 0; i < timeline.size(); i++) {
+    checkFrom(0, timeline);
+    forks.forEach(fork -> checkFrom(fork.first(), fork.timeline()));
+  }
+
+  private void checkFrom(int first, List<Stretch> timeline) {
+    for (int i = first; i < timeline.size(); i++) {
       Stretch stretch = timeline.get(i);
       if (stretch.ended().isSignal()) {
         demandExplanation(timeline, i);
