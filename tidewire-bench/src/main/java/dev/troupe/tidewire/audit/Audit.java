@@ -2,7 +2,6 @@ package dev.troupe.tidewire.audit;
 
 import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.tidewire.ledger.Entry.SlowSignIn;
-import dev.troupe.tidewire.ledger.Entry.StoredPost;
 import dev.troupe.tidewire.ledger.Entry.Stretch;
 import dev.troupe.tidewire.ledger.LedgerReader;
 import dev.troupe.tidewire.ledger.LedgerWriter;
@@ -32,14 +31,12 @@ public final class Audit {
   private static final long LONGEST_SIGN_IN_MICROS = 5_000_000;
   private static final int BUFFER_BYTES = 1 << 16;
 
-  /** A post is tried for 10 s, and its node may stall before it is killed. */
-  private static final long ENTERED_WITHIN_MICROS = 30_000_000;
-
   private final World world;
   private final Circumstances circumstances;
   private final Hosting hosting;
   private final Impact impact;
   private final Explanations explanations;
+  private final MissingEntries missingEntries;
   private final Findings findings = new Findings();
 
   private Audit(World world, Circumstances circumstances) {
@@ -48,6 +45,7 @@ public final class Audit {
     this.hosting = new Hosting(world);
     this.impact = new Impact(world);
     this.explanations = new Explanations(world, circumstances);
+    this.missingEntries = new MissingEntries(hosting, circumstances, world.workload().survivors());
   }
 
   /** What {@code ledgers} show. */
@@ -147,20 +145,8 @@ public final class Audit {
     signals.finish();
     members.check();
     if (isDurable) {
-      stored.check(posts, this::mayBeUnentered);
+      stored.check(posts, missingEntries);
     }
-  }
-
-  /** Whether a post's entry may have gone with its poster's node. */
-  private boolean mayBeUnentered(StoredPost post) {
-    return !explanations.ledgersAreWhole()
-        || IntStream.range(0, hosting.moves().size())
-            .filter(move -> hosting.displaces(post.user(), move))
-            .anyMatch(
-                move ->
-                    hosting.moves().get(move).fault() instanceof Event.Kill kill
-                        && post.due() > kill.at() * 1e6 - ENTERED_WITHIN_MICROS
-                        && post.due() < kill.at() * 1e6 + History.KILLED_WITHIN);
   }
 
   /**

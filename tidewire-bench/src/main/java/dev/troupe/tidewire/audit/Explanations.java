@@ -180,7 +180,7 @@ public final class Explanations {
   }
 
   /** Whether every post is in some ledger. A killed machine's last moment may not be. */
-  boolean ledgersAreWhole() {
+  public boolean ledgersAreWhole() {
     return circumstances.recorded().size() == world.workload().nodesEver()
         && circumstances.finished().containsAll(world.workload().survivors())
         && (skew == 0 || disruptions.stream().noneMatch(Event.Kill.class::isInstance));

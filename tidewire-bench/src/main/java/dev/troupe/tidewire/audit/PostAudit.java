@@ -40,9 +40,7 @@ record PostAudit(
       }
     }
     checkOrder(room.accepted());
-    if (explanations.ledgersAreWhole()) {
-      checkEveryPositionHasAPost(room, stored.withoutTheStored(known.onlySeen()));
-    }
+    checkEveryPositionHasAPost(room, stored.withoutTheStored(known.onlySeen()));
   }
 
   /** Whether its trouble came from a race with the poster's own leave or join. */
@@ -146,8 +144,11 @@ record PostAudit(
                   .filter(post -> post.answer() != Answer.ACCEPTED || post.epoch() != epoch)
                   .count();
           if (seen > possible) {
-            findings.add(Count.DUPLICATED, seen - possible);
             stored.suspect();
+            if (!explanations.ledgersAreWhole()) {
+              return; // Only the room's history can tell. The report says so.
+            }
+            findings.add(Count.DUPLICATED, seen - possible);
             findings.violation(
                 "P1: clients got more posts than were made",
                 "room %d, %s".formatted(room.stretches.getFirst().room(), onlySeen.getFirst()));

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -28,7 +27,8 @@ import java.util.stream.Collectors;
  * the history says which post it is.
  *
  * <p>It excuses one thing: an intact post that is stored once, and whose entry went with a killed
- * node. A delivery that was missed stays a violation, whether its post is gone or only late.
+ * node or a missing ledger. A delivery that was missed stays a violation, whether its post is gone
+ * or only late.
  */
 final class StoredAudit {
   private record Place(long epoch, long offset) {}
@@ -91,7 +91,7 @@ final class StoredAudit {
   }
 
   /** Comes after the room's other checks. */
-  void check(KnownPosts known, Predicate<StoredPost> mayBeUnentered) {
+  void check(KnownPosts known, MissingEntries missingEntries) {
     entries.jumps.forEach(this::traceJump);
     for (Stretch stretch : entries.stretches) {
       if (stretch.ended().isGap()) {
@@ -102,14 +102,14 @@ final class StoredAudit {
       findings.traces().addRead();
       entries.accepted().stream().filter(it -> !holds(it)).forEach(this::reportGone);
       withoutTheStored(known.onlySeen()).forEach(this::reportGone);
-      checkEachWasMadeOnce(mayBeUnentered);
+      checkEachWasMadeOnce(missingEntries);
     } else if (isSuspect || !known.onlySeen().isEmpty()) {
       // By the ledgers alone, an attempt in doubt that had no effect can hide a second copy.
       findings.traces().addUnread(room, isSuspect);
     }
   }
 
-  private void checkEachWasMadeOnce(Predicate<StoredPost> mayBeUnentered) {
+  private void checkEachWasMadeOnce(MissingEntries missingEntries) {
     Map<Identity, List<Post>> byDue =
         entries.posts.stream()
             .collect(Collectors.groupingBy(it -> new Identity(it.user(), it.due())));
@@ -123,8 +123,9 @@ final class StoredAudit {
         findings.add(Count.DUPLICATED, 1);
         violation("P1: a post was stored twice", List.of(first, post));
         trace(Kind.POSTS_STORED_AGAIN, () -> "%s, first at %d".formatted(post, first.offset()));
-      } else if (made.isEmpty() && mayBeUnentered.test(post)) {
-        trace(Kind.POSTS_UNENTERED, post::toString);
+      } else if (made.isEmpty()
+          && missingEntries.reasonFor(post).orElse(null) instanceof Kind why) {
+        trace(why, post::toString);
       } else if (made.stream().noneMatch(StoredAudit::mayHaveTakenEffect)) {
         violation("P1: a post was stored that was refused or never made", List.of(post, made));
       }

@@ -20,6 +20,8 @@ public final class Traces {
     POSTS_STORED_AGAIN,
     /** A post that is stored once, and whose entry went with a killed node. It is no violation. */
     POSTS_UNENTERED,
+    /** A post that is stored once, and whose author's ledger is missing. Nothing is known of it. */
+    POSTS_UNCHECKED,
     /** A missed delivery of a post that is gone. */
     MISSED_GONE,
     /** A missed delivery of a stored post, which the client has passed or left behind. */

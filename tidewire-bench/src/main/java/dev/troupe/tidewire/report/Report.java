@@ -198,6 +198,7 @@ public final class Report {
         .put("bystanders_refused", count(Count.BYSTANDERS_REFUSED))
         .put("bystanders_failed", count(Count.BYSTANDERS_FAILED))
         .put("overflows", run.whole.overflows());
+    run.checksNotMade().forEach(json.putArray("checks_not_made")::add);
     if (!run.unexplainedOverflows().isEmpty()) {
       violations.add(
           "No event or overload explains a mailbox's overflow in the seconds "

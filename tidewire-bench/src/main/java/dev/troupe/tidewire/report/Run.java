@@ -4,6 +4,7 @@ import dev.troupe.tidewire.audit.Audit;
 import dev.troupe.tidewire.audit.Circumstances;
 import dev.troupe.tidewire.audit.Explanations;
 import dev.troupe.tidewire.audit.Findings;
+import dev.troupe.tidewire.audit.Traces;
 import dev.troupe.tidewire.workload.Workload;
 import dev.troupe.tidewire.workload.WorkloadFile;
 import dev.troupe.tidewire.workload.World;
@@ -67,6 +68,20 @@ final class Run {
     List<Path> ledgers = new ArrayList<>(NodeResults.filesUnder(folders, Result.STORED_SUFFIX));
     starts.forEach(start -> ledgers.add(start.ledger()));
     findings = Audit.of(world, circumstances, ledgers);
+  }
+
+  /** What the ledgers were not whole enough to show. */
+  List<String> checksNotMade() {
+    List<String> checks = new ArrayList<>();
+    if (!explanations.ledgersAreWhole()) {
+      checks.add("Whether clients got more posts than were made, in rooms that were not read back");
+    }
+    long unchecked = findings.traces().count(Traces.Kind.POSTS_UNCHECKED);
+    if (unchecked > 0) {
+      checks.add(
+          "Whether %d stored posts were made, since a ledger is missing".formatted(unchecked));
+    }
+    return checks;
   }
 
   boolean hasSeparateClocks() {

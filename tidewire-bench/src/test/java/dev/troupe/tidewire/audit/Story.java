@@ -66,6 +66,10 @@ final class Story {
 
   long skew;
   boolean aboveCapacity;
+
+  /** The nodes whose ledgers the audit has. */
+  Set<Integer> recorded = Set.of(0, 1, 2);
+
   private final String workload;
   private final List<Tally> others = new ArrayList<>();
   private final List<Result> samples = new ArrayList<>();
@@ -264,7 +268,7 @@ final class Story {
     Path file = Files.createTempFile(folder, "story", "");
     writeLedger(file);
     var circumstances =
-        new Circumstances(skew, Set.of(0, 1, 2), world.workload().survivors(), aboveCapacity);
+        new Circumstances(skew, recorded, world.workload().survivors(), aboveCapacity);
     return new Verdict(
         Audit.of(world, circumstances, List.of(file), 50, 100), witness.breaks().totals());
   }

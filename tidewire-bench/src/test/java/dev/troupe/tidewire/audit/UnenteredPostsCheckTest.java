@@ -9,6 +9,7 @@ import dev.troupe.tidewire.ledger.Entry.Answer;
 import dev.troupe.tidewire.witness.Tally;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,67 @@ class UnenteredPostsCheckTest {
         .singleElement()
         .asString()
         .contains("refused or never made");
+  }
+
+  /** W1342. */
+  @ParameterizedTest
+  @ValueSource(doubles = {5, 90})
+  void separateClocksExcuseNoPostThatIsFarFromTheKill(double second) throws IOException {
+    story.skew = 250_000;
+    if (second > 50) {
+      returnWithoutAPosition();
+    }
+    deliverUnenteredAt(second);
+    if (second < 50) {
+      returnWithoutAPosition();
+    }
+
+    assertThat(story.verdict(folder).findings().traces().roomsToRead()).containsExactly(0);
+    story.readBack();
+    assertThat(story.verdict(folder).complaints())
+        .singleElement()
+        .asString()
+        .contains("refused or never made");
+  }
+
+  /** W1342. */
+  @Test
+  void aMissingLedgerLeavesOnlyItsOwnClientsPostsUnchecked() throws IOException {
+    story.recorded = Set.of(1, 2);
+    deliverUnenteredAt(5);
+    returnWithoutAPosition();
+    deliverUnenteredAt(90);
+    story.readBack();
+
+    Story.Verdict verdict = story.verdict(folder);
+
+    assertThat(verdict.findings().traces().lines())
+        .singleElement()
+        .asString()
+        .startsWith("posts_unchecked");
+    assertThat(verdict.complaints())
+        .singleElement()
+        .asString()
+        .contains("refused or never made (1 times");
+  }
+
+  /** W1342. */
+  @Test
+  void theReportSaysThatPostsWereNotCounted() throws IOException {
+    story.skew = 250_000;
+    returnWithoutAPosition();
+
+    assertThat(story.report(folder).json().path("checks_not_made"))
+        .singleElement()
+        .asString()
+        .contains("more posts than were made");
+  }
+
+  private void deliverUnenteredAt(double second) {
+    story.at(second);
+    Posted post = story.post();
+    story.ledger.removeLast();
+    story.deliver(post);
   }
 
   private long tracedRepeats() throws IOException {
