@@ -429,6 +429,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1340](W1340-the-audit-depends-on-the-order-of-entries.md). The audit's counts depend on the order in which it reads
 - [W1341](W1341-the-audit-drops-a-killed-nodes-later-entries.md). The audit drops a killed node's later entries
 - [W1342](W1342-the-audit-excuses-any-post-without-an-entry.md). The audit excuses any stored post that has no entry
+- [W1343](W1343-the-audit-reads-back-from-dead-nodes.md). The audit reads back from dead nodes' disks
 - [D463](D463-openings-time-out-in-their-own-queue.md). After a power cut, durable topics are opened again and again
 
 **Seen from outside**

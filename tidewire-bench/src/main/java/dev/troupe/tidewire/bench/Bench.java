@@ -35,6 +35,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -45,6 +46,7 @@ import java.util.stream.Stream;
  * @param jvmOptions for the nodes, after the defaults; {@code {node}} stands for a node's name
  * @param upgrade classes that come first on the class path of a node that starts in mid-run
  * @param sockets present if the clients are to be in processes of their own
+ * @param readsAllRooms whether every room is read back, and not only those that the audit asks for
  */
 public record Bench(
     WorkloadFile file,
@@ -54,6 +56,7 @@ public record Bench(
     List<String> jvmOptions,
     Optional<Path> upgrade,
     Optional<Sockets> sockets,
+    boolean readsAllRooms,
     Consumer<String> progress) {
   private static final Duration SET_UP_PATIENCE = Duration.ofMinutes(15);
   private static final Duration POLL = Duration.ofMillis(50);
@@ -83,38 +86,33 @@ public record Bench(
           sockets.map(it -> it.startClients(cluster, workload, nodeMain, folder)).orElse(List.of());
       follow(cluster, clients, workload, setUp(cluster, clients, workload));
       clients.forEach(Jvm::kill);
-      Report report = stopAndAudit(cluster);
-      if (report.roomsToRead().isEmpty()) {
+      Report report = stopAndAudit(cluster, folder, progress);
+      List<Integer> rooms =
+          readsAllRooms
+              ? IntStream.range(0, new World(workload).roomsEver()).boxed().toList()
+              : report.roomsToRead();
+      if (rooms.isEmpty()) {
         return report;
       }
-      readRooms(cluster, report);
-      return stopAndAudit(cluster);
+      report.writeTo(folder);
+      return new Reading(
+              workload,
+              cluster,
+              folder,
+              (node, more) -> upgraded(command(cluster, node, more)),
+              progress)
+          .read(rooms);
     } finally {
       cluster.nodes().forEach(LocalNode::deleteDisks);
       deleteSavedClients();
     }
   }
 
-  private Report stopAndAudit(LocalCluster cluster) throws IOException {
+  static Report stopAndAudit(LocalCluster cluster, Path folder, Consumer<String> progress)
+      throws IOException {
     cluster.nodes().stream().filter(LocalNode::isAlive).forEach(LocalNode::kill);
     progress.accept("Auditing the ledgers ...");
     return Report.of(List.of(folder.resolve("results")), Duration.ZERO);
-  }
-
-  /** What is not read in time stays as the first audit has judged it. */
-  private void readRooms(LocalCluster cluster, Report report)
-      throws IOException, InterruptedException {
-    report.writeTo(folder);
-    progress.accept("Reading back %d rooms ...".formatted(report.roomsToRead().size()));
-    List<String> option = List.of("--read-rooms=" + folder.resolve(Report.ROOMS_TO_READ));
-    cluster.nodes().forEach(node -> node.start(upgraded(command(cluster, node, option))));
-    List<LocalNode> readers =
-        LoadedNode.readers(file.workload()).stream().map(cluster::node).toList();
-    // They wait for each other, so the first to exit has either failed or seen all of them finish.
-    Instant deadline = Instant.now().plus(SET_UP_PATIENCE);
-    while (readers.stream().allMatch(LocalNode::isAlive) && Instant.now().isBefore(deadline)) {
-      Thread.sleep(POLL);
-    }
   }
 
   private Instant setUp(LocalCluster cluster, List<Jvm> clients, Workload workload) {

@@ -48,6 +48,7 @@ public final class Report {
   private final Run run;
   private final ObjectNode json = JsonNodeFactory.instance.objectNode();
   private final List<String> violations = new ArrayList<>();
+  private int roomsUnread;
 
   private Report(Run run) {
     this.run = run;
@@ -107,6 +108,35 @@ public final class Report {
                 "passed"));
     control.violations.forEach(violation -> violations.add("In the control: " + violation));
     conclude();
+  }
+
+  /** Notes whose disks were read back. A room that was asked for and not read fails the run. */
+  public void addReading(List<Integer> nodes, int roomsAskedFor) {
+    roomsUnread = roomsAskedFor - run.findings.traces().roomsRead();
+    ObjectNode entry = json.withObjectProperty("read_back").put("rooms_unread", roomsUnread);
+    nodes.forEach(entry.putArray("nodes")::add);
+    if (roomsUnread > 0) {
+      violations.add("%d rooms could not be read back".formatted(roomsUnread));
+    }
+    conclude();
+  }
+
+  /** Whether every room was read back that was asked for, and none lacks a post. */
+  public boolean hasFoundAllPosts() {
+    return roomsUnread == 0 && postsGone() == 0;
+  }
+
+  /** Fails the run for a reading that fell short without the dead nodes, whatever those have. */
+  public void addReadingOfSurvivors(Report alone) {
+    json.set("read_back_from_survivors", alone.json.required("read_back"));
+    violations.add(
+        "The survivors alone lack %d posts, and could not read %d rooms"
+            .formatted(alone.postsGone(), alone.roomsUnread));
+    conclude();
+  }
+
+  private long postsGone() {
+    return run.findings.traces().count(Traces.Kind.POSTS_GONE);
   }
 
   /** Whether nothing was lost, duplicated or reordered and no promise was broken. */

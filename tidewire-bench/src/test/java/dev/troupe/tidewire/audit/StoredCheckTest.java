@@ -6,8 +6,11 @@ import dev.troupe.tidewire.audit.Findings.Count;
 import dev.troupe.tidewire.audit.Story.Posted;
 import dev.troupe.tidewire.audit.Story.Verdict;
 import dev.troupe.tidewire.ledger.Cause;
+import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.tidewire.ledger.Entry.Answer;
+import dev.troupe.tidewire.report.Report;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -128,6 +131,37 @@ class StoredCheckTest {
 
     assertThat(story.tracedVerdict(folder).complaints())
         .anyMatch(it -> it.contains("not what was posted"));
+  }
+
+  /** W1343. */
+  @Test
+  void aPostThatOnlyADeadNodeHasFailsTheRun() throws IOException {
+    story.deliver(story.post());
+    story.readBack();
+    Report withAllDisks = story.report(Files.createDirectory(folder.resolve("all")));
+    story.ledger.removeIf(Entry.Stored.class::isInstance);
+    story.history.clear();
+    story.readBack();
+    Report alone = story.report(Files.createDirectory(folder.resolve("alone")));
+    assertThat(withAllDisks.passed()).isTrue();
+    assertThat(alone.hasFoundAllPosts()).isFalse();
+
+    withAllDisks.addReadingOfSurvivors(alone);
+
+    assertThat(withAllDisks.passed()).isFalse();
+    assertThat(withAllDisks.json().at("/read_back_from_survivors/posts_gone").intValue()).isOne();
+  }
+
+  /** W1343. */
+  @Test
+  void aRoomThatCouldNotBeReadFailsTheRun() throws IOException {
+    story.deliver(story.post());
+    Report report = story.report(folder);
+
+    report.addReading(List.of(1, 2), 1);
+
+    assertThat(report.hasFoundAllPosts()).isFalse();
+    assertThat(report.passed()).isFalse();
   }
 
   private static List<String> kinds(Verdict verdict) {

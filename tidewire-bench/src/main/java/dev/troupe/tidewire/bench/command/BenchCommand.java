@@ -74,6 +74,14 @@ final class BenchCommand implements Callable<Integer> {
           "Run the clients in processes of their own, through WebSockets. They get the cores that --cpus leaves, by default half of all.")
   boolean sockets;
 
+  // This finds a post that was delivered and is no longer stored, which no client would show. It is
+  // off because it starts the nodes again and audits twice. Use it after a change to the log
+  // (journal/bugs/W1343-the-audit-reads-back-from-dead-nodes.md).
+  @Option(
+      names = "--read-all-rooms",
+      description = "Afterwards check that the surviving nodes have every room's posts.")
+  boolean readAllRooms;
+
   @Option(
       names = "--reconnects",
       paramLabel = "N",
@@ -91,7 +99,9 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     WorkloadFile file = workload.read();
-    file.workload();
+    if (!file.workload().hasDurablePosts() && readAllRooms) {
+      throw new IllegalArgumentException("Only durable rooms can be read. Add --durable");
+    }
     if (upgrade != null && !Files.exists(upgrade)) {
       throw new IllegalArgumentException("There is no " + upgrade + " to upgrade to");
     }
@@ -120,7 +130,15 @@ final class BenchCommand implements Callable<Integer> {
                 new Sockets(Machine.available().without(machine), framesPerSecond, reconnects))
             : Optional.empty();
     return new Bench(
-            file, folder, machine, Tidewire.class, jvmOptions, newer, clients, console::progress)
+            file,
+            folder,
+            machine,
+            Tidewire.class,
+            jvmOptions,
+            newer,
+            clients,
+            readAllRooms,
+            console::progress)
         .run();
   }
 

@@ -100,6 +100,11 @@ final class NodeCommand implements Callable<Integer> {
               + " rooms-to-read.txt, for the next merge.")
   @Nullable Path roomsToRead;
 
+  @Option(
+      names = "--survivors-alone",
+      description = "With --read-rooms: declare the nodes down that did not survive the run.")
+  boolean survivorsAlone;
+
   /** These three are for 'bench --sockets'. */
   @Option(names = "--listen", hidden = true)
   @Nullable String listen;
@@ -128,7 +133,9 @@ final class NodeCommand implements Callable<Integer> {
     int status = 0;
     if (roomsToRead != null) {
       LoadedNode.readRooms(
-          plan, Files.readAllLines(roomsToRead).stream().map(Integer::valueOf).toList());
+          plan,
+          Files.readAllLines(roomsToRead).stream().map(Integer::valueOf).toList(),
+          survivorsAlone);
     } else if (!readBack) {
       LoadedNode.run(plan, System.out);
     } else if (!LoadedNode.readBack(plan, System.out)) {
