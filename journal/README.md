@@ -157,6 +157,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [No quorum shrinks by itself](no-quorum-shrinks-by-itself.md).
 - [Who may delete](who-may-delete.md).
 - [Keys that last](keys-that-last.md).
+- [Late retries](late-retries.md).
 - [The end of a membership](the-end-of-a-membership.md).
 - [Promises and checks, settled](promises-and-checks-settled.md).
 - [The passes](passes-after-3cbd999b.md): their finds, the changed checks, what the fixes cost, and every last run.

@@ -476,7 +476,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T660](T660-a-key-goes-with-the-memory.md). A key lasts only as long as memory retains its message
 - [T661](T661-a-clock-step-hides-keys.md). A step of the clock hides keys from the next owner
 - [T662](T662-a-try-outwaits-its-key.md). A try waits in a mailbox until its key is forgotten
-- [W663](W663-a-post-waits-in-a-socket.md). A post waits in a socket until its key is forgotten (*open*)
+- [W663](W663-a-post-waits-in-a-socket.md). A post waits in a socket until its key is forgotten
 - [T664](T664-a-key-is-deleted-with-its-message.md). A key is deleted with its stored message
 - [T665](T665-one-handler-ends-node-after-node.md). One handler that publishes 78 MB ends node after node
 - [T666](T666-publishing-in-bulk-fills-the-heap.md). Publishing in bulk fills the heap
@@ -646,7 +646,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N1080](N1080-a-few-of-a-crowd-run-again.md). A few of a crowd of ended entities still run again
 - [N1130](N1130-the-judge-does-not-see-a-kill-as-an-end.md). The simulator's judge does not see a kill as an end
 - [N1131](N1131-the-deadline-of-an-end-hits-a-later-watch.md). The deadline of an end hits a later watch
-- [W1132](W1132-a-patient-post-is-given-up-early.md). A patient post is given up early (open)
+- [W1132](W1132-a-patient-post-is-given-up-early.md). A patient post is given up early
 - [N1133](N1133-a-freed-callback-is-no-work-for-an-idle-stop.md). A stop for idleness ignores the callback of a closed subscription
 - [S1134](S1134-a-receive-lets-a-message-overtake-a-save.md). After a joined save and a `receive`, a message overtakes the save's callback
 - [N1135](N1135-an-idle-stop-drops-what-was-put-back.md). A stop for idleness drops messages that have just been put back

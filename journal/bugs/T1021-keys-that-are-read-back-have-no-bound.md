@@ -11,3 +11,5 @@
 **Test.** `RetryKeysTest#anOwnerWithNoRoomToReadKeysBackRefusesKeysUntilNoneIsPromised` failed with the budget ignored. `#thatRoomIsFreeAgainOnceTheTopicLeavesOrForgetsThoseKeys` checks that it comes back.
 
 **Cost.** Beyond about six million such keys for each GiB of heap, a topic that opens refuses keys for 70 s. A quarter of the budget is kept for quiet topics.
+
+**Later.** That refusal had a hole: a client that went on retrying an accepted key was published twice once the 130 s were over. A topic without room now [looks the key up on disk](../late-retries.md), and refuses nothing. The first test is now `#anOwnerWithNoRoomToReadKeysBackKnowsThemAllTheSame`, which failed before.

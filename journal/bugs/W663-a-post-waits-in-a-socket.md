@@ -1,4 +1,4 @@
-# W663. A post waits in a socket until its key is forgotten (partly open)
+# W663. A post waits in a socket until its key is forgotten
 
 **Found by** a model's test of the chat.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A frame was dated when it was read. The session also excused any wait behind a slow client.
 
-**Fix.** After a pause of 3 s, `SocketWait` dates a client's frames from before it, until the client has answered a new ping. A message in fragments is as old as its first. The server API answers 429 to a POST on a connection that is older than the pause, and closes it. A session refuses a keyed post that is 7 s old, whatever it has waited for.
+**First fix.** After a pause of 3 s, `SocketWait` dates a client's frames from before it, until the client has answered a new ping. A message in fragments is as old as its first. The server API answers 429 to a POST on a connection that is older than the pause, and closes it. A session refuses a keyed post that is 7 s old, whatever it has waited for.
 
 A frame may also be held up on its way. So each client gets `DatedPings`, and what is read behind a pong was sent after its ping. A keyed post is refused unless that ping is under 60 s old, or 20 s with posts only in memory. A topic kept a key 15 s longer than that, until [W1014](W1014-a-held-retry-is-published-twice.md). The server API refuses a keyed POST whose first bytes came 7 s ago.
 
@@ -14,4 +14,8 @@ A frame may also be held up on its way. So each client gets `DatedPings`, and wh
 
 **Cost.** After such a pause each client gets one ping, and its posts are refused until its pong. The API refuses POSTs for a second. Every client is pinged each 29 s, where only silent ones were each 30 s, and its keyed posts are refused if it is 31 s behind in its reading. With posts only in memory those times are 9 s and 11 s.
 
-**What is open.** A POST to the server API that a proxy holds whole for longer than its key lasts is published twice, if it was sent elsewhere meanwhile. `PostInAPauseTest#andOneThatIsHeldUpWhole` shows the wrong date; it does not wait for the repeat. No node can date such a request, as [W691](W691-an-abandoned-request-undoes-a-removal.md) shows, and a room that has forgotten the key cannot tell it from a new post. Only keys that last for ever would help.
+**What that left.** A POST to the server API that a proxy held whole for longer than its key lasted was published twice, and so was any late `submit`. No node can date such a request.
+
+**Second fix.** [A try is judged by a position, and a stored key lasts as long as its message](../late-retries.md). `SocketWait` is gone. `DatedPings` stays for posts that bring no position.
+
+**Test.** `RetryKeysTest#aDurableKeyLastsAsLongAsItsMessage` published the retry again before. It replaces the marked test, which demanded that a held request be dated. `#aRetryWithAPositionIsRefusedOnceItsMessageAndItsKeyHaveGone` covers what outlasts its message. Two tests of `PostInAPauseTest` demanded a refusal after 3 and 7 s, when the key is surely known. One now demands that the post appears once, and the other is replaced by a test of `too_late`.

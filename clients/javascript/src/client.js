@@ -1,5 +1,6 @@
 import {Connection} from "./connection.js";
 import {Interests} from "./interests.js";
+import {OpenPost} from "./open-post.js";
 import {Positions} from "./positions.js";
 import {Requests} from "./requests.js";
 import {keepFresh} from "./tokens.js";
@@ -23,6 +24,8 @@ export class Tidewire {
   #positions;
   #requests;
   #interests = new Interests();
+  /** @type {Set<OpenPost>} */
+  #openPosts = new Set();
   /** @type {Map<string, Set<(event: never) => void>>} */
   #listeners = new Map();
   /** @type {Connection | undefined} */
@@ -88,7 +91,13 @@ export class Tidewire {
   async post(room, draft) {
     const fields = typeof draft === "string" ? {text: draft} : draft;
     const request = {...fields, key: fields.key ?? randomKey(), type: "post", room};
-    return /** @type {Accepted} */ (await this.#requests.inTurn(request));
+    const post = new OpenPost(room, request.key, request.key === fields.key, this.#positions);
+    this.#openPosts.add(post);
+    try {
+      return /** @type {Accepted} */ (await this.#requests.inTurn(request, post));
+    } finally {
+      this.#openPosts.delete(post);
+    }
   }
 
   /**
@@ -191,7 +200,7 @@ export class Tidewire {
       if ((this.#positions.user ??= notice.user) !== notice.user)
         return this.#close({reason: "another_user"});
       this.#failures = 0;
-      this.#use(connection, notice.keys_ms);
+      this.#use(connection, notice.durable);
       if (typeof this.#options.token === "function") keepFresh(connection, token, this.#options.token);
     }
     if (this.#positions.skips(notice)) return;
@@ -202,6 +211,7 @@ export class Tidewire {
 
   /** @param {Message} notice */
   #tell(notice) {
+    this.#openPosts.forEach(post => post.onNotice(notice));
     this.#positions.advance(notice);
     this.#interests.onNotice(notice);
     if (!this.#positions.isRepeat(notice)) this.#emit(notice.type, notice);
@@ -209,11 +219,11 @@ export class Tidewire {
 
   /**
    * @param {Connection | undefined} signedIn
-   * @param {number} [keysMs]
+   * @param {boolean} [isDurable]
    */
-  #use(signedIn, keysMs) {
+  #use(signedIn, isDurable) {
     this.#isSignedIn = signedIn !== undefined;
-    this.#requests.use(signedIn, keysMs);
+    this.#requests.use(signedIn, isDurable);
     this.#interests.use(signedIn);
   }
 

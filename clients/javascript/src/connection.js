@@ -11,12 +11,7 @@ const SHARE_OF_THE_RATE = 0.9;
 const SECONDS_SAVED_UP = 2;
 const UTF_8 = new TextEncoder();
 
-/** @typedef {{text: string, cost: number, onTurn?: () => boolean}} Frame */
-
-/**
- * A request that has not left by then is never sent, and gets this answer.
- * @typedef {{at: number, answer: Message}} Expiry
- */
+/** @typedef {{text: string, cost: number, onTurn?: () => void}} Frame */
 
 /** One WebSocket. It matches answers to requests, keeps to the server's rate, and notices silence. */
 export class Connection {
@@ -85,11 +80,9 @@ export class Connection {
   /**
    * Always resolves, if need be to an answer of its own making.
    * @param {object} request
-   * @param {Expiry} [expiry]
-   * @param {() => void} [onLeaving] Runs as the frame is sent, which may be long after this call.
    * @returns {Promise<Message>}
    */
-  ask(request, expiry, onLeaving) {
+  ask(request) {
     const id = ++this.#lastId;
     return new Promise(resolve => {
       /** @type {(() => void) | undefined} */
@@ -101,13 +94,7 @@ export class Connection {
         resolve(answer ?? {type: cancelTimeout ? "unconfirmed" : "refused", reason: "no_connection"});
       };
       const onTurn = () => {
-        if (expiry && Date.now() > expiry.at) {
-          settle(expiry.answer);
-          return false;
-        }
-        onLeaving?.();
         cancelTimeout = this.after(ANSWER_MILLIS, () => settle({type: "unconfirmed", reason: "timeout"}));
-        return true;
       };
       if (this.#hasEnded) settle(null);
       else if (this.#enqueue(this.#requests, {...request, id}, onTurn)) this.#unanswered.set(id, settle);
@@ -148,7 +135,7 @@ export class Connection {
    * Returns false if the message is so large that the server would close the connection.
    * @param {Frame[]} queue
    * @param {object} message
-   * @param {() => boolean} [onTurn] Says whether it is still to be sent.
+   * @param {() => void} [onTurn] Runs as it is sent.
    */
   #enqueue(queue, message, onTurn) {
     const text = JSON.stringify(message);
@@ -164,7 +151,7 @@ export class Connection {
     this.#countedAt = Date.now();
     this.#credit = Math.min(SECONDS_SAVED_UP * this.#rate, this.#credit + seconds * this.#rate);
     for (let frame; this.#credit > 0 && (frame = this.#requests.shift() ?? this.#others.shift());) {
-      if (frame.onTurn?.() === false) continue;
+      frame.onTurn?.();
       this.#credit -= frame.cost;
       this.#socket.send(frame.text);
     }

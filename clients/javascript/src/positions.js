@@ -50,6 +50,11 @@ export class Positions {
     this.#pending = new Set(snapshot?.pending);
   }
 
+  /** @param {string} room */
+  of(room) {
+    return this.#rooms.get(room);
+  }
+
   /** @returns {Snapshot | undefined} */
   snapshot() {
     if (this.user === undefined) return undefined;
@@ -122,7 +127,7 @@ export class Positions {
   }
 
   /**
-   * A room may have forgotten its keys, so a post that was tried again can come twice.
+   * A room may have forgotten its keys, so a post that was tried again without a position can come twice.
    * @param {Message} notice
    */
   isRepeat({type, room, author, key}) {

@@ -115,7 +115,8 @@ export interface Message {
   reason?: string;
   message?: string;
   time?: number;
-  keys_ms?: number;
+  durable?: boolean;
+  number?: number;
   rejoined?: string;
   retry_after_ms?: number;
 }

@@ -1,12 +1,11 @@
-/** @import {Connection, Expiry} from "./connection.js" */
+/** @import {Connection} from "./connection.js" */
+/** @import {OpenPost} from "./open-post.js" */
 /** @import {Message} from "./protocol.js" */
 
 const RETRY_MILLIS = 300;
 const LONGEST_TIMER_MILLIS = 2 ** 31 - 1;
-/** For a server that does not say how long its rooms remember keys. */
-const SHORTEST_KEYS_MILLIS = 15_000;
 const WAITING_IN_A_ROOM = 100;
-const WORTH_RETRYING = ["no_connection", "unavailable", "overloaded", "too_fast", "too_early"];
+const WORTH_RETRYING = ["no_connection", "unavailable", "overloaded", "too_fast", "too_early", "too_late"];
 
 /** A request has been given up. */
 export class RequestError extends Error {
@@ -39,7 +38,7 @@ export class Requests {
   #patienceMs;
   /** @type {Connection | undefined} */
   #connection;
-  #keysMs = SHORTEST_KEYS_MILLIS;
+  #isDurable = false;
   #isClosed = false;
   /** @type {Map<string, {last: Promise<unknown>, length: number}>} */
   #queues = new Map();
@@ -55,8 +54,8 @@ export class Requests {
   }
 
   /** @param {Connection | undefined} signedIn */
-  use(signedIn, keysMs = SHORTEST_KEYS_MILLIS) {
-    this.#keysMs = keysMs;
+  use(signedIn, isDurable = false) {
+    this.#isDurable = isDurable;
     this.#connection = signedIn;
     if (signedIn) this.#waits.forEach((needsConnection, wake) => needsConnection && wake());
   }
@@ -69,13 +68,14 @@ export class Requests {
   /**
    * A room's requests go one after another, or their retries would shuffle them.
    * @param {{room: string} & Record<string, unknown>} request
+   * @param {OpenPost} [post]
    */
-  async inTurn(request) {
+  async inTurn(request, post) {
     const deadline = Date.now() + this.#patienceMs;
     const copy = JSON.parse(JSON.stringify(request)); // The caller may change its data meanwhile.
     const queue = this.#queues.get(request.room) ?? {last: Promise.resolve(), length: 0};
     if (queue.length >= WAITING_IN_A_ROOM) throw new RequestError("too_fast", false);
-    const answer = queue.last.then(() => this.retrying(copy, deadline));
+    const answer = queue.last.then(() => this.retrying(copy, deadline, post));
     queue.last = answer.catch(() => {});
     queue.length++;
     this.#queues.set(request.room, queue);
@@ -87,30 +87,26 @@ export class Requests {
   }
 
   /**
-   * Once a try of a post may have taken effect, another leaves only while the room surely knows its key.
    * @param {Record<string, unknown>} request
+   * @param {number} [deadline]
+   * @param {OpenPost} [post]
    * @returns {Promise<unknown>} The answer's fields.
    */
-  async retrying(request, deadline = Date.now() + this.#patienceMs) {
+  async retrying(request, deadline = Date.now() + this.#patienceMs, post = undefined) {
     let mayTakeEffect = false;
-    let keyLastsUntil = Infinity;
-    /** @type {Expiry | undefined} */
-    let expiry;
     while (!this.#isClosed) {
+      if (post?.accepted) return post.accepted;
       if (!this.#connection && Date.now() < deadline) {
         await this.#wait(Math.min(deadline - Date.now(), LONGEST_TIMER_MILLIS), true);
         continue;
       }
-      const keptFor = request.key === undefined ? Infinity : this.#keysMs;
-      let leftAt = Date.now();
-      const answer = await this.once(request, expiry, () => (leftAt = Date.now()));
+      const answer = await this.once({...request, after: post?.after(mayTakeEffect, this.#isDurable)});
       const {type, id, ...fields} = answer;
       if (answer.reason === undefined) return fields;
+      if (post?.accepted) return post.accepted;
       mayTakeEffect ||= type === "unconfirmed";
-      if (type === "unconfirmed") keyLastsUntil = Math.min(keyLastsUntil, leftAt + keptFor);
-      deadline = Math.min(deadline, keyLastsUntil);
-      expiry = {at: keyLastsUntil, answer};
-      const delay = retryDelay(answer);
+      const isHopeless = answer.reason === "too_late" && !post?.mayCatchUp(mayTakeEffect);
+      const delay = isHopeless ? undefined : retryDelay(answer);
       if (delay === undefined || Date.now() + (answer.retry_after_ms ?? 0) >= deadline) {
         throw new RequestError(answer.reason, mayTakeEffect, answer.message);
       }
@@ -121,12 +117,10 @@ export class Requests {
 
   /**
    * @param {object} request
-   * @param {Expiry} [expiry]
-   * @param {() => void} [onLeaving]
    * @returns {Promise<Message>}
    */
-  async once(request, expiry, onLeaving) {
-    return this.#connection?.ask(request, expiry, onLeaving) ?? {type: "refused", reason: "no_connection"};
+  async once(request) {
+    return this.#connection?.ask(request) ?? {type: "refused", reason: "no_connection"};
   }
 
   /**

@@ -204,67 +204,89 @@ test("a request that is given up says whether it may take effect", async context
   assert.ok(stage.sockets.length < 12, "it backs off");
 });
 
-// W1061.
-for (const [keysMs, away, expected, tries] of [
-  [60_000, 100_000, "no_connection?", 1],
-  [60_000, 30_000, "ok", 2],
-  [20_000, 30_000, "no_connection?", 1],
-  [undefined, 30_000, "no_connection?", 1],
-])
-  test(`an unconfirmed post is sent again only in its key's time: ${away} of ${keysMs}`, async context => {
-    const stage = new Stage(context, {patienceMs: 300_000});
-    stage.keysMs = keysMs;
-    stage.answer = () => stage.sockets.length > 1 && {type: "accepted"};
-    const requests = [stage.chat.post("hall", "a"), stage.chat.post("hall", "b"), stage.chat.join("attic")];
-    const outcomes = Promise.all(requests.map(outcome));
-    await settle();
-    stage.isReachable = false;
-    stage.drop();
-    await stage.pass(away);
-    stage.isReachable = true;
-    await stage.pass(30_000);
+const at = offset => `9f3c2a7b10e4d586-${offset}`;
+const live = offset => ({type: "live", room: "hall", position: at(offset)});
+const lostGap = offset => ({type: "gap", room: "hall", reason: "evicted", lost: true, position: at(offset)});
 
-    assert.deepEqual(await outcomes, [expected, "ok", "ok"]);
-    assert.equal(stage.sentOf("post").filter(post => post.text === "a").length, tries);
-  });
+/** The answer to a post's first try is lost, and the client is away for longer than any key lasts. */
+async function postAndLoseTheAnswer(context, draft, isDurable = false) {
+  const stage = new Stage(context, {patienceMs: 300_000});
+  stage.isDurable = isDurable;
+  stage.answer = ({type}) =>
+    type === "post" ? stage.sockets.length > 1 && {type: "refused", reason: "too_late"} : {type: "done"};
+  await settle();
+  stage.tell(live(5));
+  const posted = stage.chat.post("hall", draft);
+  const result = outcome(posted);
+  await settle();
+  stage.isReachable = false;
+  stage.drop();
+  await stage.pass(150_000);
+  stage.isReachable = true;
+  await stage.pass(10_000);
+  return {stage, posted, result, positions: () => stage.sentOf("post").map(post => post.after)};
+}
 
-for (const [wait, text] of Object.entries({"its next try": "a", "the frame limit": "a".repeat(60_000)}))
-  test(`nor is it after the device has slept while it waited for ${wait}`, async context => {
-    const stage = new Stage(context, {framesPerSecond: 20});
-    const doubts = [{type: "unconfirmed", reason: "timeout"}];
-    stage.answer = () => doubts.shift() ?? {type: "accepted"};
-    const posted = outcome(stage.chat.post("hall", text));
-    await stage.pass(text === "a" ? 100 : 500);
-    stage.sleep(100_000);
-    await stage.pass(5000);
+// W1061, W1132.
+test("an unconfirmed post is tried for all its patience, from where it has been looked for", async context => {
+  const {stage, result, positions} = await postAndLoseTheAnswer(context, "a");
+  assert.deepEqual(new Set(positions()), new Set([at(5)]));
 
-    assert.equal(await posted, "timeout?");
-    assert.equal(stage.sentOf("post").length, 1);
-  });
+  stage.tell({type: "post", room: "hall", position: at(6), author: "bob", key: stage.sentOf("post")[0].key});
+  stage.answer = () => ({type: "accepted"});
+  await stage.pass(1000);
 
-// W1064.
-for (const [away, expected, tries] of [
-  [0, "ok", 2],
-  [21_000, "no_connection?", 1],
-])
-  test(`a key's time begins as the post leaves, after any wait for the frame limit: ${away}`, async context => {
-    const stage = new Stage(context, {patienceMs: 300_000, framesPerSecond: 20});
-    const sent = () => stage.sentOf("post").filter(post => post.room === "hall");
-    stage.answer = ({room}) => (room !== "hall" || stage.sockets.length > 1) && {type: "accepted"};
-    await settle();
-    for (let i = 0; i < 9; i++) outcome(stage.chat.post(`room ${i}`, "a".repeat(60_000)));
-    const posted = outcome(stage.chat.post("hall", "a"));
-    await stage.pass(30_000);
-    assert.ok(sent()[0].at > stage.keysMs);
-    stage.isReachable = false;
-    stage.drop();
-    await stage.pass(away);
-    stage.isReachable = true;
-    await stage.pass(30_000);
+  assert.equal(await result, "ok");
+  assert.equal(positions().at(-1), at(6));
+});
 
-    assert.equal(await posted, expected);
-    assert.equal(sent().length, tries);
-  });
+test("it is not sent again once the client has read it", async context => {
+  const {stage, posted, positions} = await postAndLoseTheAnswer(context, "a");
+  const tries = positions().length;
+
+  const {key} = stage.sentOf("post")[0];
+  stage.tell({type: "post", room: "hall", number: 6, position: at(6), author: "ada", key}, live(6));
+  await stage.pass(1000);
+
+  assert.deepEqual(await posted, {number: 6, position: at(6), repeat: true});
+  assert.equal(positions().length, tries);
+});
+
+for (const hole of [lostGap(9), {type: "left", room: "hall", rejoined: at(9)}])
+  for (const draft of ["a", {text: "a", key: "mine"}])
+    test(`it is given up if it may lie in a ${hole.type}: ${JSON.stringify(draft)}`, async context => {
+      const {stage, result, positions} = await postAndLoseTheAnswer(context, draft, true);
+
+      stage.tell(hole, live(9));
+      await stage.pass(1000);
+
+      assert.equal(await result, "too_late?");
+      assert.equal(positions().at(-1), at(5));
+      assert.ok(positions().slice(1).every(Boolean));
+    });
+
+test("a post that has had no effect goes on from after a gap", async context => {
+  const stage = new Stage(context);
+  stage.answer = ({after}) => (after === at(9) ? {type: "accepted"} : {type: "refused", reason: "too_late"});
+  const result = outcome(stage.chat.post("hall", "a"));
+  await stage.pass(1000);
+
+  stage.tell(lostGap(9));
+  await stage.pass(1000);
+
+  assert.equal(await result, "ok");
+});
+
+test("the application's own key is looked for among all that a durable room keeps", async context => {
+  const {stage, result, positions} = await postAndLoseTheAnswer(context, {text: "a", key: "mine"}, true);
+
+  stage.tell(live(5));
+  stage.answer = () => ({type: "accepted"});
+  await stage.pass(1000);
+
+  assert.equal(await result, "ok");
+  assert.deepEqual([positions()[0], positions().at(-1)], [undefined, undefined]);
+});
 
 test("a message that would end the connection is not sent", async context => {
   const stage = new Stage(context);

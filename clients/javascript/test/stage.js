@@ -16,7 +16,7 @@ export class Stage {
   isReachable = true;
   user = "ada";
   rooms = [];
-  keysMs = 20_000;
+  isDurable = false;
   /** Returns the server's answer to a request, or nothing for silence. */
   answer = ({type}) => ({type: type === "post" ? "accepted" : "done"});
 
@@ -79,7 +79,7 @@ export class Stage {
     if (message.type !== "ping") this.sent.push(message);
     queueMicrotask(() => {
       if (message.type === "sign_in" && !message.more)
-        this.tell({type: "signed_in", user: this.user, rooms: this.rooms, keys_ms: this.keysMs});
+        this.tell({type: "signed_in", user: this.user, rooms: this.rooms, durable: this.isDurable});
       const answer = message.id && this.answer(message);
       if (answer) this.tell({...answer, id: message.id});
     });

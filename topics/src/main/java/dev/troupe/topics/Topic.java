@@ -14,8 +14,16 @@ public interface Topic<E> extends Subscribable<E> {
   CompletableFuture<Receipt> publish(E message);
 
   /**
-   * The same, unless a message with this key is retained or was in the last 15 s. So it is safe to
-   * try again. A durable topic remembers a key for a minute.
+   * The same, unless a message with this key is retained or was in the last 15 s, or in a durable
+   * topic the last minute. So it is safe to try again for that long.
    */
   CompletableFuture<Receipt> publish(Key key, E message);
+
+  /**
+   * The same, but it is safe to try again at any time. If the topic can no longer tell, the receipt
+   * is {@link Receipt#TOO_LATE}.
+   *
+   * @param after a position of the topic from before the first try with this key
+   */
+  CompletableFuture<Receipt> publish(Key key, Position after, E message);
 }

@@ -75,7 +75,10 @@ public record JsonProtocol(UnaryOperator<String> tokens) implements Protocol {
   private static ObjectNode json(Request request) {
     return switch (request) {
       case Request.Say say ->
-          typed("post", say.tag(), say.room()).put("text", say.text()).put("key", say.key());
+          typed("post", say.tag(), say.room())
+              .put("text", say.text())
+              .put("key", say.key())
+              .put("after", Objects.toString(say.after(), null));
       case Request.Join(long tag, var room) -> typed("join", tag, room);
       case Request.Leave(long tag, var room) -> typed("leave", tag, room);
       case Request.History(long tag, var room, var before, int limit) ->

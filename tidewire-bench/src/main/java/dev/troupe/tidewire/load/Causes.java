@@ -45,7 +45,7 @@ final class Causes {
           switch (refused.why()) {
             case OVERLOADED -> Answer.OVERLOADED;
             case NOT_IN_ROOM -> Answer.NOT_IN_ROOM;
-            case UNAVAILABLE, BAD_NAME, TOO_MANY_ROOMS, FORBIDDEN -> Answer.UNAVAILABLE;
+            case UNAVAILABLE, BAD_NAME, TOO_MANY_ROOMS, FORBIDDEN, TOO_LATE -> Answer.UNAVAILABLE;
           };
     };
   }

@@ -250,8 +250,12 @@ final class OpenPosts {
             ? post.text
             : Payloads.text(stage.workload().payloadBytes(), draft.textSeed());
     long madeAt = stage.clock().nanoTimeAt(post.sentAt);
+    // A durable room keeps a key for far longer than a post is tried, so the present position does.
+    Position after = stage.workload().hasDurablePosts() ? client.positionIn(draft.room()) : null;
     return new Attempt(
-        link, new Request.Say(draft.tag(), Ids.room(draft.room()), text, draft.key(), madeAt));
+        link,
+        new Request.Say(
+            draft.tag(), Ids.room(draft.room()), text, null, draft.key(), after, madeAt));
   }
 
   private boolean isRefusedAtTheDoor(OpenPost post) {

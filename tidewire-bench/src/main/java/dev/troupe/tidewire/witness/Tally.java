@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one client has seen of each of its rooms. A client outlives its sessions: it signs in with
@@ -99,6 +100,14 @@ public class Tally {
         each.accept(room(slot), new Position(Slots.epoch(slots, slot), Slots.last(slots, slot)));
       }
     }
+  }
+
+  /** The client's position in a room, if it has one. */
+  public final synchronized @Nullable Position positionIn(int room) {
+    int slot = find(room);
+    return slot < 0 || Slots.last(slots, slot) == NO_OFFSET
+        ? null
+        : new Position(Slots.epoch(slots, slot), Slots.last(slots, slot));
   }
 
   /** Gives the last position in each room that the client has left, and has had none in since. */

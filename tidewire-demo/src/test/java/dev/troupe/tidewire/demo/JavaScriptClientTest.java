@@ -3,11 +3,9 @@ package dev.troupe.tidewire.demo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.suite.Cores;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,16 +17,6 @@ class JavaScriptClientTest {
   @ParameterizedTest
   @ValueSource(strings = {"test", "check"})
   void itsScriptPasses(String script) throws Exception {
-    assertPasses(script);
-  }
-
-  @Test
-  @KnownBug("W1132")
-  void anUnconfirmedPostIsNotGivenUpBeforeItsPatienceEnds() throws Exception {
-    assertPasses("test:open-bugs");
-  }
-
-  private static void assertPasses(String script) throws Exception {
     assumeTrue(
         Files.exists(PACKAGE.resolve("node_modules")) || "true".equals(System.getenv("CI")),
         "The JavaScript client's tests need Node.js, and 'npm ci' in clients/javascript");

@@ -15,17 +15,36 @@ public sealed interface Request extends SessionMessage {
    * @param data see {@link Post#data}
    * @param key if not null, the user's posts with this key are published once, for as long as the
    *     room retains the first
+   * @param after a position of the room from before the first try with this key. A try that the
+   *     room can no longer tell from a retry is then refused as {@link Notice.Refusal#TOO_LATE}
    * @param madeAt by {@link dev.troupe.process.Processes#nanoTime}. A post that has waited a second
    *     for its session is refused.
    */
   record Say(
-      long tag, String room, String text, @Nullable String data, @Nullable String key, long madeAt)
+      long tag,
+      String room,
+      String text,
+      @Nullable String data,
+      @Nullable String key,
+      @Nullable Position after,
+      long madeAt)
       implements Request {
     /** Refuses a key that is too long. */
     public Say {
       if (key != null && key.length() > Key.MAX_LENGTH) {
         throw new IllegalArgumentException("A key has at most " + Key.MAX_LENGTH + " characters");
       }
+    }
+
+    /** A post without a position. */
+    public Say(
+        long tag,
+        String room,
+        String text,
+        @Nullable String data,
+        @Nullable String key,
+        long madeAt) {
+      this(tag, room, text, data, key, null, madeAt);
     }
 
     /** A post without data. */

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Bounds how long a client's frames can have been on their way, wherever they were held up. Each
  * ping has the connection's age in seconds, which its pong brings back. It runs on the event loop.
  *
+ * <p>Only a post that has a key and brings no position needs that.
+ *
  * <p>Invariant: a frame that is read behind a pong was sent after that pong's ping.
  */
 final class DatedPings {

@@ -32,7 +32,7 @@ final class Inbound {
   static final int MAX_DATA_BYTES = 5000;
 
   private static final List<String> POST_FIELDS =
-      List.of("type", "id", "room", "text", "data", "key");
+      List.of("type", "id", "room", "text", "data", "key", "after");
 
   private static final int USUAL_PAGE = 50;
   private static final Pattern SHAPE_OF_A_POSITION = Pattern.compile("([0-9a-f]{16}-)[0-9]+");
@@ -237,7 +237,7 @@ final class Inbound {
 
   private Request.Say post(long now) throws Invalid {
     allowOnly(POST_FIELDS);
-    return new Request.Say(tag(), name("room"), text(), data(), key(), now);
+    return new Request.Say(tag(), name("room"), text(), data(), key(), after(), now);
   }
 
   private Request.History history() throws Invalid {
@@ -291,6 +291,20 @@ final class Inbound {
 
   @Nullable String key() throws Invalid {
     return json.hasNonNull("key") ? name("key") : null;
+  }
+
+  @Nullable Position after() throws Invalid {
+    if (!json.hasNonNull("after")) {
+      return null;
+    }
+    if (key() == null) {
+      throw new Invalid("'after' needs a 'key'");
+    }
+    try {
+      return Position.parse(string("after"));
+    } catch (IllegalArgumentException _) {
+      throw new Invalid("'after' must be a position of the room");
+    }
   }
 
   String name(String field) throws Invalid {

@@ -6,7 +6,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import java.time.Duration;
@@ -38,9 +37,7 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     long now = System.nanoTime();
     if (frame instanceof PongWebSocketFrame) {
-      connection.socketWait.onPong(frame.content());
-    } else if (frame instanceof TextWebSocketFrame) {
-      connection.socketWait.onMessageBegun(now);
+      connection.onPong(frame.content());
     }
     quietSince = now;
     isPinged = false;
@@ -81,10 +78,6 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
     outbox.close(why);
   }
 
-  void onStalledLately() {
-    connection.socketWait.lookForAPause();
-  }
-
   boolean isOpen() {
     return isOpen;
   }
@@ -92,7 +85,7 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
   /** Pings or closes, if a deadline has passed. A client that is reading its way on may stay. */
   void checkDeadlines(long now, double dateNow) {
     connection.closeIfExpired(dateNow);
-    connection.socketWait.pingIfDue(now);
+    connection.pingIfDue(now);
     boolean pingMayBeQueued = isPinged && now - outbox.madeRoomAt() <= 2 * pingAfterNanos;
     if (now - quietSince <= pingAfterNanos || pingMayBeQueued) {
       outbox.closeIfStalled(now);

@@ -106,9 +106,7 @@ final class SocketClient implements Client {
     } else if (notice instanceof Notice.Signalled && outbox.isBehind()) {
       return; // It would come late, and must not cost a slow client its connection.
     }
-    outbox.send(
-        Outbound.notice(
-            notice, user, service.node().id().name(), service.chat().longestWayOfAKey()));
+    outbox.send(Outbound.notice(notice, user, service.node().id().name(), service.chat()));
   }
 
   @Override
@@ -156,7 +154,10 @@ final class SocketClient implements Client {
     if (started == null) {
       return false;
     }
-    if (request instanceof Request.Say post && post.key() != null && mayHaveOutlastedAKey) {
+    if (request instanceof Request.Say post
+        && post.key() != null
+        && post.after() == null
+        && mayHaveOutlastedAKey) {
       onNotice(new Notice.Refused(post.tag(), Notice.Refusal.OVERLOADED));
     } else if (request instanceof Request.Say post
         && service.chat().refusalOfAPost(post.tag(), hashOf(post)).orElse(null)

@@ -22,19 +22,13 @@ final class Sweep {
   /** A closed one stays until the sweep comes by. */
   private final List<Meter> meters = new ArrayList<>();
 
-  private final LongPauses pauses;
   private int next;
   private long ranAt = System.nanoTime();
   private long stallNanos;
   private long stallEndedAt = ranAt;
 
   Sweep(EventExecutor loop) {
-    pauses = new LongPauses(loop);
     loop.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
-  }
-
-  LongPauses pauses() {
-    return pauses;
   }
 
   void add(Meter meter) {
@@ -70,9 +64,6 @@ final class Sweep {
       next = next < meters.size() ? next : 0;
       Meter meter = meters.get(next);
       if (meter.isOpen()) {
-        if (stallNanos > 0) {
-          meter.onStalledLately();
-        }
         meter.checkDeadlines(now, dateNow);
         next++;
         left--;

@@ -103,7 +103,7 @@ class ProtocolTest {
 
     assertThat(cleo.first("signed_in"))
         .hasToString(
-            "{\"type\":\"signed_in\",\"user\":\"cleo\",\"node\":\"n2\",\"rooms\":[\"club\"],\"time\":%d,\"keys_ms\":60000}",
+            "{\"type\":\"signed_in\",\"user\":\"cleo\",\"node\":\"n2\",\"rooms\":[\"club\"],\"time\":%d,\"keys_ms\":60000,\"durable\":true}",
             cleo.first("signed_in").required("time").asLong());
     assertThat(members(dan, "club")).containsExactlyInAnyOrder("cleo", "dan");
     assertThat(type(cleo.ask("leave", "club"))).isEqualTo("done");

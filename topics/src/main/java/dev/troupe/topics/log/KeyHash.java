@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyHash {
   /** The hash of a message that has no key. */
-  private static final long NO_KEY = 0;
+  static final long NO_KEY = 0;
 
   private KeyHash() {}
 

@@ -13,9 +13,11 @@ import java.util.List;
  *     4 bytes, and its length in 4
  * @param keys for each key that is remembered, oldest first: its hash in 8 bytes, how far its
  *     message is below the head in 4, and its age in milliseconds in 4
+ * @param keysAbove the key of every message above this offset is among them
  * @param lostUpTo the newest offset that an earlier move has failed to copy, or 0
  */
-public record LogHeader(Position head, long keySeed, Bytes rows, Bytes keys, long lostUpTo) {
+public record LogHeader(
+    Position head, long keySeed, Bytes rows, Bytes keys, long keysAbove, long lostUpTo) {
   static final int ROW_BYTES = 2 * Integer.BYTES;
 
   public LogHeader {
@@ -31,6 +33,7 @@ public record LogHeader(Position head, long keySeed, Bytes rows, Bytes keys, lon
   public static LogHeader ofKeys(Position head, long keySeed, List<LogRecord> keyed) {
     var keys = ByteBuffer.allocate(keyed.size() * KeyTable.SENT_BYTES);
     keyed.forEach(it -> KeyTable.put(keys, it.key(), head.offset() - it.offset(), 0));
-    return new LogHeader(head, keySeed, Bytes.EMPTY, Bytes.copyOf(keys.array()), 0);
+    long keysAbove = keyed.isEmpty() ? head.offset() : keyed.getFirst().offset() - 1;
+    return new LogHeader(head, keySeed, Bytes.EMPTY, Bytes.copyOf(keys.array()), keysAbove, 0);
   }
 }

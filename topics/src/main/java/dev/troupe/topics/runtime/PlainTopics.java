@@ -89,12 +89,18 @@ record PlainTopics<E>(
 
     @Override
     public CompletableFuture<Receipt> publish(E message) {
-      return submit(null, message);
+      return submit(null, null, message);
     }
 
     @Override
     public CompletableFuture<Receipt> publish(Key key, E message) {
-      return submit(Objects.requireNonNull(key, "key"), message);
+      return submit(Objects.requireNonNull(key, "key"), null, message);
+    }
+
+    @Override
+    public CompletableFuture<Receipt> publish(Key key, Position after, E message) {
+      return submit(
+          Objects.requireNonNull(key, "key"), Objects.requireNonNull(after, "after"), message);
     }
 
     @Override
@@ -103,9 +109,10 @@ record PlainTopics<E>(
     }
 
     /** It is encoded here, so a bad message fails in its sender, and the owner cannot change it. */
-    private CompletableFuture<Receipt> submit(@Nullable Key key, E message) {
+    private CompletableFuture<Receipt> submit(
+        @Nullable Key key, @Nullable Position after, E message) {
       Bytes encoded = new Frame(key, type.cast(message), codec, isDurable).encodedMessage();
-      return topic.submit(key, ticket -> new PlainEntity.Publish(encoded, ticket));
+      return topic.submit(key, after, ticket -> new PlainEntity.Publish(encoded, ticket));
     }
   }
 }

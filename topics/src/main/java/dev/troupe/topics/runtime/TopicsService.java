@@ -26,6 +26,7 @@ import dev.troupe.topics.log.LogStore;
 import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.owner.OwnedTopic;
 import dev.troupe.topics.owner.ReadBudget;
+import dev.troupe.topics.owner.StoredKeysPool;
 import dev.troupe.topics.owner.WriteBudget;
 import dev.troupe.topics.relay.RelayKind;
 import dev.troupe.topics.relay.RelayTable;
@@ -116,6 +117,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
             new LogStore(retention, engine.clock()),
             new ReadBudget(engine, engine.mailboxBudgetBytes() / 4),
             new WriteBudget(engine, Runtime.getRuntime().maxMemory()),
+            new StoredKeysPool(engine, Runtime.getRuntime().maxMemory() / 8),
             submissions,
             random);
     relays = new RelayTable(engine);

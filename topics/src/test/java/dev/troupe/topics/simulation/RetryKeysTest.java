@@ -97,19 +97,86 @@ class RetryKeysTest {
 
   /** T1021. */
   @Test
-  void anOwnerWithNoRoomToReadKeysBackRefusesKeysUntilNoneIsPromised() {
+  void anOwnerWithNoRoomToReadKeysBackKnowsThemAllTheSame() {
     startDurable(BRIEF, Durability.DEFAULT, Duration.ZERO);
-    post(1, KEY, "rent");
+    Position first = post(1, KEY, "rent");
     chatFor(2);
     leaveRoomToReadBack(2, 2);
 
     moveTo(2);
     cluster.simulation().runFor(ofSeconds(115));
 
-    assertThat(cluster.await(halls.get(1).submit(KEY, it -> new Say("rent", 0, it))))
-        .isInstanceOf(Receipt.Overloaded.class);
+    assertThat(post(1, KEY, "rent")).isEqualTo(first);
     cluster.simulation().runFor(ofSeconds(20));
+    assertThat(post(1, KEY, "rent")).isEqualTo(first);
     assertThat(post(1, new Key("ada", "gas"), "gas").offset()).isEqualTo(4);
+  }
+
+  /** W663. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDurableKeyLastsAsLongAsItsMessage(boolean moves) {
+    startDurable(BRIEF, Durability.DEFAULT, Duration.ZERO);
+    Position first = post(1, KEY, "rent");
+    chatFor(150);
+    var gas = new Key("ada", "gas");
+    Position later = post(1, gas, "gas");
+    chatFor(150);
+
+    if (moves) {
+      moveTo(2);
+    }
+
+    assertThat(post(1, KEY, "rent")).isEqualTo(first);
+    assertThat(post(1, gas, "gas")).isEqualTo(later);
+    assertThat(cluster.await(halls.get(1).head()).offset()).isEqualTo(302);
+  }
+
+  /** W663. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetryWithAPositionIsRefusedOnceItsMessageAndItsKeyHaveGone(boolean isDurable) {
+    if (isDurable) {
+      startDurable(BRIEF, Durability.DEFAULT.withAge(ofSeconds(2)), Duration.ZERO);
+    } else {
+      startInMemory(BRIEF);
+    }
+    Position before = cluster.await(halls.get(1).head());
+    Position first = ((Receipt.Accepted) post(KEY, before)).position();
+    assertThat(post(KEY, before)).isEqualTo(new Receipt.Accepted(first, true));
+
+    for (int seconds = 0; seconds < 200; seconds++) {
+      post(new Key("bob", "" + seconds), cluster.await(halls.get(1).head()));
+      cluster.simulation().runFor(ofSeconds(1));
+    }
+
+    assertThat(post(KEY, before)).isEqualTo(Receipt.TOO_LATE);
+    moveTo(2);
+    assertThat(post(KEY, before)).isEqualTo(Receipt.TOO_LATE);
+    Position head = cluster.await(halls.get(1).head());
+    assertThat(head.offset()).isEqualTo(201);
+    assertThat(post(new Key("ada", "gas"), head)).isInstanceOf(Receipt.Accepted.class);
+  }
+
+  @Test
+  void anOldPositionWillDoWhileADurableTopicKeepsAllSince() {
+    startDurable(BRIEF, Durability.DEFAULT, Duration.ZERO);
+    Position before = cluster.await(halls.get(1).head());
+    Position first = post(1, KEY, "rent");
+    chatFor(200);
+    moveTo(2);
+
+    assertThat(post(KEY, before)).isEqualTo(new Receipt.Accepted(first, true));
+    assertThat(post(new Key("ada", "gas"), before)).isInstanceOf(Receipt.Accepted.class);
+  }
+
+  @Test
+  void aPositionOfAnotherEpochOrPastTheHeadProvesNothing() {
+    startInMemory(BRIEF);
+    Position head = post(1, new Key("bob", "hi"), "hi");
+
+    assertThat(post(KEY, new Position(head.epoch() + 1, 1))).isEqualTo(Receipt.TOO_LATE);
+    assertThat(post(KEY, new Position(head.epoch(), 2))).isEqualTo(Receipt.TOO_LATE);
   }
 
   /** T1021. */
@@ -258,6 +325,10 @@ class RetryKeysTest {
       post(1, new Key("bob", "" + others++), "x".repeat(500));
       cluster.simulation().runFor(ofSeconds(1));
     }
+  }
+
+  private Receipt post(Key key, Position after) {
+    return cluster.await(halls.get(1).submit(key, after, it -> new Say("hi", 0, it)));
   }
 
   private Position post(int from, Key key, String text) {
