@@ -92,7 +92,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S45](S45-a-revoked-constant-comes-back.md). A new enum constant that an earlier run has taken out comes back
 - [S46](S46-a-page-lacks-what-lies-behind-a-new-constant.md). A page lacks elements under another version's key, if the first there has a new constant
 - [S47](S47-a-late-row-hides-a-revocation.md). A kept process's late write hides another writer's revocation of a new constant
-- [S48](S48-a-cleared-field-comes-back-in-a-cut.md). In a partition, a `set` after a `clear` brings back a field that the `clear` had seen (*open*)
+- [S48](S48-a-cleared-field-comes-back-in-a-cut.md). In a partition, a `set` after a `clear` brings back a field that the `clear` had seen
 - [S49](S49-a-reminder-removes-what-a-setting-told-apart.md). After a restart, a reminder removes an add that a setting had told apart
 - [S50](S50-a-replaced-jar-gives-a-false-fingerprint.md). In an upgrade, a reminder removes an add that the old version had told apart
 - [S51](S51-a-dead-stand-in-keeps-a-write-open.md). A stand-in that dies before its announcement keeps a write open for ever
@@ -269,7 +269,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D2](D2-a-node-on-a-hung-disk-never-exits.md). A node that fails while its disk hangs never exits
 - [D3](D3-starting-on-a-hung-disk.md). A node that starts on a disk that hangs keeps every later start from becoming ready
 - [D4](D4-a-blocked-log-blocks-the-watchdog.md). When the log blocks, the watchdog blocks too
-- [D5](D5-putting-back-three-folders-loses-writes.md). The guide called it harmless to put back some folders, and three lose writes (*a limit*) (*open*)
+- [D5](D5-putting-back-three-folders-loses-writes.md). The guide called it harmless to put back some folders, and three lose writes (*a limit*)
 - [D6](D6-down-counts-an-empty-disk-as-a-copy.md). `bin/troupe down` takes a home with an empty disk for a copy
 - [D7](D7-the-token-goes-to-a-stranger-on-a-stale-port.md). After a node is killed, `bin/troupe` sends the token to whoever has its port
 - [D8](D8-a-drain-leaves-too-few-nodes.md). A drain that would leave fewer than three nodes is not refused
@@ -426,6 +426,10 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N460](N460-a-zone-dies-during-a-repair.md). A zone that dies while a lost node is being replaced stops the cluster for good (*open*)
 - [N461](N461-replacing-a-zone-stops-its-groups.md). A minute after a zone has died, its groups stop while their new seats catch up
 - [W462](W462-the-audit-counts-a-killed-nodes-last-moment-twice.md). On separate machines the audit counts a killed node's last moment twice
+- [W1340](W1340-the-audit-depends-on-the-order-of-entries.md). The audit's counts depend on the order in which it reads
+- [W1341](W1341-the-audit-drops-a-killed-nodes-later-entries.md). The audit drops a killed node's later entries
+- [W1342](W1342-the-audit-excuses-any-post-without-an-entry.md). The audit excuses any stored post that has no entry
+- [W1343](W1343-the-audit-reads-back-from-dead-nodes.md). The audit reads back from dead nodes' disks
 - [D463](D463-openings-time-out-in-their-own-queue.md). After a power cut, durable topics are opened again and again
 
 **Seen from outside**
@@ -472,7 +476,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T660](T660-a-key-goes-with-the-memory.md). A key lasts only as long as memory retains its message
 - [T661](T661-a-clock-step-hides-keys.md). A step of the clock hides keys from the next owner
 - [T662](T662-a-try-outwaits-its-key.md). A try waits in a mailbox until its key is forgotten
-- [W663](W663-a-post-waits-in-a-socket.md). A post waits in a socket until its key is forgotten (*open*)
+- [W663](W663-a-post-waits-in-a-socket.md). A post waits in a socket until its key is forgotten
 - [T664](T664-a-key-is-deleted-with-its-message.md). A key is deleted with its stored message
 - [T665](T665-one-handler-ends-node-after-node.md). One handler that publishes 78 MB ends node after node
 - [T666](T666-publishing-in-bulk-fills-the-heap.md). Publishing in bulk fills the heap
@@ -642,7 +646,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N1080](N1080-a-few-of-a-crowd-run-again.md). A few of a crowd of ended entities still run again
 - [N1130](N1130-the-judge-does-not-see-a-kill-as-an-end.md). The simulator's judge does not see a kill as an end
 - [N1131](N1131-the-deadline-of-an-end-hits-a-later-watch.md). The deadline of an end hits a later watch
-- [W1132](W1132-a-patient-post-is-given-up-early.md). A patient post is given up early (open)
+- [W1132](W1132-a-patient-post-is-given-up-early.md). A patient post is given up early
 - [N1133](N1133-a-freed-callback-is-no-work-for-an-idle-stop.md). A stop for idleness ignores the callback of a closed subscription
 - [S1134](S1134-a-receive-lets-a-message-overtake-a-save.md). After a joined save and a `receive`, a message overtakes the save's callback
 - [N1135](N1135-an-idle-stop-drops-what-was-put-back.md). A stop for idleness drops messages that have just been put back

@@ -121,7 +121,8 @@ export interface Message {
   reason?: string;
   message?: string;
   cursor?: string;
-  keys_ms?: number;
+  durable?: boolean;
+  number?: number;
   rejoined?: string;
   retry_after_ms?: number;
 }
