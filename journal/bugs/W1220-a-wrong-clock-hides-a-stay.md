@@ -8,6 +8,6 @@
 
 **Fix.** A client brings a [cursor](../a-cursor-for-returning-clients.md), which is made of versions of its user's record. `since` is ignored.
 
-**Test.** `WrongClockTest` failed on `b09d7e51`.
+**Test.** `SinceTest` failed on `b09d7e51`.
 
 **Cost.** A client that keeps no cursor is once told of the stays from before it began, as one without `since` always was.

@@ -119,9 +119,9 @@ class ArrivalTest {
     client.live(0, FIVE);
     var five = Map.of(Ids.room(0), FIVE);
 
-    client.onNotice(new Notice.SignedIn(List.of()));
+    client.onNotice(new Notice.SignedIn(List.of(), null));
     assertThat(client.positions()).contains(five);
-    client.onNotice(new Notice.Left(Ids.room(0)));
+    client.onNotice(new Notice.Left(Ids.room(0), null));
     assertThat(client.positions()).contains(Map.of());
     Recorder reconnected = client.succeed();
     assertThat(reconnected.left()).contains(five);

@@ -18,6 +18,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * open one is {@linkplain #release released}. It has no clock and reads nothing.
  *
  * <p><b>Invariant: before a stay's {@code left} the client has had each of its posts or a gap, and
- * no cursor passes an end that is still owed.</b> A room's offsets rise from one epoch to the next,
- * so they are compared across epochs.
+ * no cursor passes an end that is still owed.</b> Offsets rise from one epoch to the next unless a
+ * clock was set back, so those of two epochs never prove that a client lacks nothing.
  */
 final class Arrears {
   /**
@@ -178,11 +179,12 @@ final class Arrears {
   /** Gives up those of the rooms with nothing owed that may go, each with where it is to be read. */
   Map<String, From> release(Predicate<String> mayGo) {
     var free = new HashSet<>(places.keySet());
-    owed.values().forEach(stay -> free.remove(stay.room()));
+    free.removeAll(roomsOwed());
     var released = new HashMap<String, From>();
     for (String room : free) {
       if (record.open().get(room) instanceof Stay stay && mayGo.test(room)) {
-        From from = beginNow.remove(room) ? From.now() : From.after(after(room, stay.from()));
+        Position place = hasEpoch(placeOf(room)) ? placeOf(room) : stay.from();
+        From from = beginNow.remove(room) ? From.now() : From.after(place);
         released.put(room, from.notBefore(stay.from()));
         places.remove(room);
       }
@@ -233,9 +235,11 @@ final class Arrears {
     Position last = stay.until() != null ? stay.until() : nextStart;
     boolean mayLackPosts =
         !beginNow.contains(room)
-            && (last == null || !hasEpoch(last) || last.offset() > after.offset());
+            && (last == null || !hasEpoch(last) || !isReached(last, after));
+    Position end =
+        stay.until() instanceof Position until && until.offset() > after.offset() ? until : after;
     boolean isGivenUp =
-        stay.until() == null ? hasEpoch(after) : stay.isRemoval() && stay.ended() <= signedInAt;
+        end.equals(after) ? hasEpoch(after) : stay.isRemoval() && stay.ended() <= signedInAt;
     if (mayLackPosts && !isGivenUp) {
       needs.add(need);
       return false;
@@ -246,7 +250,7 @@ final class Arrears {
       return false;
     }
     if (mayLackPosts) {
-      tellGap(room, after, Objects.requireNonNullElse(stay.until(), after), Event.Cause.EVICTED);
+      tellGap(room, after, end, Event.Cause.EVICTED);
     }
     owed.remove(stay.ended());
     beginNow.remove(room);
@@ -264,11 +268,15 @@ final class Arrears {
 
   /** {@code starts} has the first stay of each room that has one owed or open. */
   private void tellWhatIsForgotten(Map<String, Position> starts) throws Exception {
+    Set<String> endedRooms = roomsOwed();
     var unplaced = new ArrayList<String>();
     for (String room : List.copyOf(places.keySet())) {
       Position place = placeOf(room);
       if (starts.get(room) instanceof Position start) {
-        moveUpTo(room, start);
+        // The reader asks the room which of two epochs is the later.
+        if (!hasEpoch(place) || place.epoch() == start.epoch() || endedRooms.contains(room)) {
+          moveUpTo(room, start);
+        }
       } else if (hasEpoch(place)) {
         tellGap(room, place, place, Event.Cause.EVICTED);
         drop(room);
@@ -326,6 +334,14 @@ final class Arrears {
   private Position after(String room, Position start) {
     Position place = placeOf(room);
     return hasEpoch(place) && place.offset() >= start.offset() ? place : start;
+  }
+
+  private Set<String> roomsOwed() {
+    return owed.values().stream().map(EndedStay::room).collect(Collectors.toSet());
+  }
+
+  private static boolean isReached(Position goal, Position place) {
+    return goal.epoch() == place.epoch() && goal.offset() <= place.offset();
   }
 
   private Position placeOf(String room) {

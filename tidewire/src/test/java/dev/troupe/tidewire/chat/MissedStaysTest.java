@@ -187,6 +187,17 @@ class MissedStaysTest {
     assertThat(returnAfterANewJoin()).containsExactly("Gap", "next");
   }
 
+  /** W13. The stay ended in an epoch that began on a node whose clock was behind. */
+  @Test
+  void aPositionOfAnotherEpochDoesNotShowThatAStayWasRead() {
+    Position until = home.post("missed");
+    var from = new Position(until.epoch() + 1, until.offset() - 10);
+    home.writeUnheard(new Effect.In(ROOM, from), new Effect.Out(ROOM, until, false));
+    laptop.positions.put(ROOM, new Position(from.epoch(), until.offset() + 10));
+
+    assertThat(returnUntilLeft()).containsExactly("Gap");
+  }
+
   /** W1222. */
   @Test
   void theGapOfAnImportedStayIsInTheRoomsEpoch() {

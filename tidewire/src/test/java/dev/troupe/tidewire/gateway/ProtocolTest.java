@@ -103,8 +103,9 @@ class ProtocolTest {
 
     assertThat(cleo.first("signed_in"))
         .hasToString(
-            "{\"type\":\"signed_in\",\"user\":\"cleo\",\"node\":\"n2\",\"rooms\":[\"club\"],\"time\":%d,\"keys_ms\":60000,\"durable\":true}",
-            cleo.first("signed_in").required("time").asLong());
+            "{\"type\":\"signed_in\",\"user\":\"cleo\",\"node\":\"n2\",\"rooms\":[\"club\"],\"time\":%d,\"keys_ms\":60000,\"durable\":true,\"cursor\":\"%s\"}",
+            cleo.first("signed_in").required("time").asLong(),
+            cleo.first("signed_in").required("cursor").asString());
     assertThat(members(dan, "club")).containsExactlyInAnyOrder("cleo", "dan");
     assertThat(type(cleo.ask("leave", "club"))).isEqualTo("done");
     assertThat(cleo.first("left").path("room").asString()).isEqualTo("club");

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** W1220. Ada's phone first signed in on a node whose clock was 30 s ahead. */
-class WrongClockTest {
+class SinceTest {
   @Test
   void itIsToldOfAStayThatEndedBeforeItsSince(@TempDir Path folder) throws IOException {
     try (var servers = new StallingServers(folder, 3, Hooks.none())) {
