@@ -10,7 +10,8 @@ record Route(int move, int from, int to) {
   /** A line of the route's {@link ClientLog}: its kind, a client, and four numbers. */
   enum Line {
     /**
-     * All of the client's state has been saved, and every change will be. It has its cursor's era and version, or -1 for none.
+     * All of the client's state has been saved, and every change will be. It has its cursor's era
+     * and version, or -1 for none.
      */
     CLIENT,
     /** Its slot for one room, as {@link Slots} lays it out. */

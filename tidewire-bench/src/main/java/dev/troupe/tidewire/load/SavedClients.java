@@ -87,7 +87,8 @@ final class SavedClients {
   private void apply(Line kind, long client, long[] numbers, LongList departed) {
     switch (kind) {
       case CLIENT -> {
-        saved(client).cursor = numbers[1] < 0 ? null : new Cursor(numbers[0], numbers[1], List.of());
+        saved(client).cursor =
+            numbers[1] < 0 ? null : new Cursor(numbers[0], numbers[1], List.of());
         saved(client).whole = true;
       }
       case SLOT -> replaceSlot(saved(client), Slots.room(numbers, 0), numbers);

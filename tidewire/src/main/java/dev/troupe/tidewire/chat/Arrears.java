@@ -22,9 +22,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a client is owed by its user's record, and so its {@link Cursor}. It holds each room that the
- * session's reader does not: until the room's ended stays have been told, in their order, and its
- * open one is {@linkplain #release released}. It has no clock and reads nothing.
+ * What a client is owed by its user's record, and so its {@link Cursor}. It holds each room that
+ * the session's reader does not: until the room's ended stays have been told, in their order, and
+ * its open one is {@linkplain #release released}. It has no clock and reads nothing.
  *
  * <p><b>Invariant: before a stay's {@code left} the client has had each of its posts or a gap, and
  * no cursor passes an end that is still owed.</b> Offsets rise from one epoch to the next unless a
@@ -90,7 +90,8 @@ final class Arrears {
   /**
    * Goes on to a later record.
    *
-   * @param takeFromReader removes a room from the reader, and gives the position that it had reached
+   * @param takeFromReader removes a room from the reader, and gives the position that it had
+   *     reached
    */
   void adopt(Stays latest, Function<String, Optional<Position>> takeFromReader) {
     boolean isSequel = latest.era() == record.era() && latest.version() >= record.version();
@@ -123,7 +124,9 @@ final class Arrears {
               }
             });
     changed.forEach(this::hold);
-    latest.open().keySet().stream().filter(it -> !record.open().containsKey(it)).forEach(this::hold);
+    latest.open().keySet().stream()
+        .filter(it -> !record.open().containsKey(it))
+        .forEach(this::hold);
     record = latest;
   }
 
@@ -176,7 +179,9 @@ final class Arrears {
     return needs;
   }
 
-  /** Gives up those of the rooms with nothing owed that may go, each with where it is to be read. */
+  /**
+   * Gives up those of the rooms with nothing owed that may go, each with where it is to be read.
+   */
   Map<String, From> release(Predicate<String> mayGo) {
     var free = new HashSet<>(places.keySet());
     free.removeAll(roomsOwed());
@@ -234,8 +239,7 @@ final class Arrears {
     var need = new Need(room, stay.ended(), after, stay.until());
     Position last = stay.until() != null ? stay.until() : nextStart;
     boolean mayLackPosts =
-        !beginNow.contains(room)
-            && (last == null || !hasEpoch(last) || !isReached(last, after));
+        !beginNow.contains(room) && (last == null || !hasEpoch(last) || !isReached(last, after));
     Position end =
         stay.until() instanceof Position until && until.offset() > after.offset() ? until : after;
     boolean isGivenUp =

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A forwarder's copy of its user's record. It runs inside the forwarder.
  *
- * <p>Invariant: the copy is a committed version. It is <em>good</em> while the lease is held that it
- * was read under, and it has all that this node has {@link Heard}. Otherwise it is read again. One
- * read is open at most, and none while the user has no session here.
+ * <p>Invariant: the copy is a committed version. It is <em>good</em> while the lease is held that
+ * it was read under, and it has all that this node has {@link Heard}. Otherwise it is read again.
+ * One read is open at most, and none while the user has no session here.
  */
 final class RecordCopy {
   /** A session that has waited so long for a good copy is interrupted. P2 allows 5 s. */

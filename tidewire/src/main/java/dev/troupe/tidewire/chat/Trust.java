@@ -6,8 +6,8 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether a session may go by its copy of the user's record, however far behind its mailbox is. A session
- * extends it, which spares each delivery an object.
+ * Whether a session may go by its copy of the user's record, however far behind its mailbox is. A
+ * session extends it, which spares each delivery an object.
  *
  * <p><b>Invariant: once the end of a membership has been answered, no copy from before it is
  * trusted for that room.</b> See {@link dev.troupe.tidewire.lease}.

@@ -230,7 +230,8 @@ final class ArrearsModel implements Arrears.Recipient {
     Optional<Bookmark> brought =
         began < 0
             ? Optional.empty()
-            : Optional.of(new Bookmark(Map.copyOf(positions), cursor, cursor == null ? left : null));
+            : Optional.of(
+                new Bookmark(Map.copyOf(positions), cursor, cursor == null ? left : null));
     var fresh = Arrears.atSignIn(this, brought, copy);
     arrears = fresh;
     if (began < 0) {

@@ -330,7 +330,8 @@ class MissedStaysTest {
     home.post("next");
     long era = chat.memberships().read("ada").join().era();
 
-    for (Cursor forged : List.of(new Cursor(era + 1, 0, List.of()), new Cursor(era, 99, List.of()))) {
+    for (Cursor forged :
+        List.of(new Cursor(era + 1, 0, List.of()), new Cursor(era, 99, List.of()))) {
       laptop.left = null;
       laptop.cursor = forged;
       laptop.positions.clear();

@@ -72,7 +72,8 @@ class StuckAgreementTest {
     Detour.Change read = real -> isStuck ? new CompletableFuture<>() : real.call();
     Detour.Change set = real -> Detour.of(SharedSet.class, real.call(), "readAgreed", read);
     Detour.Change map = real -> Detour.of(SharedMap.class, real.call(), "readAgreed", read);
-    State state = Detour.of(State.class, Detour.of(State.class, node.state(), "set", set), "map", map);
+    State state =
+        Detour.of(State.class, Detour.of(State.class, node.state(), "set", set), "map", map);
     return Detour.of(Node.class, node, "state", _ -> state);
   }
 }

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * W19. Ada's phone is on n0, which cannot reach some seats of her record, and has been cut off from all
- * for a moment. Her laptop joins a room.
+ * W19. Ada's phone is on n0, which cannot reach some seats of her record, and has been cut off from
+ * all for a moment. Her laptop joins a room.
  */
 class WithheldRoomTest {
   @TempDir Path folder;
