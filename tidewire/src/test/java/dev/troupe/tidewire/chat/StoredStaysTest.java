@@ -41,7 +41,9 @@ class StoredStaysTest {
     await().atMost(PATIENCE).until(() -> chat.user("ada").whereIs().join().isEmpty());
     long before = saves();
 
-    assertThat(new Person(chat, "ada").say("hall", "hi")).isInstanceOf(Notice.Accepted.class);
+    var ada = new Person(chat, "ada");
+    await().atMost(PATIENCE).until(() -> ada.positions.containsKey("hall"));
+    assertThat(ada.say("hall", "hi")).isInstanceOf(Notice.Accepted.class);
 
     assertThat(chat.user("ada").whereIs().join()).isEmpty();
     assertThat(saves()).isEqualTo(before);

@@ -4,6 +4,7 @@ import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.names.Placement;
 import dev.troupe.tidewire.chat.Hooks;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,21 +81,24 @@ class CutOffNodeTest {
   }
 
   @Test
-  void soDoesOneThatReachesAllButTheNodeOfItsUser(@TempDir Path folder) throws Exception {
+  void soDoesOneThatReachesAllButTheNodeOfItsClerk(@TempDir Path folder) throws Exception {
     try (var servers = new StallingServers(folder, 5, Hooks.none())) {
+      servers.server(1).chat().user("ada").start(Placement.NEAR_CALLER).join();
+      servers.server(2).chat().room("hall").start(Placement.NEAR_CALLER).join();
       Talker laptop = servers.signIn(1, "ada", "hall");
       servers.stall(PATIENCE, 0, 1);
 
       Talker ada = Talker.connect(servers.server(0).gateway().uri()).offer(servers.token("ada"));
 
-      await("a close")
+      await("a sign-in")
           .atMost(Duration.ofSeconds(20))
           .until(
               () -> {
-                laptop.ask("join", "hall"); // So her user goes on running there.
-                return !ada.isOpen();
+                laptop.ask("join", "hall"); // So her clerk goes on running there.
+                return !ada.heard("live").isEmpty();
               });
-      assertThat(ada.closeCode()).isEqualTo(1013);
+      laptop.say("hall", "still here");
+      ada.hear("still here");
     }
   }
 }

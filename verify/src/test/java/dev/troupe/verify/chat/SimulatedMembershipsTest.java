@@ -1,0 +1,207 @@
+package dev.troupe.verify.chat;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.node.Node;
+import dev.troupe.simulator.TestCluster;
+import dev.troupe.simulator.TestPlan;
+import dev.troupe.tidewire.lease.Lease;
+import dev.troupe.tidewire.membership.Memberships;
+import dev.troupe.tidewire.stays.Effect;
+import dev.troupe.tidewire.stays.Intent;
+import dev.troupe.tidewire.stays.Revision;
+import dev.troupe.tidewire.stays.Stays;
+import dev.troupe.tidewire.stays.Verdict;
+import dev.troupe.tidewire.stays.Version;
+import dev.troupe.topics.Position;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Clerks and leases on the real log, names and shared state, in a simulated cluster. */
+class SimulatedMembershipsTest {
+  private static final List<String> USERS =
+      IntStream.range(0, 8).mapToObj(it -> "user " + it).toList();
+  private static final List<String> ROOMS = List.of("hall", "attic");
+
+  /** A node, with the highest version of each user that it has read or heard of. */
+  private static final class Site {
+    final Node node;
+    final Memberships memberships;
+    final Map<String, Long> known = new HashMap<>();
+    final Map<String, Long> readAt = new HashMap<>();
+
+    Site(Node node) {
+      this.node = node;
+      memberships =
+          new Memberships(
+              node,
+              KeepAliveOptions.DEFAULT.withoutRebalancing(),
+              revision -> known.merge(revision.user(), revision.version(), Math::max) > 0,
+              () -> CompletableFuture.completedFuture(null));
+      memberships.start();
+    }
+
+    boolean trustsItsCopyOf(String user) {
+      Lease lease = memberships.leases().of(user);
+      return readAt.get(user) instanceof Long time
+          && lease.isHeldAt(node.nanoTime())
+          && lease.covers(time);
+    }
+  }
+
+  /** The last request for a user and room. It has given up all earlier ones. */
+  private static final class Wish {
+    final boolean isIn;
+    boolean isDone;
+
+    Wish(boolean isIn) {
+      this.isIn = isIn;
+    }
+  }
+
+  private static final class Story {
+    final TestCluster<Site> cluster;
+    final Map<List<String>, Wish> wishes = new HashMap<>();
+    final Map<String, Long> lastDone = new HashMap<>();
+    final Map<String, Long> lastEnd = new HashMap<>();
+    int done;
+    int trusted;
+
+    Story(TestCluster<Site> cluster) {
+      this.cluster = cluster;
+    }
+
+    String pick(List<String> names) {
+      return names.get(cluster.random().nextInt(names.size()));
+    }
+
+    void changeAny(Site site) {
+      change(site, pick(USERS), pick(ROOMS), cluster.random().nextBoolean());
+    }
+
+    boolean change(Site site, String user, String room, boolean isIn) {
+      var wish = new Wish(isIn);
+      wishes.put(List.of(user, room), wish);
+      Effect effect =
+          isIn ? new Effect.In(room, new Position(1, 1)) : new Effect.Out(room, null, true);
+      Verdict verdict = send(site, user, new Intent(effect, Version.NONE, false));
+      while (verdict instanceof Verdict.Stale stale && wishes.get(List.of(user, room)) == wish) {
+        verdict = send(site, user, new Intent(effect, stale.touched(), false));
+      }
+      if (verdict instanceof Verdict.Done(var revision)) {
+        wish.isDone = true;
+        done++;
+        lastDone.merge(user, revision.version(), Math::max);
+        lastEnd.merge(user, isIn ? 0 : revision.version(), Math::max);
+      }
+      return wish.isDone;
+    }
+
+    Verdict send(Site site, String user, Intent intent) {
+      try {
+        return cluster.await(site.memberships.change(user, intent, ofSeconds(3)));
+      } catch (CompletionException _) {
+        return Verdict.Denied.UNAVAILABLE;
+      }
+    }
+
+    /** As a forwarder does, it reads only if it cannot trust what it has. */
+    void look(Site site) {
+      String user = pick(USERS);
+      if (site.trustsItsCopyOf(user)) {
+        trusted++;
+        assertThat(site.known.get(user))
+            .as("a trusted copy of %s lacks no end that was answered", user)
+            .isGreaterThanOrEqualTo(lastEnd.getOrDefault(user, 0L));
+        return;
+      }
+      long began = site.node.nanoTime();
+      long before = lastDone.getOrDefault(user, 0L);
+      Stays stays = cluster.await(site.memberships.read(user).exceptionally(_ -> null));
+      if (stays != null) {
+        assertThat(stays.version()).as("a read has all that was done").isGreaterThanOrEqualTo(before);
+        site.known.merge(user, stays.version(), Math::max);
+        site.readAt.merge(user, began, Math::max);
+      }
+    }
+
+    void checkAtRest(Site site) {
+      for (String user : USERS) {
+        Stays stays = cluster.await(site.memberships.read(user));
+        for (String room : ROOMS) {
+          boolean isIn = stays.open().containsKey(room);
+          if (wishes.get(List.of(user, room)) instanceof Wish last && last.isDone) {
+            assertThat(isIn).as("the last request of %s stands", user).isEqualTo(last.isIn);
+          }
+          var list = cluster.await(site.memberships.membersOf(room).readAgreed());
+          assertThat(list.value().contains(user)).as("%s in %s", user, room).isEqualTo(isIn);
+        }
+      }
+    }
+  }
+
+  @Test
+  void recordsCopiesAndListsAgreeThroughFaultsAndAChangeOfTheView() {
+    plan(5)
+        .forSeeds(
+            3,
+            cluster -> {
+              var story = new Story(cluster);
+              try (var _ = cluster.every(ofMillis(100), story::changeAny);
+                  var _ = cluster.every(ofMillis(20), story::look)) {
+                cluster.advance(ofSeconds(3));
+                cluster.addNode();
+                cluster.advanceWithFaults(ofSeconds(30));
+                int before = story.done;
+                cluster.awaitUntil(() -> story.done > before + 20);
+              }
+              cluster.advance(ofSeconds(30));
+
+              cluster.run(0, story::checkAtRest);
+              assertThat(story.trusted).isPositive();
+            });
+  }
+
+  /** A cluster of four has groups of three. */
+  @Test
+  void changesGoOnInGroupsThatHaveLostASeatAndTheirSparesGoAfterwards() {
+    TestCluster<Site> cluster = plan(4).start(1);
+    var story = new Story(cluster);
+    cluster.kill(3);
+    cluster.advance(ofSeconds(6));
+
+    for (String user : USERS) {
+      for (boolean isIn : List.of(true, false, true)) {
+        cluster.run(0, site -> assertThat(story.change(site, user, "hall", isIn)).isTrue());
+      }
+    }
+    assertThat(sparesIn(cluster)).isNotEmpty();
+
+    cluster.restart(3);
+    cluster.advance(ofSeconds(70));
+    assertThat(sparesIn(cluster)).isEmpty();
+    cluster.run(3, story::checkAtRest);
+  }
+
+  private static List<Revision> sparesIn(TestCluster<Site> cluster) {
+    var spares = new ArrayList<Revision>();
+    for (String user : USERS) {
+      var set = cluster.node(0).state().set("spare-stays/" + user, Revision.class);
+      spares.addAll(cluster.await(set.readAgreed()).value());
+    }
+    return spares;
+  }
+
+  private static TestPlan<Site> plan(int nodes) {
+    return TestCluster.of(nodes, Site::new).messages(Memberships.MESSAGES.toArray(Class<?>[]::new));
+  }
+}
