@@ -14,7 +14,11 @@ A pipelined request was at first dated too late in two ways. If it began in one 
 
 **Cost.** A change begins 1 ms later, and each response takes one more system call. One that has waited for its user to be restarted gets 503 or 504 and must be sent again, since the new run does not know what the old one did last.
 
-**What is open.** Both cases need a proxy that hides the close.
+**Second fix.** No node can tell a request that a proxy has held whole from a fresh one: take one run in which a backend gives up a `PUT` and then removes the user, and another in which it removes the user and then sends that `PUT`. All nodes get the same bytes at the same times, and must act in opposite ways. So the sender now brings a version. Each answer has an `ETag`, the version of the room's last change in [the user's record](../one-record-for-each-user.md), and a request with `If-Match` undoes nothing later. A `PUT` without one gets 428 if it would undo a removal. Nobody receives the 428 of a request that was given up.
 
-- A request that the proxy has held whole. No fix in the node is possible: take one run in which a backend gives up a `PUT` and then removes the user, and another in which it removes the user and then sends that `PUT`. If the proxy holds the first until the second would be sent, all nodes get the same bytes at the same times, and must act in opposite ways. Only a date or a version from the sender would tell them apart, and the API has neither. To refuse a first try is no help, since the proxy may hold any number of tries. A redirect to a dated address would show that the sender still waits, but would fail every backend whose client follows none, as Java's and curl do by default.
-- A request whose first bytes came under 500 ms ago. Dates err on the early side, so without that margin a `DELETE` that follows a `PUT`'s answer on another connection would often get 503.
+To demand a tag of every request would have closed the bug, and deleted `Arrivals`. It would also have broken every backend, and added a round trip to each change. The 428 breaks only backends that let removed users back in, which is where a mistake gives rights away.
+
+**What is open.** All of it needs a proxy that hides the close, and a request without `If-Match` that was held whole or whose first bytes came under 500 ms ago. Dates err on the early side, so without that margin a `DELETE` that follows a `PUT`'s answer on another connection would often get 503.
+
+- A `DELETE` can undo a later `PUT` or join.
+- A `PUT` can undo the user's own later leave, or a removal that 1,000 later removals of that user have pushed out of its record.

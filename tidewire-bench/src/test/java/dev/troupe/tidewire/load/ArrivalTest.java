@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Cursor;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry;
@@ -119,9 +120,9 @@ class ArrivalTest {
     client.live(0, FIVE);
     var five = Map.of(Ids.room(0), FIVE);
 
-    client.onNotice(new Notice.SignedIn(List.of()));
+    client.onNotice(new Notice.SignedIn(List.of(), null));
     assertThat(client.positions()).contains(five);
-    client.onNotice(new Notice.Left(Ids.room(0)));
+    client.onNotice(new Notice.Left(Ids.room(0), new Cursor(0, 1, List.of())));
     assertThat(client.positions()).contains(Map.of());
     Recorder reconnected = client.succeed();
     assertThat(reconnected.left()).contains(five);

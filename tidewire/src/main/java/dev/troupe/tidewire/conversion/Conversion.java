@@ -26,8 +26,10 @@ import org.slf4j.LoggerFactory;
  * in reach. A cluster without earlier memberships waits for nothing. Thread-safe.
  */
 public final class Conversion {
+  /** The key of its {@link Progress}. */
+  static final String PROGRESS = "conversion-of-memberships";
+
   private static final Logger LOG = LoggerFactory.getLogger(Conversion.class);
-  private static final String PROGRESS = "conversion-of-memberships";
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
   private static final Duration BETWEEN_IDLE_LOOKS = Duration.ofSeconds(1);
   private static final long LONGEST_WAIT = Duration.ofSeconds(3).toNanos();
@@ -65,7 +67,7 @@ public final class Conversion {
     return isPending;
   }
 
-  private Optional<String> obstacle() {
+  Optional<String> obstacle() {
     if (!isPending) {
       return Optional.empty();
     }
