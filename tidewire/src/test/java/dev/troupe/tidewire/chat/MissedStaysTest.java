@@ -187,6 +187,17 @@ class MissedStaysTest {
     assertThat(returnAfterANewJoin()).containsExactly("Gap", "next");
   }
 
+  /** W13. The stay ended in an epoch that began on a node whose clock was behind. */
+  @Test
+  void aPositionOfAnotherEpochDoesNotShowThatAStayWasRead() {
+    Position until = home.post("missed");
+    var from = new Position(until.epoch() + 1, until.offset() - 10);
+    home.writeUnheard(new Effect.In(ROOM, from), new Effect.Out(ROOM, until, false));
+    laptop.positions.put(ROOM, new Position(from.epoch(), until.offset() + 10));
+
+    assertThat(returnUntilLeft()).containsExactly("Gap");
+  }
+
   /** W1222. */
   @Test
   void theGapOfAnImportedStayIsInTheRoomsEpoch() {
@@ -319,7 +330,8 @@ class MissedStaysTest {
     home.post("next");
     long era = chat.memberships().read("ada").join().era();
 
-    for (Cursor forged : List.of(new Cursor(era + 1, 0, List.of()), new Cursor(era, 99, List.of()))) {
+    for (Cursor forged :
+        List.of(new Cursor(era + 1, 0, List.of()), new Cursor(era, 99, List.of()))) {
       laptop.left = null;
       laptop.cursor = forged;
       laptop.positions.clear();
@@ -334,14 +346,24 @@ class MissedStaysTest {
   private List<String> returnUntilLeft() {
     laptop.signIn(chat);
     while (!laptop.next(Notice.Left.class).room().equals(ROOM)) {}
-    return laptop.takeHeard();
+    return heardInTheRoom();
   }
 
   private List<String> returnAfterANewJoin() {
     join();
     home.post("next");
     laptop.signIn(chat);
-    return laptop.hearUpTo("next");
+    await().atMost(PATIENCE).until(() -> laptop.events.stream().anyMatch(this::isLiveInTheRoom));
+    return heardInTheRoom();
+  }
+
+  private boolean isLiveInTheRoom(Event<Post> event) {
+    return event instanceof Event.Live && event.topic().equals(ROOM);
+  }
+
+  private List<String> heardInTheRoom() {
+    laptop.events.removeIf(it -> !it.topic().equals(ROOM));
+    return laptop.takeHeard();
   }
 
   private void readAPostAndGoAway() {
