@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 final class Preload extends Write {
   private static final Duration ONE_TRY = Duration.ofSeconds(5);
   private static final Executor AFTER_A_PAUSE =
-      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+      CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
 
   private record Membership(Chat chat, String user, String room) {
     CompletableFuture<WriteOutcome> store() {
