@@ -71,6 +71,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Seats of saved state wait for other nodes. Run troupe status."}
+      - alert: TroupeStoresBehind
+        expr: troupe_logs_backlog_seconds > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Saves and durable messages wait for their replicas. Compare the nodes' troupe_logs_queue_age_seconds."}
       - alert: TroupePostsRefused
         expr: increase(troupe_topics_refused_total[2m]) > 0
         for: 5m

@@ -544,7 +544,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W765](W765-an-unseen-removal-is-never-told.md). A client is told nothing of a room that its user was added to and removed from while it was away
 - [W766](W766-a-join-under-way-undoes-a-ban.md). A join that is under way undoes a ban
 - [T767](T767-a-second-restore-sends-a-subscriber-back.md). After a second restore a subscriber with a limit is sent back to it
-- [S768](S768-openings-are-given-up-on-slow-links.md). With large values on slow links, openings are still given up (*open*)
+- [S768](S768-openings-are-given-up-on-slow-links.md). With large values on slow links, openings are still given up
 - [W769](W769-a-stay-that-ends-during-the-search.md). A stay that ends during a resumed session's search is not told
 - [N770](N770-a-killed-entity-has-no-successor.md). A killed entity has no successor while its last sends wait
 - [D780](D780-a-server-with-a-full-heap-never-exits.md). A server whose heap is full neither answers nor exits
@@ -666,3 +666,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [C1032](C1032-a-wildcard-reply-cannot-be-widened.md). A reply to a wildcard or a `Recipient` cannot be widened (*open*)
 - [C1033](C1033-another-pid-spoils-a-widened-reply.md). A call with a widened reply is unreadable beside another pid
 - [S1110](S1110-one-member-ends-a-removed-nodes-retention.md). One member that asks for as much ends a removed node's retention
+- [D1260](D1260-every-late-commit-is-hedged.md). When all seats are behind, every commit goes to all five
+- [D1261](D1261-a-late-third-seat-merges-whole-shards.md). A late third seat merges whole shards
+- [D1262](D1262-every-round-asks-a-declining-seat-again.md). Every round asks a seat that declines again and again
+- [D1263](D1263-merges-stand-in-line-with-commits.md). Merges delay commits, and the reads of openings starve
+- [D1264](D1264-the-cache-loses-the-names-that-commits-use.md). The seats' cache loses the names that commits use
+- [D1265](D1265-a-slow-commit-costs-the-name.md). A slow commit costs an entity its name

@@ -6,6 +6,6 @@
 
 **Cause.** By reading: small saves keep `Openings.expectedBytes` near zero, so all promises go at once. A seat declines beyond 4 MiB, which gives that round its deadline back. Why the small entities fail is not traced.
 
-**Fix.** **Open.** None was tried.
+**Fix.** That of [D1265](D1265-a-slow-commit-costs-the-name.md): the small entities' saves waited behind the large values for over 5 s, and no longer fail for that. Nothing was done about `expectedBytes`, so the large values' own openings may still be given up and begun again. The real case was not run again.
 
-**Test.** `SlowRecoveryStoriesTest#newEntitiesStartAndSaveWhileLargeValuesAreLoaded` is marked. With 200 values of 200 KB on links of 1 MB/s, openings are given up, and two of 40 new entities save nothing. With small values all do. That the cause is the same is not proved. The real case is in `verify/cases/openings`.
+**Test.** `SlowRecoveryStoriesTest#newEntitiesStartAndSaveWhileLargeValuesAreLoaded` failed before. With 200 values of 200 KB on links of 1 MB/s, openings were given up, and two of 40 new entities saved nothing. With small values all do. That the cause is the same is not proved. The real case is in `verify/cases/openings`.

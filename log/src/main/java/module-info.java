@@ -10,6 +10,8 @@ open module dev.troupe.log {
   exports dev.troupe.log;
   exports dev.troupe.log.protocol to
       dev.troupe.node;
+  exports dev.troupe.log.store to
+      dev.troupe.node;
   exports dev.troupe.log.runtime to
       dev.troupe.node,
       dev.troupe.topics;

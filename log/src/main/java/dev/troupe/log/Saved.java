@@ -19,8 +19,9 @@ import java.util.concurrent.CompletableFuture;
  * self.onComplete(balance.save(balance.get() + sum), caller::send);
  * }
  *
- * <p>If the save is not confirmed within 5 s, the process dies with {@link Reason#NAME_LOST}. Its
- * successor then starts with either the old state or the new one, and that choice stands.
+ * <p>If too few replicas have worked on the save for 5 s, the process dies with {@link
+ * Reason#NAME_LOST}. Its successor then starts with either the old state or the new one, and that
+ * choice stands.
  *
  * @param <S> any type that a message may have
  */

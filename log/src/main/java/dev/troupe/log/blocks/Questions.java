@@ -2,6 +2,7 @@ package dev.troupe.log.blocks;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.log.time.HedgeBudget;
 import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.time.Silences;
 import dev.troupe.log.wire.LogMessage;
@@ -25,7 +26,12 @@ public final class Questions {
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
 
+  /** A seat that owes so many replies is asked nothing more, so its backlog stays bounded. */
+  private static final int MOST_OWED = 4096;
+
   private record Open(long id, NodeId to, long asked, Consumer<LogReply> then) {}
+
+  final HedgeBudget hedges;
 
   private final Host<LogMessage> host;
   private final Map<Long, Open> open = new LinkedHashMap<>();
@@ -35,7 +41,8 @@ public final class Questions {
   private long lastId;
   private boolean isLookDue;
 
-  public Questions(Host<LogMessage> host) {
+  public Questions(Host<LogMessage> host, HedgeBudget hedges) {
+    this.hedges = hedges;
     this.host = host;
     peers.add(host.self().id());
   }
@@ -78,8 +85,15 @@ public final class Questions {
     return Duration.ofNanos(silences.nanosOf(seat, asked, host.nanoTime()));
   }
 
-  void ask(NodeId to, int shard, long roster, LogQuestion question, Consumer<LogReply> then) {
-    if (host.send(to, Lane.BULK, new Asked(++lastId, shard, roster, question))) {
+  void ask(
+      NodeId to,
+      int shard,
+      long roster,
+      LogQuestion question,
+      boolean isAwaited,
+      Consumer<LogReply> then) {
+    if (owedBy(to) < MOST_OWED
+        && host.send(to, Lane.BULK, new Asked(++lastId, shard, roster, question, isAwaited))) {
       open.put(lastId, new Open(lastId, to, host.nanoTime(), then));
       owed.merge(to, 1, Integer::sum);
       lookLater();

@@ -5,6 +5,7 @@ import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.log.seat.LogSeats;
 import dev.troupe.log.seat.LossMark;
 import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
@@ -116,7 +117,9 @@ public final class ReadServer {
   private void tellHowWhole(
       NodeId from, Asked asked, Bytes name, Chain chain, Predicate<Entries> hasEntry) {
     int shard = asked.shard();
-    store.<LogReply>submitUnhurried(
+    store.<LogReply>submitFor(
+        from,
+        JobPriority.REPAIR,
         entries ->
             hasEntry.test(entries)
                 ? new LogReply.Whole(entries.blocks().wholeThrough(shard, name, chain))
@@ -163,7 +166,9 @@ public final class ReadServer {
   }
 
   private void answer(NodeId to, Asked asked, Function<Entries, LogReply> work) {
-    store.submitUnhurried(
+    store.submitFor(
+        to,
+        asked.isAwaited() ? JobPriority.READ : JobPriority.REPAIR,
         work,
         it -> reply(to, asked, hasRoomFor(to) ? it : Questions.NONE),
         () -> reply(to, asked, Questions.NONE));

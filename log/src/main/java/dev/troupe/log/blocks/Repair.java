@@ -5,6 +5,7 @@ import dev.troupe.cluster.view.Roster;
 import dev.troupe.log.seat.LogSeats;
 import dev.troupe.log.store.Blocks;
 import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
@@ -119,7 +120,7 @@ final class Repair {
         new QuorumRead.Goal<Fetched>(
             this::haveHomesReplied, _ -> true, replies -> onCompared(deleted, replies));
     new QuorumRead<>(host, questions, shard, roster, deleted.getFirst(), Fetched.class, goal)
-        .start();
+        .startPatiently();
   }
 
   private void onCompared(List<Fetch> deleted, Map<NodeId, Fetched> replies) {
@@ -184,7 +185,7 @@ final class Repair {
               this::haveAllReplied, _ -> false, strays -> onStrays(gap, strays));
       new QuorumRead<>(
               host, questions, shard, roster, new LogQuestion.Strays(gap), Fetched.class, goal)
-          .start();
+          .startPatiently();
     } else {
       file(gap, found, gone);
     }
@@ -287,7 +288,7 @@ final class Repair {
   }
 
   private void ask(NodeId seat, LogQuestion question, Consumer<LogReply> then) {
-    questions.ask(seat, shard, roster.number(), question, then);
+    questions.ask(seat, shard, roster.number(), question, false, then);
   }
 
   private void drop(long through, boolean isAll) {
@@ -304,7 +305,7 @@ final class Repair {
 
   private <T> void onDisk(Function<Entries, T> work, Consumer<T> then) {
     if (seats.serves(shard, roster.number())) {
-      store.submitUnhurried(work, then, this::giveUp);
+      store.submit(JobPriority.REPAIR, work, then, this::giveUp);
     } else {
       host.execute(this::giveUp);
     }

@@ -2,6 +2,7 @@ package dev.troupe.log.blocks;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.Cutoff;
 import java.time.Duration;
@@ -63,7 +64,8 @@ public final class RetentionSweeper {
   private void look() {
     Cutoff now = cutoff.get();
     long old = changes.size() < LOOKS_IN_THE_JOURNAL ? 0 : changes.element();
-    store.submitUnhurried(entries -> tidy(entries, now, old), this::onTidied, this::lookLater);
+    store.submit(
+        JobPriority.REPAIR, entries -> tidy(entries, now, old), this::onTidied, this::lookLater);
   }
 
   private Result tidy(Entries entries, Cutoff now, long oldChanges) {

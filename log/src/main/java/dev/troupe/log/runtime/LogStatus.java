@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param saves those of its processes that have been acknowledged
  * @param failures the names that it has given up, as their logs could not be opened or written
- * @param seatsMerging its seats that do not vote yet, or still fetch blocks
+ * @param seatsMerging its seats that do not vote yet, or still fetch blocks, and one more while it
+ *     owes a slow seat commits
  * @param awaited the nodes without which some of its seats cannot merge
  * @param diskFull whether it wants no more records
  */

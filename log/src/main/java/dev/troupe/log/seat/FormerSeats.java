@@ -1,6 +1,7 @@
 package dev.troupe.log.seat;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Floor;
@@ -59,7 +60,9 @@ public final class FormerSeats {
   }
 
   private void delete(int shard, Bytes after) {
+    // In line with the merges, so that it deletes nothing of a seat that was taken since.
     store.submit(
+        JobPriority.MERGE,
         entries -> {
           entries.setFloor(shard, Floor.NONE);
           MergePage<EntryDigest> page = MergePage.ofDigests(entries, shard, after);

@@ -158,7 +158,12 @@ public final class LogSeats {
    * Whether it has yet to merge, for its own vote, after a step of the group, or for a third copy.
    */
   boolean owesMerge(int shard) {
-    return sitsIn(shard) && (!votes(shard) || merged[shard] < lastStep(shard) || owed.get(shard));
+    return isAwaited(shard) || (sitsIn(shard) && owed.get(shard));
+  }
+
+  /** Whether its vote, or the group's next step, waits for a merge. */
+  boolean isAwaited(int shard) {
+    return sitsIn(shard) && (!votes(shard) || merged[shard] < lastStep(shard));
   }
 
   void onMerged(int shard, long roster) {

@@ -43,6 +43,16 @@ public final class Blocks {
    */
   public record Lack(long wholeThrough, @Nullable Fetch gap, long bytes) {}
 
+  /**
+   * One name, as {@link #list} finds it.
+   *
+   * @param filedThrough the offset below its head's block
+   * @param mayLack see {@link #mayLack}
+   * @param mayHaveDeleted if not, {@link #deleted} has nothing
+   */
+  public record Listed(
+      Bytes name, boolean hasChain, long filedThrough, boolean mayLack, boolean mayHaveDeleted) {}
+
   /** A log's blocks up to an offset were written by this time, whatever their stamps say. */
   private record StepBack(Epoch epoch, long after, long millis) {}
 
@@ -180,6 +190,22 @@ public final class Blocks {
   public boolean mayLack(int shard, Bytes name) {
     LogSlot slot = entries.slot(shard, name);
     return slot.entry.head().chain() instanceof Chain chain && !follows(slot, chain.newest());
+  }
+
+  /** So many of a shard's names above one, or all that are left. It reads no blocks. */
+  public List<Listed> list(int shard, Bytes after, int count) {
+    List<Listed> page = new ArrayList<>();
+    entries.scanSlots(shard, after, slot -> page.add(listed(slot)) && page.size() < count);
+    return page;
+  }
+
+  private static Listed listed(LogSlot slot) {
+    if (!(slot.entry.head().chain() instanceof Chain chain)) {
+      return new Listed(slot.name, false, 0, false, false);
+    }
+    Block newest = chain.newest();
+    boolean mayHaveDeleted = slot.whole > 0 || (newest.count() > 0 && !newest.hasRecords());
+    return new Listed(slot.name, true, newest.after(), !follows(slot, newest), mayHaveDeleted);
   }
 
   /** Looks for the name's lowest gap. */

@@ -12,11 +12,13 @@ final class CachedSlot {
 
   private static final int CACHE_LINE_BYTES = 64;
 
+  static final byte[] NOTHING = {};
+
   final int shard;
   final Bytes name;
 
   /** The slot's run, and then its row. */
-  byte[] bytes = {};
+  byte[] bytes = NOTHING;
 
   int runBytes;
 
@@ -32,6 +34,11 @@ final class CachedSlot {
   boolean isAhead;
 
   long since;
+
+  /** Whether it is in the cache's line of changed slots, and in that of idle ones. */
+  boolean isRecent;
+
+  boolean isListedAsIdle;
 
   /** Its weight, as it was last counted. */
   int weighed;

@@ -60,10 +60,11 @@ final class LogSlot {
   /** The bytes of records that its head's row counts for. */
   private int counted;
 
-  LogSlot(Draft draft, int shard, Bytes name) {
+  /** From its head's row, if it has one. */
+  LogSlot(int shard, Bytes name, byte @Nullable [] row) {
     this.shard = shard;
     this.name = name;
-    if (draft.get(LogLayout.headKey(shard, name)) instanceof byte[] row) {
+    if (row != null) {
       entry = read(LogLayout.open(row));
       counted = row[0] == LogLayout.COUNTED ? bytesInHead() : 0;
     } else {
@@ -105,10 +106,6 @@ final class LogSlot {
     run = Buffers.withRoom(run, Long.BYTES + HEADER_BYTES + LogLayout.sizeOf(entry));
     put(run.putLong(runLast));
     target.bytes = run.position(target.runBytes).array();
-  }
-
-  static SeatEntry entryIn(Bytes name, byte[] row) {
-    return LogLayout.entry(name, LogLayout.open(row).position(HEADER_BYTES));
   }
 
   /** The block must follow the run, if there is one. */

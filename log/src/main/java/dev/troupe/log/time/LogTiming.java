@@ -10,16 +10,22 @@ public final class LogTiming {
   /** The longest that a commit waits for others to share its messages and syncs. */
   public static final Duration GROUP_COMMIT = Duration.ofMillis(5);
 
-  /** A round asks the other seats after so long, and twice the time that rounds usually take. */
+  /** A round is late after so long, and twice the time that rounds usually take. */
   public static final Duration SOONEST_HEDGE = Duration.ofMillis(10);
 
-  /** It does so after this long at the latest. */
-  public static final Duration LATEST_HEDGE = Duration.ofMillis(500);
+  /**
+   * A seat that answers nothing for so long has stalled, and is replaced whatever the budget says.
+   * It has more time while rounds are slow.
+   */
+  public static final Duration SOONEST_STALL = Duration.ofMillis(500);
+
+  /** It has this long at the most. */
+  public static final Duration LATEST_STALL = Duration.ofSeconds(3);
 
   /** The longest pause before a round that was refused tries again. */
   public static final Duration SLOWEST_RETRY = Duration.ofMillis(250);
 
-  /** So long a commit may take, and an opening on which too few seats work. */
+  /** So long a commit or an opening may take, if too few seats work on it. */
   public static final Duration COMMIT = Duration.ofSeconds(5);
 
   /** So often a holder tells a seat of the commits that it has missed. */

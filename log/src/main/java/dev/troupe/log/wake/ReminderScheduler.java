@@ -8,6 +8,7 @@ import dev.troupe.log.blocks.Questions;
 import dev.troupe.log.blocks.QuorumRead;
 import dev.troupe.log.blocks.Repairs;
 import dev.troupe.log.seat.LogSeats;
+import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.ReminderIndex.Due;
 import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.LogQuestion;
@@ -110,7 +111,8 @@ public final class ReminderScheduler {
       long now = wallMillis.getAsLong();
       long nanoTime = host.nanoTime();
       long end = now - (isFull ? OVERDUE_MILLIS : 0);
-      store.submitUnhurried(
+      store.submit(
+          JobPriority.READ,
           entries ->
               new Found(
                   entries.reminderIndex().between(after, end, NAMES_A_PAGE),
@@ -162,7 +164,8 @@ public final class ReminderScheduler {
         startProcess(due, done);
         return;
       }
-      store.submitUnhurried(
+      store.submit(
+          JobPriority.READ,
           entries -> entries.get(due.shard(), due.name()).head(),
           head -> {
             if (head.dueMillis() == due.millis()) {
@@ -189,7 +192,8 @@ public final class ReminderScheduler {
     }
 
     private void take(Due due, SeatEntry newer, Runnable done) {
-      store.submitUnhurried(
+      store.submit(
+          JobPriority.READ,
           entries -> {
             entries.merge(due.shard(), newer);
             return true;

@@ -31,7 +31,7 @@ class QuorumReadTest {
   private static final NodeId QUICK = new NodeId("quick", 1);
 
   private final ManualHost host = new ManualHost();
-  private final Questions questions = new Questions(host);
+  private final Questions questions = new Questions(host, new dev.troupe.log.time.HedgeBudget());
   private int results;
 
   @Test

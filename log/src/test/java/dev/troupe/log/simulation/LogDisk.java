@@ -33,6 +33,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   private long recoveredVersion;
   private boolean isNearlyFull;
   private IntConsumer onWritten = _ -> {};
+  private Runnable onRow = () -> {};
 
   /** The one of a machine. */
   public static LogDisk of(Machine machine) {
@@ -43,6 +44,15 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   static void limit(Machine machine, int bytesASecond) {
     of(machine).onWritten =
         bytes -> machine.occupyDisk(Duration.ofSeconds(bytes).dividedBy(bytesASecond));
+  }
+
+  /** From now on each row that a machine reads or writes takes so long. */
+  static void slowRows(Machine machine, Duration each, SlowLink clock) {
+    of(machine).onRow =
+        () -> {
+          machine.occupyDisk(each);
+          clock.onWorked(each);
+        };
   }
 
   @Override
@@ -63,13 +73,20 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
     @Override
     public byte @Nullable [] get(byte[] key) {
       check();
+      onRow.run();
       return cache.get(key);
     }
 
     @Override
     public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
       check();
-      cache.scan(from, to, visitor);
+      cache.scan(
+          from,
+          to,
+          (key, row) -> {
+            onRow.run();
+            return visitor.test(key, row);
+          });
     }
 
     @Override
@@ -91,6 +108,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
       }
       cache.commit(changes);
       written.putAll(changes);
+      changes.forEach((_, _) -> onRow.run());
       changes.forEach((_, value) -> onWritten.accept(value == null ? 0 : value.length));
     }
 

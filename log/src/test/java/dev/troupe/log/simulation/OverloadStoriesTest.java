@@ -30,11 +30,28 @@ class OverloadStoriesTest {
   private int confirmed;
 
   @Test
-  void afterABurstOfSavesEachEntityThatDiedIsStartedAgainOnce() {
+  void aBurstOfSavesCostsNoEntityItsName() {
     start();
     List<CompletableFuture<Reason>> ends = sendToAll(0);
     simulation.runFor(ofSeconds(5));
     limitDisks();
+    confirmed = 0;
+    var _ = sendToAll(VALUE_BYTES);
+    simulation.runFor(ofSeconds(60));
+
+    assertThat(ends).noneMatch(CompletableFuture::isDone);
+    assertThat(confirmed).isEqualTo(ENTITIES);
+
+    assertThat(loaded).isZero();
+  }
+
+  @Test
+  void eachEntityThatHungDisksHaveCostItsNameIsStartedAgainOnce() {
+    start();
+    List<CompletableFuture<Reason>> ends = sendToAll(0);
+    simulation.runFor(ofSeconds(5));
+    limitDisks();
+    simulation.machines().forEach(machine -> machine.hangDisk(ofSeconds(7)));
 
     var _ = sendToAll(VALUE_BYTES);
     simulation.runFor(ofSeconds(60));

@@ -73,10 +73,14 @@ abstract class RecordsStories {
   }
 
   HeldLog open(Machine machine, String id) {
-    var hold = new Hold(id, new CompletableFuture<>());
-    HeldLog log = kind(machine).open(hold, START, hold);
-    cluster.await(hold.opened());
-    return log;
+    return openAll(machine, List.of(id)).getFirst();
+  }
+
+  List<HeldLog> openAll(Machine machine, List<String> ids) {
+    List<Hold> holds = ids.stream().map(id -> new Hold(id, new CompletableFuture<>())).toList();
+    List<HeldLog> logs = holds.stream().map(it -> kind(machine).open(it, START, it)).toList();
+    holds.forEach(hold -> cluster.await(hold.opened()));
+    return logs;
   }
 
   void post(HeldLog log, int commits, int recordsEach) {

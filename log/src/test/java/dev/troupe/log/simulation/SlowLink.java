@@ -25,6 +25,8 @@ final class SlowLink {
   private int bytesASecond;
   private long busyUntil;
   private long carried;
+  private long workedNanos;
+  private Consumer<Object> watcher = _ -> {};
 
   /**
    * One for the live lane is a single node's, and what waits in it counts as that node's backlog.
@@ -36,6 +38,16 @@ final class SlowLink {
 
   void limit(int bytesASecond) {
     this.bytesASecond = bytesASecond;
+  }
+
+  /** It sees what is sent from now on, in any lane. */
+  void watch(Consumer<Object> next) {
+    watcher = next;
+  }
+
+  /** The offloaded work that is running has taken so much longer, and its clock shows that. */
+  void onWorked(Duration time) {
+    workedNanos += time.toNanos();
   }
 
   /** The bytes since it was limited. */
@@ -74,6 +86,7 @@ final class SlowLink {
   private record End<M>(SlowLink link, Host<M> host) implements Host<M> {
     @Override
     public boolean send(NodeId to, Lane lane, M message) {
+      link.watcher.accept(message);
       if (link.bytesASecond == 0 || lane != link.lane || to.equals(self().id())) {
         return host.send(to, lane, message);
       }
@@ -95,7 +108,7 @@ final class SlowLink {
 
     @Override
     public long nanoTime() {
-      return host.nanoTime();
+      return host.nanoTime() + link.workedNanos;
     }
 
     @Override
@@ -126,7 +139,16 @@ final class SlowLink {
 
     @Override
     public <T> void offload(Callable<T> work, Consumer<T> done, Consumer<Exception> failed) {
-      host.offload(work, done, failed);
+      host.offload(
+          () -> {
+            try {
+              return work.call();
+            } finally {
+              link.workedNanos = 0;
+            }
+          },
+          done,
+          failed);
     }
   }
 }

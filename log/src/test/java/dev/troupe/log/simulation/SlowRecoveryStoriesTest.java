@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.Saved;
 import dev.troupe.names.Kept;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -30,8 +29,8 @@ class SlowRecoveryStoriesTest {
   private final List<SlowLink> links = new ArrayList<>();
   private int confirmed;
 
+  /** S768. */
   @Test
-  @KnownBug("S768")
   void newEntitiesStartAndSaveWhileLargeValuesAreLoaded() {
     startNewEntitiesAfterADeath(200_000);
   }

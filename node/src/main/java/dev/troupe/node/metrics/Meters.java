@@ -1,11 +1,16 @@
 package dev.troupe.node.metrics;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.stream.StreamEnding;
 import dev.troupe.cluster.stream.StreamStatistics;
 import dev.troupe.cluster.view.View;
+import dev.troupe.log.runtime.LogLoad;
 import dev.troupe.log.runtime.LogStatus;
+import dev.troupe.log.store.JobPriority;
+import dev.troupe.log.store.QueueLoad;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.health.Ailment;
 import dev.troupe.node.inspect.InspectedNode;
@@ -17,10 +22,12 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
@@ -50,6 +57,7 @@ public final class Meters implements MeterBinder {
     state(new Source<>(registry, subject.state().state()::metrics));
     names(registry);
     saved(new Source<>(registry, subject.log()::status));
+    logs(new Source<>(registry, subject.log()::load));
     topics(new Source<>(registry, subject.topics()::counts));
   }
 
@@ -144,6 +152,26 @@ public final class Meters implements MeterBinder {
     log.counter("saved.failures", LogStatus::failures);
     log.gauge("saved.shards.merging", LogStatus::seatsMerging);
     log.gauge("logs.full", it -> it.diskFull() ? 1 : 0);
+  }
+
+  private static void logs(Source<LogLoad> load) {
+    for (JobPriority priority : JobPriority.values()) {
+      logQueue(load, TagValues.of(priority), it -> requireNonNull(it.queues().get(priority)));
+    }
+    logQueue(load, "sync", LogLoad::unsynced);
+    load.counter("logs.stalled.seconds", it -> seconds(it.stalled()));
+    load.gauge("logs.backlog.seconds", it -> seconds(it.backlog()));
+    load.counter("logs.hedges", LogLoad::hedges);
+  }
+
+  private static void logQueue(
+      Source<LogLoad> load, String name, Function<LogLoad, QueueLoad> queue) {
+    load.gauge("logs.queue.depth", it -> queue.apply(it).depth(), "queue", name);
+    load.gauge("logs.queue.age.seconds", it -> seconds(queue.apply(it).age()), "queue", name);
+  }
+
+  private static double seconds(Duration duration) {
+    return duration.toNanos() / 1e9;
   }
 
   private static void topics(Source<TopicsService.Counts> topics) {

@@ -34,6 +34,9 @@ final class BulkFamilies {
 
   private static final int BRIEF_FLUSHES = 2;
 
+  /** Each blob file would stay open once it is read, and a full disk has tens of thousands. */
+  private static final int MOST_OPEN_FILES = 1024;
+
   private final byte shortLived;
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   private boolean isReclaiming;
@@ -64,6 +67,7 @@ final class BulkFamilies {
         // So that the milestones vouch for both.
         .setAtomicFlush(true)
         .setBytesPerSync(MIB)
+        .setMaxOpenFiles(MOST_OPEN_FILES)
         .setWriteBufferSize(32 * MIB)
         .setMaxWriteBufferNumber(3)
         .setLevel0FileNumCompactionTrigger(LASTING_FLUSHES)

@@ -1,5 +1,7 @@
 package dev.troupe.state.disk;
 
+import java.time.Duration;
+
 /** Where one node keeps its rows. The methods block, and throw {@link StorageException}. */
 public interface Storage {
   /** Why contents were set aside. */
@@ -23,6 +25,11 @@ public interface Storage {
   /** Whether its file system has so little room that what can be refused should be. */
   default boolean isNearlyFull() {
     return false;
+  }
+
+  /** For how long writes have waited for flushes and compactions. It does not block. */
+  default Duration stalled() {
+    return Duration.ZERO;
   }
 
   /** How much memory may hold recent rows, which spares the table most of its work. */

@@ -206,10 +206,16 @@ class TimingTest {
 
   @Test
   void aLogOutwaitsASilentReplicaButNotAHungDisk() {
-    assertThat(List.of(LogTiming.GROUP_COMMIT, LogTiming.SOONEST_HEDGE, LogTiming.LATEST_HEDGE))
+    assertThat(
+            List.of(
+                LogTiming.GROUP_COMMIT,
+                LogTiming.SOONEST_HEDGE,
+                LogTiming.SOONEST_STALL,
+                LogTiming.LATEST_STALL))
         .isSorted();
     assertThat(LogTiming.COMMIT)
-        .isGreaterThan(STREAM_ENDS.plus(LogTiming.LATEST_HEDGE).plus(LogTiming.SLOWEST_RETRY))
+        .isGreaterThan(STREAM_ENDS.plus(LogTiming.SOONEST_STALL).plus(LogTiming.SLOWEST_RETRY))
+        .isGreaterThan(LogTiming.LATEST_STALL.plus(LogTiming.SLOWEST_RETRY).plus(SLACK))
         .isLessThan(Disk.HANGS_AFTER);
   }
 

@@ -1,0 +1,195 @@
+package dev.troupe.log.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofNanos;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.log.runtime.HeldLog;
+import dev.troupe.log.runtime.LogService;
+import dev.troupe.log.wire.LogMessage;
+import dev.troupe.log.wire.LogOperation;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.state.disk.MemoryStorage.Condition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Being late makes no more work, and the work in flight returns to what it was. */
+class SteadyStoriesTest extends RecordsStories {
+  private final Set<LogOperation> commits = new HashSet<>();
+  private int requests;
+  private int comparisons;
+
+  /** D1260. */
+  @Test
+  void whenAllSeatsAreBehindCommitsAreNotSentToAllFive() {
+    start(5);
+    List<HeldLog> logs = openMany(500);
+    simulation.machines().forEach(machine -> LogDisk.limit(machine, 400_000));
+    countMessages();
+
+    postWheneverStored(logs, 1_000, ofSeconds(20));
+
+    assertThat(commits).hasSizeGreaterThan(4 * logs.size());
+    assertThat(requests).isLessThan((int) (3.4 * commits.size()));
+    awaitCalm(logs);
+  }
+
+  @Test
+  void aSeatWhoseDiskHangsIsPassedOverAlsoBeyondTheBudget() {
+    start(5);
+    List<HeldLog> logs = openMany(2_000);
+    cluster.machine(1).hangDisk(ofSeconds(8));
+
+    logs.forEach(log -> append(log, 10));
+    simulation.runFor(ofSeconds(2));
+
+    assertThat(logs).allMatch(log -> log.tip().last() == START + 1);
+  }
+
+  /** D1261. The longer stall outlasts the copies' place in line. */
+  @ParameterizedTest
+  @ValueSource(ints = {800, 4_000})
+  void aLateThirdSeatCatchesUpWithoutAMerge(int stallMillis) {
+    start(3);
+    List<HeldLog> logs = new ArrayList<>(openMany(100));
+    logs.add(open(cluster.machine(0), ID));
+    simulation.runFor(ofSeconds(5));
+    countMessages();
+    recordBytes = 10_000;
+
+    cluster.machine(2).hangDisk(ofMillis(stallMillis));
+    for (int round = 0; round < 5; round++) {
+      logs.subList(0, 100).forEach(log -> append(log, recordBytes));
+      post(logs.getLast(), 1, 1);
+    }
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(comparisons).isZero();
+    awaitCalm(logs);
+    cluster.machine(0).crash();
+    cluster.machine(1).crash();
+    assertThat(read(cluster.machine(2), logs.getLast().tip())).isEqualTo(numbers(1, 5));
+  }
+
+  /** D1262. */
+  @Test
+  void seatsThatDeclineAreNotAskedAgainByEveryCommit() {
+    start(3);
+    List<HeldLog> logs = openMany(2_000);
+    List<Machine> full = simulation.machines().subList(1, 3);
+    full.forEach(machine -> LogDisk.of(machine).become(Condition.FULL));
+    countMessages();
+
+    logs.forEach(log -> append(log, 10));
+    simulation.runFor(ofSeconds(2));
+    assertThat(requests).isLessThan((int) (3.5 * logs.size()));
+
+    full.forEach(machine -> LogDisk.of(machine).become(Condition.SOUND));
+    simulation.runFor(ofMillis(2_500));
+    assertThat(logs).allMatch(log -> log.tip().last() == START + 1);
+  }
+
+  /** D1263. */
+  @Test
+  void commitsOvertakeTheMergesOfASeatThatComesBackEmpty() {
+    cluster = new SimulatedCluster(simulation, 64, ofMinutes(10), this::declare);
+    start(3);
+    List<HeldLog> logs = openMany(6_000);
+    cluster.machine(2).crash();
+    cluster.machine(2).emptyDisk();
+    simulation.machines().forEach(machine -> LogDisk.slowRows(machine, ofNanos(100_000), link));
+    cluster.machine(2).start();
+
+    Duration longest = Duration.ZERO;
+    for (int post = 0; post < 300; post++) {
+      HeldLog log = logs.get(post);
+      long began = simulation.now();
+      append(log, 10);
+      simulation.runUntil(ofSeconds(5), () -> log.tip().last() > START);
+      Duration took = ofNanos(simulation.now() - began);
+      longest = took.compareTo(longest) > 0 ? took : longest;
+      simulation.runFor(ofMillis(50));
+    }
+
+    assertThat(longest).isLessThan(ofMillis(200));
+    awaitCalm(logs);
+    assertThat(LogDisk.of(cluster.machine(2)).entries()).hasSize(logs.size());
+  }
+
+  @Test
+  void theBacklogIsThatOfTheQuickestQuorum() {
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    cluster.machine(2).hangDisk(ofSeconds(3));
+    post(log, 10, 1);
+    assertThat(log.backlogNanos()).isZero();
+
+    cluster.machine(1).hangDisk(ofSeconds(2));
+    append(log, 10);
+    simulation.runFor(ofSeconds(1));
+    assertThat(ofNanos(log.backlogNanos())).isBetween(ofMillis(900), ofMillis(1_020));
+    assertThat(logsOf(cluster.machine(1)).load().queues().values())
+        .anyMatch(queue -> queue.depth() > 0 && queue.age().toMillis() > 900);
+
+    awaitCalm(List.of(log));
+  }
+
+  private List<HeldLog> openMany(int count) {
+    return openAll(cluster.machine(0), IntStream.range(0, count).mapToObj(it -> "r" + it).toList());
+  }
+
+  private void countMessages() {
+    link.watch(
+        message -> {
+          if (message instanceof LogMessage.Requests sent) {
+            requests += sent.all().size();
+            sent.all().forEach(request -> commits.add(request.operation()));
+          }
+          comparisons += message instanceof LogMessage.Compare ? 1 : 0;
+        });
+  }
+
+  private void postWheneverStored(List<HeldLog> logs, int bytes, Duration duration) {
+    var last = new long[logs.size()];
+    for (long end = simulation.now() + duration.toNanos(); simulation.now() < end; ) {
+      for (int i = 0; i < last.length; i++) {
+        last[i] = logs.get(i).tip().last() >= last[i] ? append(logs.get(i), bytes) : last[i];
+      }
+      simulation.runFor(ofMillis(20));
+    }
+  }
+
+  private static long append(HeldLog log, int bytes) {
+    long offset = log.append(0, new byte[bytes], 0, bytes);
+    log.release();
+    return offset;
+  }
+
+  private void awaitCalm(List<HeldLog> logs) {
+    simulation.runUntil(
+        ofSeconds(60), () -> simulation.machines().stream().allMatch(SteadyStoriesTest::isCalm));
+    assertThat(logs).allMatch(log -> log.backlogNanos() == 0);
+    assertThat(simulation.machines()).allMatch(it -> logsOf(it).status().failures() == 0);
+  }
+
+  private static boolean isCalm(Machine machine) {
+    LogService logs = logsOf(machine);
+    return logs.status().seatsMerging() == 0
+        && logs.load().backlog().isZero()
+        && logs.load().queues().values().stream().allMatch(queue -> queue.depth() == 0);
+  }
+
+  private static LogService logsOf(Machine machine) {
+    return machine.node().part(LogService.class);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.troupe.state.disk;
+
+import java.time.Duration;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** For how long RocksDB has held writes back, because its flushes or compactions were behind. */
+final class Stalls {
+  /** RocksDB delays a write by a millisecond at least, so a quicker one has not been stalled. */
+  private static final long SHORTEST_NANOS = Duration.ofMillis(1).toNanos();
+
+  private long microsOfThisOpening;
+  private volatile long micros;
+
+  /** RocksDB counts from its opening. */
+  void onOpened() {
+    microsOfThisOpening = 0;
+  }
+
+  /** On the writing thread, so that no reader of the figure waits for a stalled store. */
+  void afterWrite(RocksDB database, long tookNanos) throws RocksDBException {
+    if (tookNanos >= SHORTEST_NANOS) {
+      long counted =
+          Long.parseLong(
+              database
+                  .getMapProperty("rocksdb.dbstats")
+                  .getOrDefault("db.user_write_stall_micros", "0"));
+      micros = micros + counted - microsOfThisOpening;
+      microsOfThisOpening = counted;
+    }
+  }
+
+  Duration total() {
+    return Duration.ofNanos(micros * 1000);
+  }
+}
