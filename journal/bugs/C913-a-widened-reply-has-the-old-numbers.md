@@ -1,4 +1,4 @@
-# C913. A widened reply arrives with numbers of the old width (partly open)
+# C913. A widened reply arrives with numbers of the old width
 
 **Found by** a model's test of applications' types on three real nodes.
 
@@ -11,15 +11,12 @@
 **Fix.** When a call's pid leaves its node in a field, the call learns that field's type (`PidTypes`). It converts the numbers of its reply, and fails at an element of another type.
 Any other pid has the mark, which is now a hash of the names of all types within what it takes, records too. So has a call that another node passes on, or whose reply is a generic record.
 
-**What is open.** Nothing checks a bare collection that is sent to a name, or to a pid whose type is a variable. The receiver gets elements of the sender's type.
+**Whole messages.** Nothing checked a collection or a generic record that was sent to a name or an entity, or to a pid whose type is a variable. The receiver has no type to go by: a lambda that is a `Behavior<Set<Long>>` compiles to the same bytes as one that is a `Behavior<Set<Integer>>`.
+So the sender refuses such a message for any name, and for an entity's pid on another node, since that may come from a look-up. A field of a generic type whose pids take a type argument now has a mark of those arguments.
 
-| Option | Why it fails |
-| --- | --- |
-| Convert or check at the receiver | It has no type to go by. A lambda that is a `Behavior<Set<Long>>` can compile to the same bytes as one that is a `Behavior<Set<Integer>>`, and the same message is right for one and wrong for the other |
-| Refuse every such message between nodes | That breaks programs with only one version, whose messages the manual allows. It was not built |
+Stored values, topics, groups and factories are declared with a `Class`. A program that wants typed elements there needs an unchecked cast, and the compiler says so. They stay as they are.
 
-The first row was checked with `javac` 25: the two class files had the same SHA-256. The senders are the same too, so the whole cluster cannot tell the right program from the wrong one, and no fix is possible while such messages are allowed.
-
-**Test.** `BareCollectionsTest` has the calls, and `TypeArgumentsTest` the marks. `BareCollectionsTest#aHolderNeverGetsElementsOfAnotherType` is marked, and shows what is open.
+**Test.** `BareCollectionsTest` has the calls and the refusals, and `TypeArgumentsTest` the marks. The marked `aHolderNeverGetsElementsOfAnotherType` now also demands the refusal.
 
 **Cost.** Twenty bytes for a field with a mark. A call takes one more reference, and walks through a reply that is a collection. An interface within a marked pid's type needs a `@TypeName` to be renamed.
+A send by name looks its class up in a `ClassValue`. Programs that sent such messages by name must wrap them.

@@ -52,8 +52,11 @@ public record OmittedFields(Bytes encoded) {
   }
 
   private boolean mayBeAmbiguous(long field) {
-    return fields().anyMatch(it -> it == asAmbiguous(field))
-        || fields().noneMatch(it -> ValueClassMarks.isMark(tagOf(it)));
+    return fields().anyMatch(it -> it == asAmbiguous(field)) || !hasMarks();
+  }
+
+  private boolean hasMarks() {
+    return fields().anyMatch(it -> ValueClassMarks.isMark(tagOf(it)));
   }
 
   /** Whether there are none. */
@@ -79,6 +82,19 @@ public record OmittedFields(Bytes encoded) {
 
   /** See {@link Codec#check}. */
   void check(Registry registry, Supplier<List<byte[]>> keys) {
+    if (registry.needsMarks && !hasMarks()) {
+      keys.get().stream()
+          .flatMap(key -> recordsIn(restoreIn(ValueTree.parse(key))))
+          .forEach(
+              record -> {
+                if (registry.find(record.type()) instanceof RecordFormat format) {
+                  record.fields().keySet().forEach(format.marks::checkUnmarkedField);
+                }
+              });
+    }
+    if (isEmpty()) {
+      return;
+    }
     fields()
         .forEach(
             field -> {
@@ -95,14 +111,20 @@ public record OmittedFields(Bytes encoded) {
 
   /** The tags of the fields of all records of one type in a value. */
   private static Stream<Integer> tagsIn(ValueTree value, int record) {
+    return recordsIn(value)
+        .filter(found -> found.type() == record)
+        .flatMap(found -> found.fields().keySet().stream());
+  }
+
+  private static Stream<ValueTree.Fields> recordsIn(ValueTree value) {
     return switch (value) {
-      case ValueTree.Fields(int type, var fields) ->
+      case ValueTree.Fields record ->
           Stream.concat(
-              type == record ? fields.keySet().stream() : Stream.empty(),
-              fields.values().stream().flatMap(field -> tagsIn(field, record)));
-      case ValueTree.Items(_, var items) -> items.stream().flatMap(item -> tagsIn(item, record));
+              Stream.of(record),
+              record.fields().values().stream().flatMap(OmittedFields::recordsIn));
+      case ValueTree.Items(_, var items) -> items.stream().flatMap(OmittedFields::recordsIn);
       case ValueTree.Entry(ValueTree key, ValueTree held) ->
-          Stream.concat(tagsIn(key, record), tagsIn(held, record));
+          Stream.concat(recordsIn(key), recordsIn(held));
       case ValueTree.Leaf _, ValueTree.Default _, ValueTree.Constant _ -> Stream.empty();
     };
   }

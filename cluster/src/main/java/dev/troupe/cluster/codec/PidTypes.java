@@ -2,10 +2,12 @@ package dev.troupe.cluster.codec;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Recipient;
+import dev.troupe.process.message.Shape;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.WildcardType;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,10 +59,33 @@ final class PidTypes {
    */
   static Stream<String> namesIn(Expected field) {
     if (!isPid(field.type())) {
-      return field.arguments().stream().flatMap(PidTypes::namesIn);
+      boolean reachesPids =
+          !field.arguments().isEmpty() && hasOpenPid(field.type(), new HashSet<>());
+      return field.arguments().stream()
+          .flatMap(reachesPids ? PidTypes::namesOf : PidTypes::namesIn);
     }
     Expected message = field.argument(0);
     return message.isWhole() ? namesOf(message) : namesWithin(message);
+  }
+
+  /** Whether a generic type may hold a pid that takes one of its type arguments. */
+  private static boolean hasOpenPid(Class<?> type, Set<Class<?>> seen) {
+    if (!seen.add(type)) {
+      return false;
+    } else if (Shape.of(type) instanceof Shape.Composite record) {
+      return record.components().stream()
+          .anyMatch(each -> hasOpenPid(withLowerBounds(each.genericType(), each.name()), seen));
+    }
+    return type.isSealed()
+        && Stream.of(type.getPermittedSubclasses()).anyMatch(each -> hasOpenPid(each, seen));
+  }
+
+  private static boolean hasOpenPid(Expected part, Set<Class<?>> seen) {
+    return !part.arguments().isEmpty()
+        && part.hasVariable()
+        && (isPid(part.type())
+            || hasOpenPid(part.type(), seen)
+            || part.arguments().stream().anyMatch(each -> hasOpenPid(each, seen)));
   }
 
   private static Stream<String> namesOf(Expected part) {

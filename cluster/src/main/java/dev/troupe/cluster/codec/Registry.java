@@ -33,6 +33,9 @@ final class Registry {
   /** Whether one of its classes has {@linkplain RecordFormat#ambiguousTags such fields}. */
   volatile boolean tellsMissingFromOmitted;
 
+  /** Whether one of its classes {@linkplain ValueClassMarks#needsMarks needs marks}. */
+  volatile boolean needsMarks;
+
   synchronized void add(Class<?> root) {
     if (roots.contains(root)) {
       return;
@@ -42,6 +45,9 @@ final class Registry {
     gather(root, root, new HashSet<>(), grown);
     if (grown.size() > admitted.size()) {
       admitted.putAll(grown);
+      needsMarks =
+          grown.values().stream()
+              .anyMatch(it -> it instanceof RecordFormat record && record.marks.needsMarks());
       tellsMissingFromOmitted =
           grown.values().stream()
               .anyMatch(

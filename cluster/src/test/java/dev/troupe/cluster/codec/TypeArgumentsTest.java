@@ -67,6 +67,24 @@ class TypeArgumentsTest {
         .hasMessageContaining("AskRecords.reply");
   }
 
+  sealed interface Request<T> {}
+
+  record Get<T>(List<Pid<? super T>> replies) implements Request<T> {}
+
+  @TypeName("test.Open")
+  record OpenNarrow(Request<Set<Integer>> request) {}
+
+  @TypeName("test.Open")
+  record OpenWide(Request<Set<Long>> request) {}
+
+  @Test
+  void soIsOneWhosePidTakesATypeArgument() {
+    var narrow = new OpenNarrow(new Get<>(List.of()));
+
+    assertThat(read(narrow, OpenNarrow.class)).isEqualTo(narrow);
+    assertThatThrownBy(() -> read(narrow, OpenWide.class)).hasMessageContaining("OpenWide.request");
+  }
+
   /** C733. */
   @Test
   void anElementMayBeWidened() {

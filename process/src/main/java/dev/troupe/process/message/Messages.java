@@ -1,12 +1,24 @@
 package dev.troupe.process.message;
 
 import dev.troupe.process.InvalidMessageException;
+import java.util.Collection;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The check that every send makes. */
 public final class Messages {
   /** How deep records and collections may be nested, so that no walk overflows a stack. */
   public static final int MAX_DEPTH = 100;
+
+  private static final ClassValue<Boolean> IS_GENERIC =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return type.getTypeParameters().length > 0
+              || Collection.class.isAssignableFrom(type)
+              || Map.class.isAssignableFrom(type);
+        }
+      };
 
   private Messages() {}
 
@@ -16,6 +28,19 @@ public final class Messages {
    */
   public static <M> M frozen(M message) {
     return KotlinCollections.IS_KOTLIN_IN_USE ? KotlinCollections.freeze(message) : message;
+  }
+
+  /**
+   * Refuses a message whose type has arguments, as a collection's has. A name or an entity is known
+   * to other nodes without them, so another version would get elements of the wrong type.
+   */
+  public static void requireNoTypeArguments(Object message, Object recipient) {
+    Class<?> type = Traced.unwrap(message).getClass();
+    if (IS_GENERIC.get(type)) {
+      throw new InvalidMessageException(
+          "A %s cannot be sent to %s by itself, since nothing would check its type arguments; put it into a record that has none"
+              .formatted(type.getName(), recipient));
+    }
   }
 
   /**

@@ -86,7 +86,7 @@ record ValueLocation(
   List<Row> checked(List<Row> rows) {
     for (Row row : rows) {
       OmittedFields left = Omissions.of(row);
-      if (!left.equals(omitted)) {
+      if (left.isEmpty() || !left.equals(omitted)) {
         codec.check(left, () -> Places.segments(Omissions.leafOf(row.place())));
       }
     }
