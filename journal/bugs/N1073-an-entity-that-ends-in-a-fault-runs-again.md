@@ -6,8 +6,18 @@
 
 **Cause.** The ledger and the replicas are told after the end. A cut-off holder's lease lasts 2.5 s more, in which it can tell no quorum. Such a stop is not confirmed, as that of `Kept.stop` is.
 
-**Open.** No fix is possible while entities fail over. The quorum hears the same, nothing, whether the entity has ended or still runs, and in the second case it must start it again after 3 s. So it starts it in both. Holding the `Down` back, or turning it into `NAME_LOST`, would not prevent that run, and would cost the watcher the true reason. Stopping the new run at the heal could end one that has been used since.
+**What cannot be had.** The quorum hears the same, nothing, whether the entity has ended or still runs, so it must start it in both cases. A `Failover` that started nothing while a member was out of reach left ten living entities down for a whole cut.
 
-**What was tried.** `Failover` was made to start nothing while a member is out of reach. Then none of ten entities that had not ended ran again in a cut of 20 s. The ten that had ended still ran again by the end of the marked test, which was not traced.
+**Fix.** What was wrong is the signal, which said `NORMAL`. The process now dies and frees its names as before, but its signals and the reply of `stopAndReply` wait (`UnconfirmedEnd`).
+They leave once a majority has forgotten the entity and the ledger has acknowledged the removal of every start, also of one that was still being written. A waiting sender releases them too, since that starts the entity anyway.
+After 3.5 s from the end, or at a failure, watchers get `NAME_LOST`. That deadline is shared with the outbox's, so P2's 5 s hold. Senders that have cached the name are recalled, since the `Down` would tell them late.
 
-**Test.** The marked `StayingStoppedTest#andIfTheirNodeHasJustBeenCutOff`. Its twin, `#butThoseThatHaveNotEndedRunAgainDuringThatCut`, asks for the opposite after the same cut.
+| Option | Why it lost |
+| --- | --- |
+| Keep the process alive until the end is stored, as for a save | A kill or a successor in that time needs the ledger's start and the replicas' memory put back |
+| Write a stop, as `Kept.stop` does | It leaves a row for each id for ever |
+| Exempt passivation | `self.stop()` in `onIdle` says `NORMAL` too. `withIdleTimeout` says `SHUTDOWN`, and waits for nothing |
+
+**Test.** `ConfirmedEndsTest` lets a cut, a crash, a crash of all and a close meet 120 ends that lie 1 ms apart. It replaces the marked `StayingStoppedTest#andIfTheirNodeHasJustBeenCutOff`, which asked for the impossible.
+
+**Cost.** Such a `Down` comes one durable write later, and two if the entity ends at its first message. With fewer than three nodes in reach, every such end is signalled as `NAME_LOST`.

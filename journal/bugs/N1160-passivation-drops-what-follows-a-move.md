@@ -1,4 +1,4 @@
-# N1160. Passivation drops what is chained to a move that ended nothing (open)
+# N1160. Passivation drops what is chained to a move that ended nothing
 
 **Found by** a model's attempt to break the fix of N1133 on real nodes. `3cbd999b` has it too.
 
@@ -6,8 +6,8 @@
 
 **Cause.** No stop waits for a stage that is derived from the entity's own move, since the move may be waiting for that stop.
 
-**Fix.** None, and none was built. To count such stages once the move has answered would make a chain of two moves, or of a move and a stop, wait for itself until the stop's timeout.
+**Fix.** Such stages count as ordinary work once the move has answered (`AfterOwnEnd`).
 
-**Test.** `IdleStopTest#passivationWaitsForWhatFollowsAMoveThatHasEndedNothing`, marked. On real nodes, the case `core-4/passivation-drops-a-moves-callback`.
+**Test.** `IdleStopTest#passivationWaitsForWhatFollowsAMoveThatHasEndedNothing` was marked, and passes unchanged. On real nodes, the case `core-4/passivation-drops-a-moves-callback`.
 
-**Cost.** None.
+**Cost.** A chain of a move that moves nothing and then a stop, on the entity itself, waits for itself. It takes 10 s and reports an unconfirmed stop, but loses nothing.

@@ -8,6 +8,8 @@
 
 **Fix.** An orderly end that is [not the closing's own](N762-a-close-retires-linked-entities.md) retires the entity, and the node waits for that before it closes.
 
-**Test.** `StayingStoppedTest#andIfTheirNodeIsClosedDuringTheirLastHandler`.
+Since the later fix of N762, that holds only for an end that began before the close.
+
+**Test.** `StayingStoppedTest#andIfTheirNodeIsClosedJustAfterTheirLastHandler`.
 
 **Cost.** A close waits for the removals that are under way.

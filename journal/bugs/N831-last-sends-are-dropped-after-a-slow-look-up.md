@@ -6,8 +6,10 @@
 
 **Cause.** A process's `Down` must follow its messages, and come within 5 s. So its outbox has a flat 3.5 s (`ProcessTiming.AFTER_THE_END`). Only a receiver that watches the sender learns of the drop.
 
-**Fix.** None yet. [N750](N750-a-stopped-worker-loses-its-sends.md) mended the drop at a kill.
+**Fix.** A process whose message is dropped after its end, because the look-up was slow or out of reach, ends with `SENDS_DROPPED` in place of `NORMAL`. Supervisors count that as a loss, not as a crash. An entity still stays stopped.
 
-**Test.** `UnfoundHolderTest#lastWordsOutlastASlowLookUp`, marked, with a stall of 4.4 s. Nothing was dropped in a move of 8 s, or of 8,000 last sends to uncached entities with packets delayed by up to 200 ms.
+**What lost.** Burying the sender at 3.5 s and letting its outbox go on for 10 s delivers more. But its watchers would get `NORMAL` for a message that can still be dropped, and a reply behind that message must leave before the `Down`, and so would overtake it.
 
-**Cost.** None.
+**Test.** `UnfoundHolderTest#anEndIsNormalOnlyIfTheLastWordsHaveLeft` replaces the marked `lastWordsOutlastASlowLookUp`. Four tests of such drops expected `NORMAL`, and now demand the new reason at the same times.
+
+**Cost.** A process that is linked to such a sender dies unless it traps exits, and a transient child is restarted. A sender that nobody watches still loses the message unseen, as it does by pid.

@@ -516,7 +516,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S726](S726-a-write-to-one-entry-erases-another.md). An old version's write to one entry erases another
 - [C727](C727-a-new-constant-is-read-as-another-value.md). A stored new constant is read as another value
 - [C728](C728-type-arguments-are-not-checked.md). The type arguments of a generic class are not checked
-- [C729](C729-a-changed-value-class-gives-a-wrong-value.md). A change to or between value classes gives a wrong value (*open*)
+- [C729](C729-a-changed-value-class-gives-a-wrong-value.md). A change to or between value classes gives a wrong value
 - [C730](C730-a-kotlin-record-ignores-default-arguments.md). A Kotlin `@JvmRecord` ignores its default arguments
 - [C731](C731-a-zero-in-an-element-is-read-as-a-default-argument.md). A zero in an element is read as a default argument
 - [C732](C732-saves-throw-after-a-field-is-removed.md). After a field is removed, plain saves throw for ever
@@ -539,7 +539,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D759](D759-spring-stops-beans-before-the-node.md). Spring stops the beans that `onStop` needs before the node
 - [D760](D760-a-command-asks-for-a-garbled-name.md). Without a UTF-8 locale, a command asks for a garbled name
 - [N761](N761-a-supervisor-waits-for-each-outbox-in-turn.md). Beside a cut, a supervisor waits 3.5 s for each child in turn
-- [N762](N762-a-close-retires-linked-entities.md). A closing node retires entities that pass its shutdown on (*open*)
+- [N762](N762-a-close-retires-linked-entities.md). A closing node retires entities that pass its shutdown on
 - [L763](L763-thirty-machines-counted-losses.md). Thirty machines collapsed, and their counted losses are not traced (*open*)
 - [W765](W765-an-unseen-removal-is-never-told.md). A client is told nothing of a room that its user was added to and removed from while it was away
 - [W766](W766-a-join-under-way-undoes-a-ban.md). A join that is under way undoes a ban
@@ -566,7 +566,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W813](W813-a-gap-comes-before-an-imported-members-left.md). A `new_epoch` gap comes just before an imported member's `left`
 - [W820](W820-a-leave-in-a-later-epoch-gives-a-gap.md). A leave in a later epoch gives a gap in place of that epoch's posts
 - [S830](S830-an-absent-nodes-retention-can-still-be-forgotten.md). An absent node's longer retention can still be forgotten
-- [N831](N831-last-sends-are-dropped-after-a-slow-look-up.md). An ended process's sends by name are dropped after a slow look-up (*open*)
+- [N831](N831-last-sends-are-dropped-after-a-slow-look-up.md). An ended process's sends by name are dropped after a slow look-up
 - [R850](R850-the-rest-of-a-pass-queues-again.md). On a busy node, a fan-out waits out the queue again and again
 - [W851](W851-a-recovery-runs-as-live-work.md). After a pause or a cut, a node's whole recovery runs as live work
 - [W852](W852-a-strangers-post-counts-as-failed.md). The audit counts a stranger's post as failed when its client moves
@@ -592,7 +592,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [C910](C910-a-salting-constructor-passes-the-read-back.md). A value that reads differently each time is stored
 - [S911](S911-homes-never-agree-on-unequal-readings.md). An agreed read always fails if two readings of a value are not equal
 - [S912](S912-equals-hides-a-change.md). A subscriber misses a change that `equals` overlooks
-- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width (*open*)
+- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width
+- [C1360](C1360-a-sorted-map-loses-its-comparator.md). A sorted map within a Kotlin class loses its comparator
 - [S920](S920-a-fence-takes-the-other-value-of-a-place.md). An entity's fence takes the other value of a shared place
 - [C921](C921-an-added-value-class-makes-a-record-unreadable.md). An added value class makes a Java record's values unreadable
 - [N930](N930-a-long-move-shuts-registered-names.md). In a long move, an entity's registered names take no messages (*open*)
@@ -642,7 +643,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N1070](N1070-where-is-misses-an-entity-that-was-reached.md). `whereIs` misses an entity that was reached
 - [S1071](S1071-a-step-ahead-leaves-a-reminder-unfired.md). A step ahead leaves a reminder unfired
 - [S1072](S1072-a-step-back-stops-a-periodic-reminder.md). A step back stops a periodic reminder
-- [N1073](N1073-an-entity-that-ends-in-a-fault-runs-again.md). An entity that ends itself in a fault runs again (*open*)
+- [N1073](N1073-an-entity-that-ends-in-a-fault-runs-again.md). An entity that ends itself in a fault runs again
 - [N1080](N1080-a-few-of-a-crowd-run-again.md). A few of a crowd of ended entities still run again
 - [N1130](N1130-the-judge-does-not-see-a-kill-as-an-end.md). The simulator's judge does not see a kill as an end
 - [N1131](N1131-the-deadline-of-an-end-hits-a-later-watch.md). The deadline of an end hits a later watch
@@ -654,7 +655,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D1137](D1137-a-foreign-key-makes-a-useless-node.md). `troupe add` signs with the key of another authority
 - [T1138](T1138-an-unused-topic-forgets-its-epoch.md). An unused topic in memory forgets its epoch (open)
 - [D1139](D1139-jobs-that-a-scheduled-method-hands-over.md). Jobs that a `@Scheduled` method hands to an executor lose the node
-- [N1160](N1160-passivation-drops-what-follows-a-move.md). Passivation drops what is chained to a move that ended nothing (open)
+- [N1160](N1160-passivation-drops-what-follows-a-move.md). Passivation drops what is chained to a move that ended nothing
 - [D1161](D1161-a-durable-kind-hides-disks-in-doubt.md). With a durable kind, `status` and `down` overlook disks in doubt
 - [W1162](W1162-needless-gaps-after-a-zone-is-lost.md). While three nodes are away, a returning client gets a needless gap (open)
 - [N1163](N1163-an-idle-stop-after-a-move-loses-mail.md). A stop for idleness in the callback of the entity's own move loses messages

@@ -126,6 +126,9 @@ public interface Context<M> extends Spawner {
     stop(Reason.NORMAL);
   }
 
-  /** Stops, and replies after {@link Behavior#onStop} but before anyone sees the death. */
+  /**
+   * Stops, and replies after {@link Behavior#onStop} but before anyone sees the death. An entity
+   * that stops in order replies only once the cluster has stored its end.
+   */
   <R> void stopAndReply(Reason reason, Pid<R> caller, R reply);
 }

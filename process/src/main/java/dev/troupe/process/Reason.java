@@ -31,6 +31,12 @@ public sealed interface Reason {
   /** A process made a blocking call to itself. */
   Reason CALLING_SELF = Standard.CALLING_SELF;
 
+  /**
+   * Stands for {@link #NORMAL} if the process has finished its work, but one of its last messages
+   * could not reach the holder of a name in time.
+   */
+  Reason SENDS_DROPPED = new Failed("it has ended, but its last messages by name were dropped");
+
   /** The reasons that the runtime gives, for use in a switch. */
   enum Standard implements Reason {
     /** See {@link Reason#NORMAL}. */

@@ -33,6 +33,9 @@ abstract class ActivationRecord extends Resident {
   /** Whether the ledger may have starts that the next one will make void. */
   private boolean hasPast;
 
+  /** How many of its starts are on their way to the ledger. */
+  private byte openWrites;
+
   /** Of the newest start that this has written or read. */
   private long stamp;
 
@@ -125,6 +128,16 @@ abstract class ActivationRecord extends Resident {
 
   final void onStamped(long stamp) {
     this.stamp = stamp;
+    openWrites++;
+  }
+
+  /** The write of a start that was stamped has an outcome. */
+  final void onWriteEnded() {
+    openWrites--;
+  }
+
+  final boolean hasOpenWrites() {
+    return openWrites != 0;
   }
 
   final void onSaved(long written) {

@@ -35,6 +35,10 @@ final class EntityDeparture implements Phase {
   private Ending ending;
   private @Nullable NodeId nextOwner;
   private @Nullable NameRelease release;
+
+  /** Null unless the process's signals wait to hear that only a use can start it again. */
+  private @Nullable Consumer<Boolean> isConfirmed;
+
   private boolean insists;
   private boolean releasing;
   private boolean over;
@@ -91,12 +95,14 @@ final class EntityDeparture implements Phase {
     shutdown.onHurriedBy(node);
   }
 
-  /** One that has {@code ended} by its own wish is not started again. */
-  void onDeath(boolean ended) {
-    if (ended) {
-      nextOwner = null;
-      ending = ending == Ending.CLOSING ? Ending.RETIREMENT : ending;
-    }
+  /** The process has ended by its own wish, and so is not started again. */
+  void endForGood(@Nullable Consumer<Boolean> isConfirmed) {
+    this.isConfirmed = isConfirmed;
+    nextOwner = null;
+    ending = ending == Ending.CLOSING ? Ending.RETIREMENT : ending;
+  }
+
+  void onDeath() {
     shutdown.onDeath();
   }
 
@@ -125,6 +131,24 @@ final class EntityDeparture implements Phase {
     over = true;
     shutdown.cancel();
     then.accept(false);
+    confirm(false);
+  }
+
+  private void confirm(boolean isCertain) {
+    if (isConfirmed instanceof Consumer<Boolean> waiting) {
+      isConfirmed = null;
+      waiting.accept(isCertain);
+    }
+  }
+
+  /** The replicas' memory and the ledger can each start the process, so both must have let go. */
+  private void onForgotten(boolean isForgotten) {
+    then.accept(isForgotten);
+    if (isConfirmed != null && isForgotten) {
+      entityHost.ledgerClient.afterRemoval(activation, this::confirm);
+    } else {
+      confirm(false);
+    }
   }
 
   private void letGo() {
@@ -153,14 +177,15 @@ final class EntityDeparture implements Phase {
     var release = new NameRelease(entityHost, activation, activation::forget);
     this.release = release;
     switch (ending) {
-      case STOP -> release.afterStopIsWritten(then);
+      case STOP -> release.afterStopIsWritten(then.andThen(this::confirm));
       case RETIREMENT -> activation.removeStarts(release::release);
       case RETRACTION -> release.release();
       case CLOSING -> activation.onLost();
     }
     if (ending == Ending.RETIREMENT || ending == Ending.RETRACTION) {
-      release.whenForgotten(then);
+      release.whenForgotten(this::onForgotten);
     }
+    release.whenWanted(() -> confirm(true));
     activation.waitingSenders().forEach(release::onWantedBy);
   }
 
@@ -169,12 +194,14 @@ final class EntityDeparture implements Phase {
     switch (succession) {
       case Successor _ -> {
         over = true;
+        confirm(true);
         activation.phase = Phase.Simple.RUNNING;
         activation.begin();
         then.accept(ending == Ending.STOP);
       }
       case EntityHandoff handOver when !handOver.isReady() -> handOver.whenSettled(this::release);
       case EntityHandoff handOver -> {
+        confirm(true);
         activation.leave(
             handOver,
             nextOwner == null ? new Release.Lost() : new Release.Moved(handOver.nextOwner));

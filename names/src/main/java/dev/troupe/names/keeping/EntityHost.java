@@ -217,14 +217,26 @@ public final class EntityHost {
     }
   }
 
-  public void onDeath(String name, EntityProcess worker, Reason reason) {
+  /**
+   * @param isConfirmed null unless the process's signals wait to hear that only a use can start it
+   *     again
+   */
+  public void onDeath(
+      String name, EntityProcess worker, Reason reason, @Nullable Consumer<Boolean> isConfirmed) {
     if (directory.get(name) instanceof Activation activation && activation.worker() == worker) {
       boolean loss = worker.diedOfLoss(reason);
-      if (worker.wasDisplaced() || (worker.isNodeClosing() && !activation.hasEnded(reason, loss))) {
+      if (activation.hasEnded(reason, loss) && !worker.wasDisplaced()) {
+        activation.onEnd(isConfirmed);
+        return;
+      }
+      if (worker.wasDisplaced() || worker.isNodeClosing()) {
         activation.onDisplaced();
       } else {
         activation.onDeath(reason, loss);
       }
+    }
+    if (isConfirmed != null) {
+      isConfirmed.accept(false);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.troupe.names.directory.Resident;
 import dev.troupe.names.lock.Fencing;
 import dev.troupe.names.rpc.NamesRpc;
 import dev.troupe.names.wire.NamesQuestion;
+import dev.troupe.process.time.ProcessTiming;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -150,6 +151,25 @@ final class LedgerClient {
         });
   }
 
+  /**
+   * After {@link #remove}, tells whether the starts are gone from the disks while the process's
+   * signals can still wait for that. A start that is being written is owed once it has arrived.
+   */
+  void afterRemoval(ActivationRecord ended, Consumer<Boolean> then) {
+    afterRemoval(ended, Duration.ZERO, then);
+  }
+
+  private void afterRemoval(ActivationRecord ended, Duration waited, Consumer<Boolean> then) {
+    if (!ended.hasOpenWrites() && !owed.has(ended.name())) {
+      then.accept(true);
+    } else if (waited.compareTo(ProcessTiming.AFTER_THE_END) > 0) {
+      then.accept(false);
+    } else {
+      Duration pause = waited.dividedBy(4).plusMillis(1);
+      rpc.after(pause, () -> afterRemoval(ended, waited.plus(pause), then));
+    }
+  }
+
   private void readAndRemove(String name, long upTo, Consumer<Boolean> then) {
     await(
         ledger.starts(shardOf(name), name),
@@ -276,6 +296,7 @@ final class LedgerClient {
             .addStarts(shard, activations.stream().map(ActivationRecord::name).toList(), stamp)
             .thenApply(_ -> true),
         done -> {
+          activations.forEach(ActivationRecord::onWriteEnded);
           // A retry of this write may have come after the removal of one that has ended meanwhile.
           activations.stream()
               .filter(activation -> !activation.hasStamp(stamp))

@@ -25,8 +25,8 @@ final class NameRelease {
   private final Resident resident;
   private final Forgetter forgetter;
   private final CompletableFuture<Boolean> forgotten = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> wanted = new CompletableFuture<>();
   private boolean drawingStamp;
-  private boolean wanted;
 
   NameRelease(EntityHost entityHost, Resident resident, Forgetter forgetter) {
     this.entityHost = entityHost;
@@ -56,11 +56,18 @@ final class NameRelease {
     var _ = forgotten.thenAccept(then);
   }
 
+  /** {@code then} runs if a sender is found to be waiting, which will start the process again. */
+  void whenWanted(Runnable then) {
+    var _ = wanted.thenRun(then);
+  }
+
   /** Somebody has a message for the process, or had: the request may have been slow. */
   void onWantedBy(Asker sender) {
     sender.isStillWaiting(
         waiting -> {
-          wanted |= waiting;
+          if (waiting) {
+            wanted.complete(true);
+          }
           releaseIfWanted();
         });
   }
@@ -72,7 +79,7 @@ final class NameRelease {
   }
 
   private void releaseIfWanted() {
-    if (wanted && !drawingStamp) {
+    if (wanted.isDone() && !drawingStamp) {
       release();
     }
   }

@@ -59,6 +59,10 @@ final class OwedRemovals {
     tryMore();
   }
 
+  boolean has(String name) {
+    return in(rpc.view().shardOf(name)).containsKey(name);
+  }
+
   /** Whether some are owed, and the ledger takes them. */
   boolean isWorthWaitingFor() {
     return trying > 0 && !hasLastTryFailed;

@@ -6,6 +6,7 @@ import dev.troupe.process.spi.Attachment;
 import dev.troupe.process.spi.SenderOutbox;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,5 +88,15 @@ record CompositeAttachment(List<Attachment> all) implements Attachment {
   @Override
   public void release(Pid<?> pid, Reason reason) {
     all.forEach(attachment -> attachment.release(pid, reason));
+  }
+
+  @Override
+  public boolean confirmsEnds() {
+    return all.stream().anyMatch(Attachment::confirmsEnds);
+  }
+
+  @Override
+  public void retire(Pid<?> pid, Reason reason, Consumer<Boolean> isConfirmed) {
+    all.forEach(attachment -> attachment.retire(pid, reason, isConfirmed));
   }
 }

@@ -58,7 +58,7 @@ final class GracefulStop extends PendingStop implements StopRequest {
     RemainingWork work = process.pendingActions().remainingWork();
     workLeft = work.count();
     if (workLeft == 0 && accept()) {
-      process.pendingActions().stop(reason, null);
+      process.pendingActions().stop(reason);
       whenFinished.accept(this);
       return;
     }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The news of a death is the process's last send. So it is buried only when its {@link
  * SenderOutbox} is empty, however it ends. What waits there is dropped only if the process has lost
- * its name or its node.
+ * its name or its node, or if a look-up takes too long. {@code NORMAL} is then not its reason.
  */
 abstract class ProcessLifecycle<M> extends Mailbox<M> {
   private static final VarHandle FATE = Fields.handle(MethodHandles.lookup(), "fate", Reason.class);
@@ -205,6 +205,10 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
   final boolean stopsOnRequest() {
     Attachment held = attached;
     return held != null && held.requestsStops();
+  }
+
+  final boolean confirmsEnds() {
+    return attached instanceof Attachment held && held.confirmsEnds();
   }
 
   final List<Attachment> attachments() {
@@ -403,6 +407,9 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
         engine.execute(() -> outbox.release(this, reason)); // Its burial may be waiting for that.
       }
     }
+    if (engine.isClosed() && attached instanceof UnconfirmedEnd unconfirmed) {
+      unconfirmed.settle(false);
+    }
     end(reason);
   }
 
@@ -423,20 +430,29 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
    * The process's own way out, at the end of a turn. While its outbox empties it takes no mail, and
    * traps exit signals, so that only a kill changes its reason.
    */
-  final void finish(Reason reason) {
+  final void finish(Reason reason, @Nullable UnconfirmedEnd unconfirmed) {
     if (outbox() instanceof SenderOutbox outbox) {
       trapExits(true);
       close();
       ties().forEach(Tie::cut);
-      outbox.finish(() -> dieAndBury(reason));
+      outbox.finish(() -> dieAndBury(reason, toldAfter(outbox, reason), unconfirmed));
     } else {
-      dieAndBury(reason);
+      dieAndBury(reason, reason, unconfirmed);
     }
   }
 
-  private void dieAndBury(Reason reason) {
-    if (die(reason)) {
-      bury(reason);
+  /** {@code NORMAL} tells a watcher that all the process's messages have left. */
+  private Reason toldAfter(SenderOutbox emptied, Reason reason) {
+    if (reason != Reason.NORMAL || !emptied.hasDroppedLastMessages()) {
+      return reason;
+    }
+    blameAnotherNode();
+    return Reason.SENDS_DROPPED;
+  }
+
+  private void dieAndBury(Reason reason, Reason told, @Nullable UnconfirmedEnd unconfirmed) {
+    if (die(told)) {
+      bury(reason, told, unconfirmed);
     }
   }
 
@@ -457,31 +473,40 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
     }
     if (!isSilenced && outbox() instanceof SenderOutbox outbox) {
       onStopping();
-      outbox.finish(() -> bury(reason));
+      outbox.finish(() -> bury(reason, toldAfter(outbox, reason), null));
     } else {
-      bury(reason);
+      bury(reason, reason, null);
     }
   }
 
-  private void bury(Reason reason) {
+  /** Its attachments get the {@code reason}, and its watchers what is {@code told}. */
+  private void bury(Reason reason, Reason told, @Nullable UnconfirmedEnd unconfirmed) {
     Attachment held;
     synchronized (this) {
       held = attached;
-      attached = null;
+      attached = unconfirmed;
     }
     try {
       if (held != null && held.outbox() instanceof SenderOutbox outbox) {
         outbox.release(this, reason); // Nothing may leave once its names are free.
       }
-      if (held != null) {
+      if (held != null && unconfirmed != null) {
+        held.retire(this, reason, unconfirmed::settle);
+      } else if (held != null) {
         held.release(this, reason);
       }
     } finally {
-      announce(reason);
+      if (unconfirmed == null) {
+        announce(told);
+      } else {
+        unconfirmed.await(told, this::announce);
+      }
     }
   }
 
   private void announce(Reason reason) {
+    attached = null;
+    fate = reason;
     Watch watchers = markBuried();
     engine.table.remove(this);
     engine.budget.exits.removeAll(this);

@@ -2,6 +2,7 @@ package dev.troupe.process.spi;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a process holds for as long as it lives, such as a name. */
@@ -58,4 +59,17 @@ public interface Attachment {
    * Runs once: after the process has made its last send, and before anyone is told of its death.
    */
   void release(Pid<?> pid, Reason reason);
+
+  /** Whether the process may run again elsewhere until its end has been stored. */
+  default boolean confirmsEnds() {
+    return false;
+  }
+
+  /**
+   * Runs in place of {@link #release} if nobody will be told of the end before it is confirmed. An
+   * attachment that {@link #confirmsEnds} must tell {@code isConfirmed}, from any thread.
+   */
+  default void retire(Pid<?> pid, Reason reason, Consumer<Boolean> isConfirmed) {
+    release(pid, reason);
+  }
 }

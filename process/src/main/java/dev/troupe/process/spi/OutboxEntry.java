@@ -95,8 +95,7 @@ public abstract class OutboxEntry {
     outbox.update(
         () -> {
           if (isUnresolved()) {
-            outbox.remove(this);
-            onDropped(reason);
+            outbox.drop(this, reason);
           }
         });
   }

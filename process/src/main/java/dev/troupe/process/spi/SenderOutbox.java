@@ -69,6 +69,7 @@ public final class SenderOutbox implements Attachment {
   private long attachedAt;
   private boolean inUpdate;
   private boolean isClosed;
+  private volatile boolean hasDroppedLastMessages;
 
   /** Null unless the process has ended, and waits to be buried. */
   private @Nullable Runnable whenEmpty;
@@ -221,6 +222,19 @@ public final class SenderOutbox implements Attachment {
         });
   }
 
+  /** Whether a message has failed to reach a name's holder since the sender ended. */
+  public boolean hasDroppedLastMessages() {
+    return hasDroppedLastMessages;
+  }
+
+  void drop(OutboxEntry entry, Reason reason) {
+    if (whenEmpty != null && entry.isMessage() && reason == Reason.NO_CONNECTION) {
+      hasDroppedLastMessages = true;
+    }
+    remove(entry);
+    entry.onDropped(reason);
+  }
+
   void add(OutboxEntry entry) {
     update(
         () -> {
@@ -327,8 +341,7 @@ public final class SenderOutbox implements Attachment {
 
   private void discard(OutboxEntry entry) {
     if (entry.isWaiting()) {
-      remove(entry);
-      entry.onDropped(Reason.KILLED);
+      drop(entry, Reason.KILLED);
     }
   }
 

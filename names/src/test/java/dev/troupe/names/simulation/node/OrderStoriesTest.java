@@ -308,7 +308,7 @@ class OrderStoriesTest {
 
   @Test
   void control_itIsIfThatCutIsShort() {
-    assertEndIsToldInTime(ofSeconds(-1), ofMillis(500), Reason.NORMAL);
+    assertEndIsToldInTime(ofSeconds(-1), ofMillis(500), Reason.SENDS_DROPPED);
   }
 
   /** N1056. */
@@ -322,7 +322,7 @@ class OrderStoriesTest {
   void theDeadlineOfAnEndThatWasToldFiresNoLaterWatch() {
     Pid<Object> sender = endWithALookUpOpen(ofSeconds(-1));
     cluster.simulation().runFor(ofSeconds(4));
-    assertThat(heard).containsExactly(Reason.NORMAL, Reason.NORMAL);
+    assertThat(heard).containsExactly(Reason.SENDS_DROPPED, Reason.SENDS_DROPPED);
     heard.clear();
 
     for (int i = 0; i < 2000; i++) {

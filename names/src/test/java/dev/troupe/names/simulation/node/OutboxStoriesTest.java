@@ -97,8 +97,8 @@ class OutboxStoriesTest {
             });
     cluster.simulation().runFor(ofMillis(3_600));
 
-    assertThat(downs).containsExactly(Reason.NORMAL);
-    assertThat(heard).containsExactly(Reason.NORMAL);
+    assertThat(downs).containsExactly(Reason.SENDS_DROPPED);
+    assertThat(heard).containsExactly(Reason.SENDS_DROPPED);
   }
 
   @ParameterizedTest

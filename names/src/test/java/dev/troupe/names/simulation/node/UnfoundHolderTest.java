@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.names.protocol.NamesProtocol;
@@ -221,8 +220,8 @@ class UnfoundHolderTest {
           down.add(cluster.node(0).processes().whenDown(sender));
         });
 
-    assertThat(down.getFirst()).isCompletedWithValue(Reason.NORMAL);
-    assertThat(bystander.heard).containsExactly(Reason.NORMAL);
+    assertThat(down.getFirst()).isCompletedWithValue(Reason.SENDS_DROPPED);
+    assertThat(bystander.heard).containsExactly(Reason.SENDS_DROPPED);
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
     cut.heal();
     cluster.simulation().runFor(ofSeconds(10));
@@ -405,14 +404,24 @@ class UnfoundHolderTest {
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
   }
 
-  /** The holder is in reach all the time. Only the look-up is slow. */
-  @Test
-  @KnownBug("N831")
-  void lastWordsOutlastASlowLookUp() {
-    sayLastWords(_ -> stallTheSendersNamesAtItsEnd(ofMillis(4400)));
-    cluster.simulation().runFor(ofSeconds(10));
+  /** N831. The holder is in reach all the time. Only the look-up is slow. */
+  @ParameterizedTest
+  @CsvSource({
+    "MONITOR, 3000, true",
+    "LINK, 3000, true",
+    "MONITOR, 4400, false",
+    "LINK, 4400, false"
+  })
+  void anEndIsNormalOnlyIfTheLastWordsHaveLeft(Tie tie, int stallMillis, boolean haveLeft) {
+    sayLastWords(
+        sender -> {
+          bystanderPid.send(new Watch(tie, sender));
+          stallTheSendersNamesAtItsEnd(ofMillis(stallMillis));
+        });
+    cluster.simulation().runFor(ofSeconds(15));
 
-    assertThat(holder.heard).containsExactly("last words");
+    assertThat(holder.heard).isEqualTo(haveLeft ? List.of("last words") : List.of());
+    assertThat(bystander.heard).containsExactly(haveLeft ? Reason.NORMAL : Reason.SENDS_DROPPED);
   }
 
   @Test
