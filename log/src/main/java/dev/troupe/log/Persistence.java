@@ -57,9 +57,9 @@ public interface Persistence {
       KeepAliveOptions options);
 
   /**
-   * Declares records that have no process. Only the nodes that use them need to. If the kind
-   * was once that of processes, their saved states are its records, and a commit drops their
-   * reminders. No node may still run those.
+   * Declares records that have no process. Only the nodes that use them need to. If the kind was
+   * once that of processes, their saved states are its records, and a commit drops their reminders.
+   * No node may still run those.
    *
    * @param initial the value of an id that has no record
    * @throws IllegalArgumentException if {@code type} can never be encoded, or {@code kind} is that

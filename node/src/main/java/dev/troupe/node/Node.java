@@ -97,8 +97,8 @@ public interface Node extends Processes, Names, Persistence, PubSub, AutoCloseab
 
   /**
    * Tells operators what the application waits for before it can serve, such as a migration of its
-   * data. While {@code obstacle} gives a text, {@code /ready} says no, and {@code bin/troupe status}
-   * shows that this node "is waiting for" that text. {@link #isReady} does not change.
+   * data. While {@code obstacle} gives a text, {@code /ready} says no, and {@code bin/troupe
+   * status} shows that this node "is waiting for" that text. {@link #isReady} does not change.
    *
    * @param obstacle it is called on any thread, and must not block
    */

@@ -130,7 +130,9 @@ final class HttpRoutes implements AutoCloseable {
     boolean isWaiting = subject.obstacles().first().isPresent();
     word += isWaiting ? ", and its application is waiting" : "";
     return AdminReply.text(
-        phase == InspectedNode.Phase.UP && !isWaiting ? AdminReply.OK : 503, "text/plain", word + "\n");
+        phase == InspectedNode.Phase.UP && !isWaiting ? AdminReply.OK : 503,
+        "text/plain",
+        word + "\n");
   }
 
   /** Made at the first scrape, so that a node that nobody scrapes does not pay for it. */

@@ -78,9 +78,7 @@ final class ReadBack {
     for (var rooms : byUser.entrySet()) {
       String user = Ids.user(rooms.getKey());
       window.run(
-          () ->
-              chat.roomsOf(user)
-                  .thenAccept(it -> check(user, it.keySet(), rooms.getValue())));
+          () -> chat.roomsOf(user).thenAccept(it -> check(user, it.keySet(), rooms.getValue())));
     }
     window.finish();
   }

@@ -62,7 +62,8 @@ final class Backfill implements Behavior<Boolean> {
 
   @Override
   public void onMessage(Context<Boolean> self, Boolean look) {
-    then(self, chat.conversion().whenUsable().thenCompose(_ -> doneIn.read()), it -> goOn(self, it));
+    then(
+        self, chat.conversion().whenUsable().thenCompose(_ -> doneIn.read()), it -> goOn(self, it));
   }
 
   private void goOn(Context<Boolean> self, Set<String> doneNames) {

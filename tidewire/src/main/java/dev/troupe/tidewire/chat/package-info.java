@@ -8,7 +8,7 @@
  * and a session is a reader, which holds the positions and fetches what it has missed.
  *
  * <p>Start at {@link dev.troupe.tidewire.chat.Chat}; then read {@code Room}, {@code Forwarder} and
- * {@code Session}. {@link dev.troupe.tidewire.membership} writes joins and leaves, and {@code Trust} keeps a session from
- * going by one that has ended.
+ * {@code Session}. {@link dev.troupe.tidewire.membership} writes joins and leaves, and {@code
+ * Trust} keeps a session from going by one that has ended.
  */
 package dev.troupe.tidewire.chat;

@@ -7,8 +7,8 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.tidewire.conversion.Progress.Stage;
-import dev.troupe.tidewire.membership.Reachability;
 import dev.troupe.tidewire.membership.Memberships;
+import dev.troupe.tidewire.membership.Reachability;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -177,7 +177,8 @@ public final class Conversion {
       isPending = false;
     }
 
-    private <T> void then(Context<Boolean> self, CompletableFuture<T> step, Context.Callback<T> next) {
+    private <T> void then(
+        Context<Boolean> self, CompletableFuture<T> step, Context.Callback<T> next) {
       self.onComplete(
           step,
           next,

@@ -81,7 +81,9 @@ final class EarlierStore {
 
   /** It is committed again, so that a repeated conversion finds the same. */
   CompletableFuture<Notes> notesOf(String user) {
-    return notes.promise(user).thenCompose(found -> found.commit(found.value()).thenApply(_ -> found.value()));
+    return notes
+        .promise(user)
+        .thenCompose(found -> found.commit(found.value()).thenApply(_ -> found.value()));
   }
 
   CompletableFuture<Map<String, Set<Position>>> joinsOf(String user) {
@@ -113,7 +115,8 @@ final class EarlierStore {
   /** In format 2 the key holds a set of rooms. */
   private CompletableFuture<Map<String, Set<Position>>> importsOf(String user) {
     return whole(state.set(ROOMS_OF + user, String.class))
-        .thenApply(rooms -> rooms.stream().collect(toMap(room -> room, _ -> Set.of(Stay.LONG_AGO))));
+        .thenApply(
+            rooms -> rooms.stream().collect(toMap(room -> room, _ -> Set.of(Stay.LONG_AGO))));
   }
 
   private static <V> CompletableFuture<V> whole(Shared<V, ?> key) {
@@ -131,7 +134,8 @@ final class EarlierStore {
       CompletableFuture<V> read, Supplier<CompletableFuture<V>> ifOfAnotherType) {
     return read.exceptionallyCompose(
         failure ->
-            failure instanceof CompletionException && failure.getCause() instanceof WrongTypeException
+            failure instanceof CompletionException
+                    && failure.getCause() instanceof WrongTypeException
                 ? ifOfAnotherType.get()
                 : CompletableFuture.failedFuture(failure));
   }

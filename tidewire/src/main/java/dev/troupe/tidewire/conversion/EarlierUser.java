@@ -88,7 +88,8 @@ record EarlierUser(Map<String, Set<Position>> joins, Set<Span> spans, Notes note
     dated.sort(comparingLong(Dated::millis));
     var effects = new ArrayList<Effect>();
     dated.forEach(stay -> effects.addAll(stay.effects()));
-    // With these marks a user whose last leave is only noted has a record, which its keys cannot replace.
+    // With these marks a user whose last leave is only noted has a record, which its keys cannot
+    // replace.
     notes.byRoom().keySet().stream()
         .filter(room -> !open.containsKey(room) && !ended.containsKey(room))
         .sorted()
@@ -142,7 +143,8 @@ record EarlierUser(Map<String, Set<Position>> joins, Set<Span> spans, Notes note
   }
 
   /** Clocks may have differed, so a room's stays get its times in the order of their offsets. */
-  private static List<Dated> dated(List<Span> spans, @Nullable Position open, boolean mayLackStays) {
+  private static List<Dated> dated(
+      List<Span> spans, @Nullable Position open, boolean mayLackStays) {
     long[] times = spans.stream().mapToLong(Span::leftAtMillis).sorted().toArray();
     var dated = new ArrayList<Dated>();
     for (int i = 0; i < spans.size(); i++) {

@@ -28,6 +28,7 @@ final class Tags {
     }
     return parts.group(1) == null
         ? Version.NONE
-        : new Version(Long.parseUnsignedLong(parts.group(1), 16), Long.parseLong(parts.group(2), 16));
+        : new Version(
+            Long.parseUnsignedLong(parts.group(1), 16), Long.parseLong(parts.group(2), 16));
   }
 }

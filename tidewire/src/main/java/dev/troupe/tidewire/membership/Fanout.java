@@ -14,7 +14,8 @@ public final class Fanout<T> {
   private @Nullable Throwable failure;
   private int lanes;
 
-  private Fanout(List<T> items, int lanes, Function<? super T, ? extends CompletableFuture<?>> task) {
+  private Fanout(
+      List<T> items, int lanes, Function<? super T, ? extends CompletableFuture<?>> task) {
     rest = items.iterator();
     this.lanes = lanes;
     this.task = task;
@@ -38,7 +39,9 @@ public final class Fanout<T> {
   private void goOn() {
     for (T item = next(); item != null; item = next()) {
       CompletableFuture<Boolean> ended =
-          CompletableFuture.completedFuture(item).thenCompose(it -> task.apply(it).thenApply(_ -> true)).handle((_, why) -> onEnd(why));
+          CompletableFuture.completedFuture(item)
+              .thenCompose(it -> task.apply(it).thenApply(_ -> true))
+              .handle((_, why) -> onEnd(why));
       if (!ended.isDone()) {
         var _ = ended.thenRun(this::goOn);
         return;

@@ -51,11 +51,16 @@ public final class Memberships {
   /**
    * Holds no lease until {@link #start}.
    *
-   * @param listener takes note of a revision before it returns, and says whether a copy on this node
-   *     may now be trusted less. It must not block
-   * @param whenUsable what reads and changes wait for, since earlier formats may have to be converted
+   * @param listener takes note of a revision before it returns, and says whether a copy on this
+   *     node may now be trusted less. It must not block
+   * @param whenUsable what reads and changes wait for, since earlier formats may have to be
+   *     converted
    */
-  public Memberships(Node node, KeepAliveOptions options, Predicate<Revision> listener, Supplier<CompletableFuture<Void>> whenUsable) {
+  public Memberships(
+      Node node,
+      KeepAliveOptions options,
+      Predicate<Revision> listener,
+      Supplier<CompletableFuture<Void>> whenUsable) {
     this.node = node;
     this.whenUsable = whenUsable;
     records = node.recordStore(RECORDS, Stays.class, Stays.NONE);
@@ -118,7 +123,8 @@ public final class Memberships {
    * @return fails if the outcome is unknown, after {@code patience} at the latest
    */
   public CompletableFuture<Verdict> change(String user, Intent intent, Duration patience) {
-    return onceUsable(() -> clerk(user).ask(reply -> new ClerkMessage.Amend(user, intent, reply), patience));
+    return onceUsable(
+        () -> clerk(user).ask(reply -> new ClerkMessage.Amend(user, intent, reply), patience));
   }
 
   /**
@@ -170,7 +176,9 @@ public final class Memberships {
 
   private <T> CompletableFuture<T> onceUsable(Supplier<CompletableFuture<T>> call) {
     CompletableFuture<Void> usable = whenUsable.get();
-    return usable.state() == Future.State.SUCCESS ? call.get() : usable.thenCompose(_ -> call.get());
+    return usable.state() == Future.State.SUCCESS
+        ? call.get()
+        : usable.thenCompose(_ -> call.get());
   }
 
   private int members() {

@@ -59,7 +59,9 @@ public final class Draft {
     return alters(intent.effect()) && touched(intent.effect().room()).number() > base;
   }
 
-  /** Whether it would take the user beyond {@link Stays#MAX_OPEN} or {@link Stays#MAX_NAME_BYTES}. */
+  /**
+   * Whether it would take the user beyond {@link Stays#MAX_OPEN} or {@link Stays#MAX_NAME_BYTES}.
+   */
   public boolean lacksRoomFor(Effect effect) {
     if (effect instanceof Effect.Out || !alters(effect)) {
       return false;
@@ -67,7 +69,8 @@ public final class Draft {
     if (nameBytes < 0) {
       nameBytes = open.keySet().stream().mapToInt(Draft::bytesOf).sum();
     }
-    return open.size() >= Stays.MAX_OPEN || nameBytes + bytesOf(effect.room()) > Stays.MAX_NAME_BYTES;
+    return open.size() >= Stays.MAX_OPEN
+        || nameBytes + bytesOf(effect.room()) > Stays.MAX_NAME_BYTES;
   }
 
   /** Whether it would push out the mark of a change from after that version. */

@@ -34,8 +34,7 @@ class EarlyMembershipsTest {
       assertThat(ada.next(Notice.Answer.class)).isEqualTo(new Notice.Done(1));
       await()
           .atMost(PATIENCE)
-          .untilAsserted(
-              () -> assertThat(chat.roomsOf("ada").join()).containsOnlyKeys("attic"));
+          .untilAsserted(() -> assertThat(chat.roomsOf("ada").join()).containsOnlyKeys("attic"));
 
       chat.backend().removeMember("ada", "attic", PATIENCE).join(); // W350.
       assertThat(ada.next(Notice.Left.class).room()).isEqualTo("attic");

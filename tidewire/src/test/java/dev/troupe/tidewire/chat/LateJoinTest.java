@@ -74,7 +74,8 @@ class LateJoinTest {
     var leave = new Intent(new Effect.Out("attic", null, false), base, true);
     assertThat(chat.memberships().change("ada", leave, PATIENCE).join())
         .isInstanceOf(Verdict.Done.class);
-    assertThat(change(new Effect.In("cellar", new Position(1, 1)))).isInstanceOf(Verdict.Done.class);
+    assertThat(change(new Effect.In("cellar", new Position(1, 1))))
+        .isInstanceOf(Verdict.Done.class);
   }
 
   @Test
@@ -121,7 +122,8 @@ class LateJoinTest {
   private void joinUnconfirmed(String room, Fate fate, boolean isClerkNew) {
     ofCommits = fate;
     var join = new Intent(new Effect.In(room, new Position(1, 1)), Version.NONE, true);
-    assertThat(chat.memberships().change("ada", join, Duration.ofMillis(500))).failsWithin(PATIENCE);
+    assertThat(chat.memberships().change("ada", join, Duration.ofMillis(500)))
+        .failsWithin(PATIENCE);
     await().atMost(PATIENCE).until(() -> !lateCommits.isEmpty());
     if (isClerkNew) {
       StagedRecords.killClerk(node, chat, "ada");

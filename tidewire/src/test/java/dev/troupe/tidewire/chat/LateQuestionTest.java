@@ -22,7 +22,9 @@ class LateQuestionTest {
             .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
             .start()
             .awaitReady(PATIENCE)) {
-      Node blind = StagedRecords.changing(node, "read", _ -> CompletableFuture.failedFuture(new TimeoutException()));
+      Node blind =
+          StagedRecords.changing(
+              node, "read", _ -> CompletableFuture.failedFuture(new TimeoutException()));
       Backend backend =
           new Chat(Detour.of(Node.class, blind, "nanoTime", this::readClock), RestartLimit.DEFAULT)
               .backend();

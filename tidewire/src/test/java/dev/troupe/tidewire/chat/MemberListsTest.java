@@ -4,17 +4,16 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.log.RecordStore;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
-import dev.troupe.log.RecordStore;
 import dev.troupe.state.Kind;
-import dev.troupe.tidewire.stays.Effect;
-import dev.troupe.tidewire.stays.Stay;
-import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
+import dev.troupe.tidewire.stays.Effect;
+import dev.troupe.tidewire.stays.Stay;
+import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.topics.Position;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,7 +74,10 @@ class MemberListsTest {
   /** W638. */
   @Test
   void afterARestoreTheFirstCompleteListFitsTheUsersRooms() {
-    node.state().register("members-match-records-in", String.class).set("before the restore").join();
+    node.state()
+        .register("members-match-records-in", String.class)
+        .set("before the restore")
+        .join();
     node.state()
         .set("members/hall", String.class)
         .addAll(IntStream.range(0, 100).mapToObj(it -> "gone " + it).toList())

@@ -188,7 +188,8 @@ class MovingTest {
     mover.join();
 
     assertThat(fay.upsets)
-.isNotEmpty().allMatch(it -> it instanceof Notice.Left left && left.room().equals("fen"));
+        .isNotEmpty()
+        .allMatch(it -> it instanceof Notice.Left left && left.room().equals("fen"));
     SOON.untilAsserted(
         () -> assertThat(chats.getFirst().roomsOf("fay").join()).containsOnlyKeys("field"));
   }

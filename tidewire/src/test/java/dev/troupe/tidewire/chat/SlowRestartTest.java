@@ -6,9 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
-import dev.troupe.state.SharedMap;
-import dev.troupe.state.State;
-import dev.troupe.state.Subscription;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -35,7 +32,8 @@ class SlowRestartTest {
 
   @Test
   void aUserWhoseClerkHasYetToReadItsRecordIsNotLeftOut() {
-    var chat = new Chat(StagedRecords.changing(node, "promise", this::promise), RestartLimit.DEFAULT);
+    var chat =
+        new Chat(StagedRecords.changing(node, "promise", this::promise), RestartLimit.DEFAULT);
     var host = new Person(chat, "host", "hall");
     var _ = new Person(chat, "ada", "hall");
     await().atMost(PATIENCE).until(() -> members(host).complete());

@@ -19,7 +19,10 @@ final class StagedRecords {
   /** The node, but for one method of its {@link RecordStore}. */
   static Node changing(Node node, String method, Detour.Change change) {
     return Detour.of(
-        Node.class, node, "recordStore", store -> Detour.of(RecordStore.class, store.call(), method, change));
+        Node.class,
+        node,
+        "recordStore",
+        store -> Detour.of(RecordStore.class, store.call(), method, change));
   }
 
   /** The node, but for {@link RecordPromise#commit}. */

@@ -7,17 +7,15 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.log.RecordStore;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.tidewire.stays.Draft;
 import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.topics.Position;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.troupe.tidewire.stays.Draft;
 
 /** What the users' records cost a node. */
 class StoredStaysTest {
@@ -57,7 +55,8 @@ class StoredStaysTest {
     Stays none = Stays.NONE;
     var draft =
         new Draft(
-            new Stays(-1, 1L << 40, none.open(), none.ended(), 0, none.leaves(), none.removals(), 0));
+            new Stays(
+                -1, 1L << 40, none.open(), none.ended(), 0, none.leaves(), none.removals(), 0));
     for (int room = 0; room < 2 * Stays.MAX_MARKS; room++) {
       draft.apply(new Effect.In(name(room, Chat.MAX_NAME_LENGTH), far));
       draft.apply(new Effect.Out(name(room, Chat.MAX_NAME_LENGTH), far, room % 2 == 0));

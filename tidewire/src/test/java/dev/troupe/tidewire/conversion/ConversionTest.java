@@ -46,7 +46,10 @@ class ConversionTest {
       storeEarlierUsers(node);
       var memberships =
           new Memberships(
-              node, KeepAliveOptions.DEFAULT, _ -> false, () -> CompletableFuture.completedFuture(null));
+              node,
+              KeepAliveOptions.DEFAULT,
+              _ -> false,
+              () -> CompletableFuture.completedFuture(null));
       memberships.start();
       var pages = new Pages(node.state(), new EarlierStore(node), memberships, Chat::isName);
       Progress at = Progress.NONE;
@@ -78,12 +81,15 @@ class ConversionTest {
   @Test
   void itWaitsForANodeThatIsAwayAndNamesIt(@TempDir Path folder) {
     try (var cluster = new InJvmCluster().init(folder, 4)) {
-      cluster.startAll(it -> it.messages(Chat.MESSAGES.toArray(Class<?>[]::new))).awaitReady(PATIENCE);
+      cluster
+          .startAll(it -> it.messages(Chat.MESSAGES.toArray(Class<?>[]::new)))
+          .awaitReady(PATIENCE);
       storeEarlierUsers(cluster.getFirst());
       cluster.removeLast().close();
       var conversion = new Conversion(cluster.getLast());
       var memberships =
-          new Memberships(cluster.getLast(), KeepAliveOptions.DEFAULT, _ -> false, conversion::whenUsable);
+          new Memberships(
+              cluster.getLast(), KeepAliveOptions.DEFAULT, _ -> false, conversion::whenUsable);
       memberships.start();
       conversion.start(memberships, Chat::isName);
       List<Chat> chats = new ArrayList<>();
@@ -112,7 +118,11 @@ class ConversionTest {
     State state = node.state();
     state.register("members-are-listed-in", String.class).set(node.clusterName()).join();
     for (String user : List.of("ada", "leaver")) {
-      state.map("rooms/" + user, String.class, Kind.set(Position.class)).at("hall").add(JOINED).join();
+      state
+          .map("rooms/" + user, String.class, Kind.set(Position.class))
+          .at("hall")
+          .add(JOINED)
+          .join();
     }
     state.set("members/hall", String.class).addAll(List.of("ada", "leaver", "stranger")).join();
     state.set("rooms/early", String.class).add("hall").join();
@@ -151,7 +161,8 @@ class ConversionTest {
   }
 
   private static void assertNothingOldIsLeft(Node node) {
-    assertThat(node.state().keys("rooms/", 9).join().items()).containsExactly("rooms/of-another-program");
+    assertThat(node.state().keys("rooms/", 9).join().items())
+        .containsExactly("rooms/of-another-program");
     assertThat(node.state().keys("left/", 9).join().items()).isEmpty();
     assertThat(notesOn(node).read("joiner").join())
         .isInstanceOfSatisfying(

@@ -97,7 +97,8 @@ class EarlierUserTest {
     Set<Span> spans =
         IntStream.range(0, 600).mapToObj(i -> leave("r" + i, 1, 2, i)).collect(Collectors.toSet());
 
-    assertThat(new EarlierUser(Map.of(), spans, Notes.NONE).toStays(false).forgotten()).isEqualTo(1);
+    assertThat(new EarlierUser(Map.of(), spans, Notes.NONE).toStays(false).forgotten())
+        .isEqualTo(1);
   }
 
   private static Position at(long offset) {

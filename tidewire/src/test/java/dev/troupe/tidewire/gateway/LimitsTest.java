@@ -322,7 +322,10 @@ class LimitsTest {
   }
 
   private void enroll(String user, List<String> rooms) {
-    rooms.stream().map(room -> server.chat().preload(user, room).retrying(PATIENCE)).toList().forEach(Write::join);
+    rooms.stream()
+        .map(room -> server.chat().preload(user, room).retrying(PATIENCE))
+        .toList()
+        .forEach(Write::join);
   }
 
   private Talker resume(String user, Map<String, String> positions) {

@@ -128,7 +128,9 @@ class SimulatedMembershipsTest {
       long before = lastDone.getOrDefault(user, 0L);
       Stays stays = cluster.await(site.memberships.read(user).exceptionally(_ -> null));
       if (stays != null) {
-        assertThat(stays.version()).as("a read has all that was done").isGreaterThanOrEqualTo(before);
+        assertThat(stays.version())
+            .as("a read has all that was done")
+            .isGreaterThanOrEqualTo(before);
         site.known.merge(user, stays.version(), Math::max);
         site.readAt.merge(user, began, Math::max);
       }
