@@ -34,6 +34,8 @@ class JoinDuringABanTest {
   @Test
   void theJoinDoesNotUndoTheBan() {
     var eve = new Person(chat, "eve", ROOM);
+    eve.send(new Request.Leave(0, ROOM)); // A first join meets no challenge.
+    assertThat(eve.next(Notice.Answer.class)).isInstanceOf(Notice.Done.class);
     var ping = new CompletableFuture<Boolean>();
     var pong = new CompletableFuture<Boolean>();
     eve.connected =
