@@ -146,7 +146,7 @@ final class Inbound {
     return json.path("more").isBoolean() && json.path("more").booleanValue();
   }
 
-  /** What it brings, added to that of a sign-in's earlier parts. */
+  /** What it brings, added to the maps of a sign-in's earlier parts. */
   Resumption resumption(Resumption earlier) throws Invalid {
     return new Resumption(
         positions("positions", MAX_POSITIONS, earlier.positions()),
@@ -167,7 +167,7 @@ final class Inbound {
     if (!json.hasNonNull(field)) {
       return earlier;
     }
-    var positions = new HashMap<>(earlier.orElse(Map.of()));
+    Map<String, Position> positions = earlier.orElseGet(HashMap::new);
     for (var room : json.path(field).properties()) {
       if (!Chat.isName(room.getKey())) {
         throw new Invalid("The keys of '" + field + "' must be names of rooms");

@@ -34,8 +34,8 @@ public record Stays(
   /** A user in so many rooms is refused another. */
   public static final int MAX_OPEN = 10_000;
 
-  /** So is one whose rooms' names would take more than this in UTF-8. Then all of a record fits. */
-  public static final int MAX_NAME_BYTES = 2 << 20;
+  /** So is one whose rooms' names would take more in UTF-8. A sign-in lists them in one message. */
+  public static final int MAX_NAME_BYTES = 400 << 10;
 
   /** So many ended stays are kept. */
   public static final int MAX_ENDED = 1000;

@@ -267,6 +267,18 @@ class ChatTest {
     assertThat(chat.roomsOf("pia").join()).containsOnlyKeys("later");
   }
 
+  @Test
+  void aChangeIsAnsweredAlthoughItsSessionIsHeldUpBeyondItsPlaceInLine() {
+    Person una = person("una");
+    una.reading = new CompletableFuture<Boolean>();
+
+    una.send(new Request.Join(1, "landing"));
+    await().during(Change.ANSWER_WITHIN.plusSeconds(1)).until(una.notices::isEmpty);
+    una.reading.complete(null);
+
+    assertThat(una.next(Answer.class).tag()).isEqualTo(1);
+  }
+
   /** W34. */
   @Test
   void theRetryOfAPublishedPostIsAcceptedThoughItsAuthorMayPostNoMore() {

@@ -175,9 +175,9 @@ class LimitsTest {
   }
 
   @Test
-  void aClientInAsManyRoomsAsCanBeGetsWhatItMissedInEach() throws IOException {
+  void aClientInAThousandRoomsGetsWhatItMissedInEach() throws IOException {
     start(Limits.DEFAULT.withFramesPerSecond(100_000));
-    var rooms = IntStream.range(0, Chat.MAX_ROOMS_OF_USER).mapToObj(i -> "room " + i).toList();
+    var rooms = IntStream.range(0, 1000).mapToObj(i -> "room " + i).toList();
     enroll("busy", rooms);
     var poster = signIn("busy");
     await().atMost(PATIENCE).until(() -> poster.heard("live").size() == rooms.size());

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.node.Node;
 import dev.troupe.state.Write;
 import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.stays.Stays;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -18,34 +19,33 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Ada is in as many rooms as she may be, and their names are as long as they may be. */
+/** Ada's rooms have all the bytes that their names may take, in the longest names or the most. */
 class LongNamesTest {
-  private static final List<String> ROOMS =
-      IntStream.range(0, Chat.MAX_ROOMS_OF_USER)
-          .mapToObj(it -> Character.toString(0x20000 + it).repeat(Chat.MAX_NAME_LENGTH))
-          .toList();
-
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aClientThatIsSlowToReadItsSignInIsNotClosed(boolean withGaps, @TempDir Path folder)
+  @CsvSource({"64, false", "64, true", "10, true"})
+  void aClientThatIsSlowToReadItsSignInIsNotClosed(int length, boolean withGaps, @TempDir Path folder)
       throws IOException {
+    List<String> rooms =
+        IntStream.range(0, Math.min(Chat.MAX_ROOMS_OF_USER, Stays.MAX_NAME_BYTES / 4 / length))
+            .mapToObj(it -> Character.toString(0x20000 + it).repeat(length))
+            .toList();
     var tokens = Tokens.fromFile(Files.writeString(folder.resolve("secret"), "s".repeat(32)));
     var anyPort = new InetSocketAddress("127.0.0.1", 0);
     try (var server =
         Server.start(Node.builder().unsafeSingleCopy(), tokens, anyPort, Limits.DEFAULT)) {
       server.node().awaitReady(PATIENCE);
-      ROOMS.stream()
+      rooms.stream()
           .map(room -> server.chat().preload("ada", room).retrying(PATIENCE))
           .toList()
           .forEach(Write::join);
       Talker ada = Talker.connect(server.gateway().uri());
       String token = tokens.sign("ada", Talker.TOKEN_LIFE);
       ada.stopReading();
-      for (int from = 0; withGaps && from < ROOMS.size(); from += 10) {
+      for (int from = 0; withGaps && from < rooms.size(); from += 50) {
         Map<String, String> positions =
-            ROOMS.subList(from, from + 10).stream()
+            rooms.subList(from, from + 50).stream()
                 .collect(Collectors.toMap(room -> room, _ -> "0123456789abcdef-1"));
         ada.send(Map.of("type", "sign_in", "token", token, "positions", positions, "more", true));
       }
@@ -57,7 +57,7 @@ class LongNamesTest {
 
       await()
           .atMost(PATIENCE)
-          .until(() -> !ada.isOpen() || ada.heard("live").size() == ROOMS.size());
+          .until(() -> !ada.isOpen() || ada.heard("live").size() == rooms.size());
       assertThat(ada.isOpen()).isTrue();
     }
   }
