@@ -6,7 +6,9 @@
 
 **Cause.** `3cbd999b` stored a span only for a user's own leave. Its successor took a whole read of the spans for a whole list of stays.
 
-**Fix.** A converted record says that it has forgotten stays. A client from before the conversion has no cursor, so each room in which it has not reached the first known stay begins with a lost gap. `stays_forgotten` stands for the rooms that cannot be named.
+**Fix.** A converted record says that it has forgotten stays. A client from before the conversion has no cursor, so each room in which it has not reached the first known stay begins with a lost gap. The conversion also assumes a removed stay between any two known ones, and after a room's last if `b09d7e51` has never run. A cluster that only `b09d7e51` has written gets none of this.
+
+**What no fix can do.** If a user's only stay in a room ended by a removal, `3cbd999b` has kept nothing, not even the room's name. A client that does not list that room is told `stays_forgotten`, and no gap. A user of whom nothing at all was kept has no record, and is not told even that.
 
 **Test.** `MissedStaysTest#aRoomBeginsWithAGapIfAStayInItIsForgotten`, and the tests of the conversion.
 

@@ -18,6 +18,11 @@ import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.state.disk.MemoryStorage.Condition;
+import dev.troupe.log.Saved;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.process.Behavior;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -142,6 +147,45 @@ class RecordStoreStoriesTest {
               IDS.stream().skip(1).filter(id -> store(1).shardOf(id) == wanted).toList());
     }
     assertThat(valueOf(store(1).read(IDS.getFirst()))).isEmpty();
+  }
+
+  @Test
+  void theStateOfAFormerKindOfProcessesIsARecordWhoseCommitDropsItsReminders() {
+    var isUpgraded = new AtomicBoolean();
+    Function<Saved<String>, Behavior<String>> saver =
+        saved ->
+            (self, motto) -> {
+              var _ = saved.remind(self, "again", ofMinutes(60), motto);
+              var _ = saved.save(motto);
+            };
+    var changing =
+        new SimulatedCluster(
+            simulation,
+            ofMinutes(10),
+            node -> {
+              LogService logs = SavingNode.install(simulation, node);
+              if (isUpgraded.get()) {
+                node.simulated().attach(new Installed(logs.recordStore("motto", String.class, "")));
+              } else {
+                logs.keepWithNotes("motto", String.class, "", saver, KeepAliveOptions.DEFAULT);
+              }
+            });
+    simulation.start(changing, 3);
+    changing.awaitReady();
+    changing.machine(0).node().execute(() -> changing.node(0).kept("motto", "ada").send("old"));
+    simulation.runFor(ofSeconds(3));
+    assertThat(LogDisk.of(simulation.machine(0)).reminders()).hasSize(1);
+
+    isUpgraded.set(true);
+    simulation.machines().forEach(Machine::crash);
+    simulation.machines().forEach(Machine::start);
+    simulation.runFor(ofSeconds(20));
+    RecordPromise<String> promise = changing.await(store(0).promise("ada"));
+    changing.await(promise.commit(""));
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(promise.value()).isEqualTo("old");
+    assertThat(LogDisk.of(simulation.machine(0)).reminders()).isEmpty();
   }
 
   @Test

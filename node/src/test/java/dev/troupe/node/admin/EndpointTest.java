@@ -23,6 +23,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,18 @@ class EndpointTest {
     assertThat(send("GET", "metrics", "").statusCode()).isEqualTo(401);
     assertThat(send("GET", "metrics", METRICS).statusCode()).isEqualTo(200);
     assertThat(send("GET", "api/picture", ADMIN).body()).contains("\"state\":\"up\"");
+  }
+
+  @Test
+  void whatTheApplicationWaitsForIsShownUntilItIsOver() throws Exception {
+    var obstacle = new AtomicReference<>(Optional.of("its migration"));
+    node.reportWaitingFor(obstacle::get);
+    assertThat(send("GET", "ready", "").statusCode()).isEqualTo(503);
+    assertThat(send("GET", "api/status", ADMIN).body()).contains("is waiting for its migration");
+
+    obstacle.set(Optional.empty());
+    assertThat(send("GET", "ready", "").statusCode()).isEqualTo(200);
+    assertThat(send("GET", "api/status", ADMIN).body()).doesNotContain("its migration");
   }
 
   @Test

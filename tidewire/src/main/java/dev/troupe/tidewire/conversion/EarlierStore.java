@@ -67,12 +67,11 @@ final class EarlierStore {
             (rooms, spans) -> !rooms.items().isEmpty() || !spans.items().isEmpty());
   }
 
-  /** Whether a format before 8 may have written them. */
-  CompletableFuture<Boolean> mayLackStays() {
+  CompletableFuture<Origin> origin() {
     return whole(state.flag(LISTED))
         .thenCombine(
             whole(state.register(LISTED_IN, String.class)),
-            (hasRun7, namesOf8) -> hasRun7 || namesOf8.isEmpty());
+            (hasRun7, namesOf8) -> namesOf8.isEmpty() ? Origin.ONLY_EARLIER : hasRun7 ? Origin.EARLIER_THEN_8 : Origin.ONLY_8);
   }
 
   CompletableFuture<List<String>> usersWithNotesIn(int shard) {

@@ -75,16 +75,11 @@ record EarlierUser(Map<String, Set<Position>> joins, Set<Span> spans, Notes note
   /** A stay's effects, and the time by which it is put in order with those of other rooms. */
   private record Dated(long millis, List<Effect> effects) {}
 
-  /**
-   * The user's record.
-   *
-   * @param mayLackStays whether a format before 8 has run, which kept no span of a removal
-   */
-  Stays toStays(boolean mayLackStays) {
+  Stays toStays(Origin origin) {
     Map<String, Position> open = open();
     Map<String, List<Span>> ended = endedByRoom(open);
     var dated = new ArrayList<Dated>();
-    ended.forEach((room, all) -> dated.addAll(dated(all, open.get(room), mayLackStays)));
+    ended.forEach((room, all) -> dated.addAll(dated(all, open.get(room), origin)));
     dated.sort(comparingLong(Dated::millis));
     var effects = new ArrayList<Effect>();
     dated.forEach(stay -> effects.addAll(stay.effects()));
@@ -96,7 +91,7 @@ record EarlierUser(Map<String, Set<Position>> joins, Set<Span> spans, Notes note
         .forEach(room -> effects.add(new Effect.Out(room, null, false)));
     open.forEach((room, from) -> effects.add(new Effect.In(room, from)));
     Stays stays = Stays.NONE.after(effects);
-    boolean hasLost = mayLackStays || ended.size() >= MOST_ROOMS_WITH_SPANS;
+    boolean hasLost = origin != Origin.ONLY_8 || ended.size() >= MOST_ROOMS_WITH_SPANS;
     return hasLost && !effects.isEmpty() ? stays.havingForgotten() : stays;
   }
 
@@ -144,7 +139,7 @@ record EarlierUser(Map<String, Set<Position>> joins, Set<Span> spans, Notes note
 
   /** Clocks may have differed, so a room's stays get its times in the order of their offsets. */
   private static List<Dated> dated(
-      List<Span> spans, @Nullable Position open, boolean mayLackStays) {
+      List<Span> spans, @Nullable Position open, Origin origin) {
     long[] times = spans.stream().mapToLong(Span::leftAtMillis).sorted().toArray();
     var dated = new ArrayList<Dated>();
     for (int i = 0; i < spans.size(); i++) {
@@ -154,10 +149,14 @@ record EarlierUser(Map<String, Set<Position>> joins, Set<Span> spans, Notes note
       effects.add(
           new Effect.Out(span.room(), span.mayBeLonger() ? null : span.until(), span.isRemoval()));
       Position next = i + 1 < spans.size() ? spans.get(i + 1).from() : open;
-      if (mayLackStays && next != null && next.offset() > span.until().offset()) {
+      if (origin != Origin.ONLY_8 && next != null && next.offset() > span.until().offset()) {
         // A removal gives no posts, but a lost gap for the stays that may have come between.
         effects.add(new Effect.In(span.room(), span.until()));
         effects.add(new Effect.Out(span.room(), next, true));
+      } else if (origin == Origin.ONLY_EARLIER && next == null) {
+        // So does an unknown end, for those that may have followed.
+        effects.add(new Effect.In(span.room(), span.until()));
+        effects.add(new Effect.Out(span.room(), null, false));
       }
       dated.add(new Dated(times[i], effects));
     }

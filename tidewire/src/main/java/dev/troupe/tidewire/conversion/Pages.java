@@ -39,17 +39,17 @@ final class Pages {
   CompletableFuture<Progress> doNext(Progress at) {
     return switch (at.stage()) {
       case CONVERT_NOTED ->
-          earlier.mayLackStays().thenCompose(lacks -> byNotes(at, it -> convertNoted(it, lacks)));
+          earlier.origin().thenCompose(origin -> byNotes(at, it -> convertNoted(it, origin)));
       case CONVERT_MEMBERS ->
           earlier
-              .mayLackStays()
+              .origin()
               .thenCompose(
-                  lacks -> byKeys(at, EarlierStore.ROOMS_OF, it -> convert(it, Notes.NONE, lacks)));
+                  origin -> byKeys(at, EarlierStore.ROOMS_OF, it -> convert(it, Notes.NONE, origin)));
       case CONVERT_FORMER_MEMBERS ->
           earlier
-              .mayLackStays()
+              .origin()
               .thenCompose(
-                  lacks -> byKeys(at, EarlierStore.SPANS_OF, it -> convertIfRoomless(it, lacks)));
+                  origin -> byKeys(at, EarlierStore.SPANS_OF, it -> convertIfRoomless(it, origin)));
       case DROP_NOTES -> byNotes(at, earlier::dropNotes);
       case DROP_JOINS -> byKeys(at, EarlierStore.ROOMS_OF, earlier::dropJoins);
       case DROP_SPANS -> byKeys(at, EarlierStore.SPANS_OF, earlier::dropSpans);
@@ -57,31 +57,31 @@ final class Pages {
     };
   }
 
-  private CompletableFuture<?> convertNoted(String user, boolean mayLackStays) {
-    return earlier.notesOf(user).thenCompose(notes -> convert(user, notes, mayLackStays));
+  private CompletableFuture<?> convertNoted(String user, Origin origin) {
+    return earlier.notesOf(user).thenCompose(notes -> convert(user, notes, origin));
   }
 
-  private CompletableFuture<?> convert(String user, Notes notes, boolean mayLackStays) {
-    return earlier.joinsOf(user).thenCompose(joins -> adopt(user, joins, notes, mayLackStays));
+  private CompletableFuture<?> convert(String user, Notes notes, Origin origin) {
+    return earlier.joinsOf(user).thenCompose(joins -> adopt(user, joins, notes, origin));
   }
 
-  private CompletableFuture<?> convertIfRoomless(String user, boolean mayLackStays) {
+  private CompletableFuture<?> convertIfRoomless(String user, Origin origin) {
     return earlier
         .joinsOf(user)
         .thenCompose(
             joins ->
                 joins.isEmpty()
-                    ? adopt(user, joins, Notes.NONE, mayLackStays)
+                    ? adopt(user, joins, Notes.NONE, origin)
                     : completedFuture(true));
   }
 
   private CompletableFuture<Boolean> adopt(
-      String user, Map<String, Set<Position>> joins, Notes notes, boolean mayLackStays) {
+      String user, Map<String, Set<Position>> joins, Notes notes, Origin origin) {
     return earlier
         .spansOf(user)
         .thenCompose(
             spans -> {
-              Stays stays = new EarlierUser(joins, spans, notes).toStays(mayLackStays);
+              Stays stays = new EarlierUser(joins, spans, notes).toStays(origin);
               return stays.version() == 0 ? completedFuture(true) : memberships.adopt(user, stays);
             });
   }

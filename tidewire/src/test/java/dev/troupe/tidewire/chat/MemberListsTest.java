@@ -4,7 +4,6 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.log.RecordStore;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.Kind;
@@ -134,19 +133,11 @@ class MemberListsTest {
   }
 
   /** Ada's record has them, and no list does. */
-  @SuppressWarnings("unchecked") // The chat declares one store.
   private Node withRestoredRooms(List<String> rooms) {
     Stays stays =
         Stays.NONE.after(rooms.stream().map(room -> new Effect.In(room, Stay.LONG_AGO)).toList());
-    return Detour.of(
-        Node.class,
-        node,
-        "recordStore",
-        declare -> {
-          var records = (RecordStore<Stays>) declare.call();
-          records.promise("ada").join().commit(stays).join();
-          return records;
-        });
+    node.recordStore("stays", Stays.class, Stays.NONE).promise("ada").join().commit(stays).join();
+    return node;
   }
 
   private static List<String> membersOf(Chat chat, String room) {

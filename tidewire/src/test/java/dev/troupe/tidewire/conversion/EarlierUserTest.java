@@ -20,7 +20,7 @@ class EarlierUserTest {
   void theFirstOfSeveralJoinsCounts() {
     var joins = Map.of("hall", Set.of(at(7), at(3)), "attic", Set.of(at(5), Stay.LONG_AGO));
 
-    Stays stays = new EarlierUser(joins, Set.of(), Notes.NONE).toStays(false);
+    Stays stays = new EarlierUser(joins, Set.of(), Notes.NONE).toStays(Origin.ONLY_8);
 
     assertThat(stays.open().get("hall")).extracting(Stay::from, Stay::history).containsOnly(at(3));
     assertThat(stays.open().get("attic")).extracting(Stay::from).isEqualTo(Stay.LONG_AGO);
@@ -35,7 +35,7 @@ class EarlierUserTest {
                 "hall", new Note(null, true, 1, leave("", 3, 9, 1)),
                 "attic", new Note(at(4), true, 1, null)));
 
-    Stays stays = new EarlierUser(Map.of("hall", Set.of(at(3))), Set.of(), notes).toStays(false);
+    Stays stays = new EarlierUser(Map.of("hall", Set.of(at(3))), Set.of(), notes).toStays(Origin.ONLY_8);
 
     assertThat(stays.open()).containsOnlyKeys("attic");
     assertThat(ended(stays)).containsExactly("hall 3-9");
@@ -45,7 +45,7 @@ class EarlierUserTest {
   void aUserWhoseOnlyLeaveIsOnlyNotedHasARecord() {
     var notes = new Notes(Map.of("hall", new Note(null, true, 1, null)));
 
-    Stays stays = new EarlierUser(Map.of("hall", Set.of(at(3))), Set.of(), notes).toStays(false);
+    Stays stays = new EarlierUser(Map.of("hall", Set.of(at(3))), Set.of(), notes).toStays(Origin.ONLY_8);
 
     assertThat(stays.open()).isEmpty();
     assertThat(stays.touchedAfter(0)).containsExactly("hall");
@@ -55,7 +55,7 @@ class EarlierUserTest {
   void staysAreInTheOrderOfTheirEndsButWithinARoomOfTheirOffsets() {
     var spans = Set.of(leave("hall", 1, 2, 30), leave("attic", 1, 2, 20), leave("hall", 5, 6, 10));
 
-    assertThat(ended(new EarlierUser(Map.of(), spans, Notes.NONE).toStays(false)))
+    assertThat(ended(new EarlierUser(Map.of(), spans, Notes.NONE).toStays(Origin.ONLY_8)))
         .containsExactly("hall 1-2", "attic 1-2", "hall 5-6");
   }
 
@@ -63,7 +63,7 @@ class EarlierUserTest {
   void theTriesOfOneLeaveAreOneStayAndThoseOfAFailedLeaveNone() {
     var spans = Set.of(leave("hall", 1, 2, 1), leave("hall", 1, 4, 2), leave("hall", 6, 8, 3));
 
-    Stays stays = new EarlierUser(Map.of("hall", Set.of(at(6))), spans, Notes.NONE).toStays(false);
+    Stays stays = new EarlierUser(Map.of("hall", Set.of(at(6))), spans, Notes.NONE).toStays(Origin.ONLY_8);
 
     assertThat(ended(stays)).containsExactly("hall 1-4");
     assertThat(stays.open().get("hall")).extracting(Stay::from).isEqualTo(at(6));
@@ -73,18 +73,18 @@ class EarlierUserTest {
   void aRemovalKeepsItsMarkAndAnUnknownEndStaysUnknown() {
     var spans = Set.of(new Span("hall", at(1), at(1), 1, true, true));
 
-    Stays stays = new EarlierUser(Map.of(), spans, Notes.NONE).toStays(false);
+    Stays stays = new EarlierUser(Map.of(), spans, Notes.NONE).toStays(Origin.ONLY_8);
 
     assertThat(ended(stays)).containsExactly("hall 1-? removal");
     assertThat(stays.removals()).extracting(Stays.Mark::room).containsExactly("hall");
   }
 
-  /** W1240. */
+  /** W1221. */
   @Test
   void whereARemovalMayHaveLeftNoSpanOneIsAssumed() {
     var spans = Set.of(leave("hall", 1, 2, 1), leave("hall", 5, 6, 2));
 
-    Stays stays = new EarlierUser(Map.of("hall", Set.of(at(9))), spans, Notes.NONE).toStays(true);
+    Stays stays = new EarlierUser(Map.of("hall", Set.of(at(9))), spans, Notes.NONE).toStays(Origin.EARLIER_THEN_8);
 
     assertThat(ended(stays))
         .containsExactly("hall 1-2", "hall 2-5 removal", "hall 5-6", "hall 6-9 removal");
@@ -92,12 +92,22 @@ class EarlierUserTest {
     assertThat(stays.removals()).isEmpty();
   }
 
+  /** W1221. */
+  @Test
+  void soIsOneAfterTheLastSpanIfNoLaterFormatHasRun() {
+    var user = new EarlierUser(Map.of(), Set.of(leave("hall", 1, 2, 1)), Notes.NONE);
+
+    assertThat(ended(user.toStays(Origin.ONLY_EARLIER))).containsExactly("hall 1-2", "hall 2-?");
+    assertThat(user.toStays(Origin.ONLY_EARLIER).removals()).isEmpty();
+    assertThat(ended(user.toStays(Origin.EARLIER_THEN_8))).containsExactly("hall 1-2");
+  }
+
   @Test
   void spansOfAsManyRoomsAsWereKeptMayNotBeAll() {
     Set<Span> spans =
         IntStream.range(0, 600).mapToObj(i -> leave("r" + i, 1, 2, i)).collect(Collectors.toSet());
 
-    assertThat(new EarlierUser(Map.of(), spans, Notes.NONE).toStays(false).forgotten())
+    assertThat(new EarlierUser(Map.of(), spans, Notes.NONE).toStays(Origin.ONLY_8).forgotten())
         .isEqualTo(1);
   }
 
