@@ -71,7 +71,10 @@ final class EarlierStore {
     return whole(state.flag(LISTED))
         .thenCombine(
             whole(state.register(LISTED_IN, String.class)),
-            (hasRun7, namesOf8) -> namesOf8.isEmpty() ? Origin.ONLY_EARLIER : hasRun7 ? Origin.EARLIER_THEN_8 : Origin.ONLY_8);
+            (hasRun7, namesOf8) ->
+                namesOf8.isEmpty()
+                    ? Origin.ONLY_EARLIER
+                    : hasRun7 ? Origin.EARLIER_THEN_8 : Origin.ONLY_8);
   }
 
   CompletableFuture<List<String>> usersWithNotesIn(int shard) {

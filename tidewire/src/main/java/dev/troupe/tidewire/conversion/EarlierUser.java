@@ -138,8 +138,7 @@ record EarlierUser(Map<String, Set<Position>> joins, Set<Span> spans, Notes note
   }
 
   /** Clocks may have differed, so a room's stays get its times in the order of their offsets. */
-  private static List<Dated> dated(
-      List<Span> spans, @Nullable Position open, Origin origin) {
+  private static List<Dated> dated(List<Span> spans, @Nullable Position open, Origin origin) {
     long[] times = spans.stream().mapToLong(Span::leftAtMillis).sorted().toArray();
     var dated = new ArrayList<Dated>();
     for (int i = 0; i < spans.size(); i++) {

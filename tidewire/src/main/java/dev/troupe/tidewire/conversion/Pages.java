@@ -44,7 +44,8 @@ final class Pages {
           earlier
               .origin()
               .thenCompose(
-                  origin -> byKeys(at, EarlierStore.ROOMS_OF, it -> convert(it, Notes.NONE, origin)));
+                  origin ->
+                      byKeys(at, EarlierStore.ROOMS_OF, it -> convert(it, Notes.NONE, origin)));
       case CONVERT_FORMER_MEMBERS ->
           earlier
               .origin()
@@ -70,9 +71,7 @@ final class Pages {
         .joinsOf(user)
         .thenCompose(
             joins ->
-                joins.isEmpty()
-                    ? adopt(user, joins, Notes.NONE, origin)
-                    : completedFuture(true));
+                joins.isEmpty() ? adopt(user, joins, Notes.NONE, origin) : completedFuture(true));
   }
 
   private CompletableFuture<Boolean> adopt(

@@ -35,7 +35,8 @@ class EarlierUserTest {
                 "hall", new Note(null, true, 1, leave("", 3, 9, 1)),
                 "attic", new Note(at(4), true, 1, null)));
 
-    Stays stays = new EarlierUser(Map.of("hall", Set.of(at(3))), Set.of(), notes).toStays(Origin.ONLY_8);
+    Stays stays =
+        new EarlierUser(Map.of("hall", Set.of(at(3))), Set.of(), notes).toStays(Origin.ONLY_8);
 
     assertThat(stays.open()).containsOnlyKeys("attic");
     assertThat(ended(stays)).containsExactly("hall 3-9");
@@ -45,7 +46,8 @@ class EarlierUserTest {
   void aUserWhoseOnlyLeaveIsOnlyNotedHasARecord() {
     var notes = new Notes(Map.of("hall", new Note(null, true, 1, null)));
 
-    Stays stays = new EarlierUser(Map.of("hall", Set.of(at(3))), Set.of(), notes).toStays(Origin.ONLY_8);
+    Stays stays =
+        new EarlierUser(Map.of("hall", Set.of(at(3))), Set.of(), notes).toStays(Origin.ONLY_8);
 
     assertThat(stays.open()).isEmpty();
     assertThat(stays.touchedAfter(0)).containsExactly("hall");
@@ -63,7 +65,8 @@ class EarlierUserTest {
   void theTriesOfOneLeaveAreOneStayAndThoseOfAFailedLeaveNone() {
     var spans = Set.of(leave("hall", 1, 2, 1), leave("hall", 1, 4, 2), leave("hall", 6, 8, 3));
 
-    Stays stays = new EarlierUser(Map.of("hall", Set.of(at(6))), spans, Notes.NONE).toStays(Origin.ONLY_8);
+    Stays stays =
+        new EarlierUser(Map.of("hall", Set.of(at(6))), spans, Notes.NONE).toStays(Origin.ONLY_8);
 
     assertThat(ended(stays)).containsExactly("hall 1-4");
     assertThat(stays.open().get("hall")).extracting(Stay::from).isEqualTo(at(6));
@@ -84,7 +87,9 @@ class EarlierUserTest {
   void whereARemovalMayHaveLeftNoSpanOneIsAssumed() {
     var spans = Set.of(leave("hall", 1, 2, 1), leave("hall", 5, 6, 2));
 
-    Stays stays = new EarlierUser(Map.of("hall", Set.of(at(9))), spans, Notes.NONE).toStays(Origin.EARLIER_THEN_8);
+    Stays stays =
+        new EarlierUser(Map.of("hall", Set.of(at(9))), spans, Notes.NONE)
+            .toStays(Origin.EARLIER_THEN_8);
 
     assertThat(ended(stays))
         .containsExactly("hall 1-2", "hall 2-5 removal", "hall 5-6", "hall 6-9 removal");
