@@ -64,7 +64,7 @@ The passes at `1d249065` tried D1053, S1054, S1022, R1055, N1052, N1056, S1034, 
 - `remindEvery` may fire twice after a backward step of the clock and a move.
 - On starved cores, one run delivered a third less than `3cbd999b`, and had 3,534 late signals against none.
 - `readAgreed` is 2 to 8 times slower while a set's members are added again, and can then fail (S756).
-- Once, on seven nodes and saturated cores, an entity that had stopped itself on a healthy node ran again after two others got old disks. A planned case did not repeat it.
+- Once, on seven nodes and saturated cores, an entity that had stopped itself on a healthy node ran again after two others got old disks. A planned case did not repeat it, nor did the simulator with two old disks and a slow third (`ConfirmedEndsTest`). Its end was probably never stored, which is now signalled ([N1073](bugs/N1073-an-entity-that-ends-in-a-fault-runs-again.md)).
 - A removed node returned, and two disks were replaced as soon as `status` had no problem. Agreed reads then stayed unsure until `down`, as in S414.
 - In restarts and growth on loaded cores, eight of about 1,650 `left`s came after 5.6 to 8.4 s.
 - `troupe add` accepts a node's own certificate and key as the authority.

@@ -5,12 +5,14 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.state.protocol.StateProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -89,6 +91,26 @@ class ConfirmedEndsTest {
     cluster.simulation().runUntil(ofSeconds(1), () -> answered.size() == JOBS);
 
     inflict(Fault.CRASH_OF_ALL);
+    cluster.simulation().runFor(ofMinutes(6));
+
+    assertThat(starts.values()).hasSize(JOBS).containsOnly(1);
+  }
+
+  /** For some jobs, the only disk that still has the removal is the slow one. */
+  @Test
+  void norDoOldDisksBringOneBackWhileAnotherIsSlow() {
+    List<Kept<Finish>> jobs = IntStream.range(0, JOBS).mapToObj(id -> job(0, id)).toList();
+    jobs.forEach(job -> cluster.await(job.start(Placement.on("n0"))));
+    cluster.simulation().runFor(ofSeconds(5));
+    List<Machine> rolledBack = List.of(cluster.machine(3), cluster.machine(4));
+    rolledBack.forEach(Machine::backUpDisk);
+    jobs.forEach(job -> cluster.await(ask(job, Duration.ZERO)));
+    cluster.simulation().runFor(ofSeconds(5));
+
+    rolledBack.forEach(Machine::crash);
+    rolledBack.forEach(Machine::restoreOldDisk);
+    rolledBack.forEach(Machine::start);
+    cluster.node(2).simulated().holdUp(StateProtocol.NAME, ofSeconds(40));
     cluster.simulation().runFor(ofMinutes(6));
 
     assertThat(starts.values()).hasSize(JOBS).containsOnly(1);
