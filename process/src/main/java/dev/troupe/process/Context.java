@@ -72,6 +72,14 @@ public interface Context<M> extends Spawner {
    */
   void trapExits(boolean trap);
 
+  /**
+   * Whether this process takes its turns ahead of the others, however long their queue is. This is
+   * for the few that keep a lease or a heartbeat, and do little in each turn. Beside a full load,
+   * urgent processes together get only a fourteenth to a half of the workers' time. No message
+   * changes its order.
+   */
+  void setUrgent(boolean urgent);
+
   /** Sends an exit signal. It needs no link and removes none. */
   void exit(Pid<?> target, Reason reason);
 

@@ -44,7 +44,7 @@ final class SimulatedScheduler implements TaskScheduler {
   public void submit(Task task, Priority priority) {
     boolean isUnlucky = simulation.random().nextInt(LATE_ONE_IN) == 0;
     queued++;
-    if (priority == Priority.LIVE && !isUnlucky) {
+    if (priority.compareTo(Priority.LIVE) <= 0 && !isUnlucky) {
       soon(() -> start(task));
     } else {
       Duration longest = priority == Priority.RECOVERY && isUnlucky ? BEHIND_A_CROWD : LATE;

@@ -2,6 +2,9 @@ package dev.troupe.process.schedule;
 
 /** Which queue a task waits in, the most urgent first. {@link DeferredTasks} has the rules. */
 public enum Priority {
+  /** The turn of a process that must not wait behind the load. */
+  URGENT,
+
   /** Ordinary work. */
   LIVE,
 

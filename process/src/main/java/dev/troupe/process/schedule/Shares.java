@@ -13,6 +13,9 @@ package dev.troupe.process.schedule;
 final class Shares {
   /** Where a slot finds tasks. Among equals, the first goes first. */
   enum Source {
+    /** The turns of urgent processes. They are few, so each has the next stint. */
+    URGENT(1),
+
     /** What the slot's own tasks have set off. It gets the most, so that work is finished. */
     OWN(4),
 

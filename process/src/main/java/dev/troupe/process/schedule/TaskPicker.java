@@ -52,6 +52,7 @@ final class TaskPicker {
   private void turn(long now) {
     int waiting =
         (queue.size() > 0 ? Source.OWN.bit : 0)
+            | (scheduler.urgent.isEmpty() ? 0 : Source.URGENT.bit)
             | (scheduler.arrivals.isEmpty() ? 0 : Source.ARRIVALS.bit)
             | (scheduler.fanOuts.isEmpty() ? 0 : Source.FAN_OUTS.bit)
             | (scheduler.deferred.hasTaskFor(slot) ? Source.DEFERRED.bit : 0);
@@ -63,6 +64,7 @@ final class TaskPicker {
 
   private @Nullable Task take(Source source) {
     return switch (source) {
+      case URGENT -> scheduler.urgent.poll();
       case OWN -> queue.poll();
       case ARRIVALS -> scheduler.arrivals.poll(queue);
       case FAN_OUTS -> takeTurnOrBatch();
@@ -83,6 +85,7 @@ final class TaskPicker {
   private @Nullable Task takeAny() {
     do {
       Task next = queue.poll();
+      next = next != null ? next : scheduler.urgent.poll();
       while (next == null && findLiveTasks()) {
         shareIfWorthIt();
         next = queue.poll();

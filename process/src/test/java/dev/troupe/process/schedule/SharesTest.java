@@ -23,8 +23,11 @@ class SharesTest {
   @Test
   void eachSourceGetsItsPartOfTheTime() {
     for (Source slow : Source.values()) {
+      assertThat(partsOf(10 * SECOND, slow, false, OWN, ARRIVALS, FAN_OUTS, DEFERRED))
+          .containsExactly(new double[] {0, 4 / 12.0, 1 / 12.0, 1 / 12.0, 0.5}, within(0.01));
       assertThat(partsOf(10 * SECOND, slow, false, Source.values()))
-          .containsExactly(new double[] {4 / 12.0, 1 / 12.0, 1 / 12.0, 0.5}, within(0.01));
+          .containsExactly(
+              new double[] {1 / 14.0, 4 / 14.0, 1 / 14.0, 1 / 14.0, 0.5}, within(0.01));
     }
   }
 
