@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One slice being fetched: whom it has asked, and who has yet to answer. */
 abstract sealed class Fetch permits HomeRead, Observation, HoldersRead {
@@ -22,6 +23,9 @@ abstract sealed class Fetch permits HomeRead, Observation, HoldersRead {
   final List<NodeId> awaited = new ArrayList<>(1);
   private final List<NodeId> asked = new ArrayList<>(1);
   long askedAt;
+
+  /** The nodes in whose windows it has a place. See {@link RecoveryLines}. */
+  @Nullable List<NodeId> places;
 
   Fetch(StatePeers peers, Query query, Consumer<QueryAnswer> done, long now) {
     this.peers = peers;
@@ -36,6 +40,11 @@ abstract sealed class Fetch permits HomeRead, Observation, HoldersRead {
 
   /** Asks whoever should be asked now, and returns the result if there is nothing to wait for. */
   abstract Optional<QueryAnswer> advance(long now, BatchingOutbox<Query> queries);
+
+  /** The nodes that it would wait for if it began now. */
+  List<NodeId> needs() {
+    return List.of();
+  }
 
   /** How long it may take. */
   abstract Duration timeout();

@@ -9,6 +9,7 @@ import dev.troupe.state.peer.Holders.Roll;
 import dev.troupe.state.peer.StatePeers;
 import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -53,6 +54,11 @@ final class HoldersRead extends Fetch {
     }
     boolean waits = awaitsAnyoneNotLate() || (waitsForSlow && !awaited.isEmpty() && !isEnough());
     return waits ? Optional.empty() : Optional.of(atTimeout());
+  }
+
+  @Override
+  List<NodeId> needs() {
+    return roll.holders().stream().filter(it -> peers.isInReach(it) && !peers.isLate(it)).toList();
   }
 
   private boolean isEnough() {

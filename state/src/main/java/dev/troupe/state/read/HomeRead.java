@@ -49,6 +49,12 @@ final class HomeRead extends Fetch {
   }
 
   @Override
+  List<NodeId> needs() {
+    List<NodeId> homes = peers.sources(query.key(), replica);
+    return homes.subList(0, Math.min(1, homes.size()));
+  }
+
+  @Override
   Duration timeout() {
     return StateTiming.READ;
   }

@@ -19,9 +19,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +33,8 @@ public final class ReadCoordinator {
   private static final Duration BEFORE_TRYING_AGAIN = Duration.ofMillis(150);
   private static final int WINDOW = 2048;
 
-  /** Whatever is in flight stands in queues ahead of live work, so recovery may have less. */
-  private static final int RECOVERY_WINDOW = 512;
+  /** The rest of the window is kept for live reads. */
+  private static final int RECOVERY_WINDOW = 1536;
 
   private final Host<StateMessage> host;
   private final StatePeers peers;
@@ -42,9 +44,10 @@ public final class ReadCoordinator {
   private final OnDemandTimer nextTry;
   private final List<HomeRead> stranded = new ArrayList<>();
   private final Deque<Fetch> waiting = new ArrayDeque<>();
-  private final Deque<Fetch> waitingRecovery = new ArrayDeque<>();
+  private final RecoveryLines waitingRecovery = new RecoveryLines();
   private final Map<Long, Fetch> running = new LinkedHashMap<>();
   private final Map<NodeId, Long> lastAnswer = new HashMap<>();
+  private Set<NodeId> wereLate = Set.of();
   private int runningWeight;
   private int lookups;
   private long lastId;
@@ -111,6 +114,7 @@ public final class ReadCoordinator {
     }
     Fetch fetch = running.get(answer.id());
     if (fetch != null && fetch.awaited.remove(from)) {
+      waitingRecovery.onAnswered(fetch, from);
       fetch.take(from, answer);
       advance(fetch);
       startWaiting();
@@ -122,11 +126,13 @@ public final class ReadCoordinator {
     queries.discard(peer);
     lastAnswer.remove(peer);
     running.values().forEach(fetch -> fetch.awaited.remove(peer));
+    waitingRecovery.reconsider(peer);
   }
 
   private void startWaiting() {
     for (Fetch fetch; (fetch = nextWaiting()) != null; ) {
       if (fetch.isOverdue(host.nanoTime())) {
+        waitingRecovery.onStopped(fetch);
         fetch.done.accept(fetch.atTimeout());
       } else {
         start(fetch);
@@ -135,7 +141,11 @@ public final class ReadCoordinator {
   }
 
   private void enqueue(HomeRead lookup) {
-    (lookup.isRecovery ? waitingRecovery : waiting).add(lookup);
+    if (lookup.isRecovery) {
+      waitingRecovery.add(lookup);
+    } else {
+      waiting.add(lookup);
+    }
   }
 
   /** One whose time is up needs no room, and must not wait for it. */
@@ -143,12 +153,8 @@ public final class ReadCoordinator {
     if (runningWeight < WINDOW && !waiting.isEmpty()) {
       return waiting.remove();
     }
-    Fetch next = waitingRecovery.peek();
-    boolean isDue =
-        next != null
-            && ((lookups < RECOVERY_WINDOW && runningWeight < WINDOW)
-                || next.isOverdue(host.nanoTime()));
-    return isDue ? waitingRecovery.remove() : null;
+    boolean hasRoom = lookups < RECOVERY_WINDOW && runningWeight < WINDOW;
+    return waitingRecovery.poll(hasRoom, host.nanoTime());
   }
 
   private void start(Fetch fetch) {
@@ -160,12 +166,14 @@ public final class ReadCoordinator {
 
   private void check() {
     long now = host.nanoTime();
+    var late = new LinkedHashSet<NodeId>();
     for (Fetch fetch : List.copyOf(running.values())) {
       for (NodeId node : fetch.awaited) {
         long quiet =
             Math.min(now - fetch.askedAt, now - lastAnswer.getOrDefault(node, fetch.askedAt));
         if (quiet > peers.patience().nanos(fetch.made, now)) {
           peers.setLate(node, true);
+          late.add(node);
         }
       }
       if (fetch.isOverdue(now)) {
@@ -174,8 +182,10 @@ public final class ReadCoordinator {
         advance(fetch);
       }
     }
+    late.stream().filter(node -> !wereLate.contains(node)).forEach(waitingRecovery::reconsider);
+    wereLate = late;
     startWaiting();
-    if (!running.isEmpty()) {
+    if (!running.isEmpty() || !waitingRecovery.isEmpty()) {
       check.set(running.size());
     }
   }
@@ -201,6 +211,7 @@ public final class ReadCoordinator {
 
   private void stop(Fetch fetch) {
     running.remove(fetch.query.id());
+    waitingRecovery.onStopped(fetch);
     lookups -= fetch instanceof Observation ? 0 : 1;
     runningWeight -= Query.weight(fetch.query.limit());
   }
