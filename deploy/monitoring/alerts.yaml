@@ -81,6 +81,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Publishers are refused for overload. Add nodes."}
+      - alert: TroupeBehind
+        expr: troupe_queue_wait_seconds > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Work waits for long on this node. Give it more cores, or add nodes."}
       - alert: TroupeNamesLost
         expr: increase(troupe_names_lost_total[5m]) > 0
         labels: {severity: warning}

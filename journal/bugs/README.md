@@ -673,3 +673,6 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D1263](D1263-merges-stand-in-line-with-commits.md). Merges delay commits, and the reads of openings starve
 - [D1264](D1264-the-cache-loses-the-names-that-commits-use.md). The seats' cache loses the names that commits use
 - [D1265](D1265-a-slow-commit-costs-the-name.md). A slow commit costs an entity its name
+- [O1280](O1280-a-lapsed-lease-keeps-itself-lapsed.md). A lease that lapses under load makes the load that keeps it lapsed
+- [T1281](T1281-no-check-sees-the-store-fall-behind.md). No check sees the store fall behind
+- [S1282](S1282-a-slow-home-holds-up-reads-from-others.md). One slow home holds up the reads from all others, and has them asked again

@@ -1,6 +1,7 @@
 package dev.troupe.cluster.stream;
 
 import dev.troupe.cluster.view.Member;
+import dev.troupe.process.HeapShare;
 
 /**
  * Who a node says it is, and how much it may queue for others.
@@ -19,10 +20,11 @@ public record StreamSettings(
     }
   }
 
-  /** 128 MiB for a peer; for all a quarter of the heap, but room for one longest frame. */
+  /** 128 MiB for a peer. All share {@link HeapShare#STREAMS}, with room for one longest frame. */
   public static StreamSettings of(String cluster, Member self) {
-    long node =
-        Math.max(Runtime.getRuntime().maxMemory() / 4, Stream.MAX_FRAME_BYTES + (32L << 20));
+    long share = HeapShare.STREAMS.bytes();
+    long onASmallHeap = Math.clamp(4 * share, Stream.MAX_FRAME_BYTES + (32L << 20), 256L << 20);
+    long node = Math.max(share, onASmallHeap);
     return new StreamSettings(cluster, self, 128L << 20, node);
   }
 

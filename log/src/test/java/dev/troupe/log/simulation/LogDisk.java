@@ -41,7 +41,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   }
 
   /** From now on a machine's writes take time by their size. */
-  static void limit(Machine machine, int bytesASecond) {
+  public static void limit(Machine machine, int bytesASecond) {
     of(machine).onWritten =
         bytes -> machine.occupyDisk(Duration.ofSeconds(bytes).dividedBy(bytesASecond));
   }

@@ -218,11 +218,11 @@ class RecordsStoriesTest extends RecordsStories {
 
     post(log, 20, 1);
     simulation.runFor(ofSeconds(3));
-    assertThat(log.isOverloaded()).isTrue();
+    assertThat(log.lacksDisk()).isTrue();
     assertThat(read(cluster.machine(1), log.tip())).isEqualTo(numbers(1, 20));
 
     simulation.runFor(ofSeconds(35));
-    assertThat(log.isOverloaded()).isFalse();
+    assertThat(log.lacksDisk()).isFalse();
   }
 
   /** S639. */
@@ -236,21 +236,21 @@ class RecordsStoriesTest extends RecordsStories {
     IntStream.range(0, 7).forEach(it -> post(open(cluster.machine(0), "quiet " + it), 1, 1));
     post(log, 2, 1);
     simulation.runFor(ofSeconds(3));
-    assertThat(log.isOverloaded()).isFalse();
+    assertThat(log.lacksDisk()).isFalse();
 
     post(log, 1, 1);
     simulation.runFor(ofSeconds(3));
-    assertThat(log.isOverloaded()).isTrue();
+    assertThat(log.lacksDisk()).isTrue();
 
     simulation.runFor(ofSeconds(65));
     simulation.machines().forEach(Machine::crash);
     simulation.machines().forEach(Machine::start);
     simulation.runFor(ofSeconds(20));
     HeldLog next = open(cluster.machine(0), ID);
-    assertThat(next.isOverloaded()).isTrue();
+    assertThat(next.lacksDisk()).isTrue();
 
     simulation.runFor(ofSeconds(30));
-    assertThat(next.isOverloaded()).isFalse();
+    assertThat(next.lacksDisk()).isFalse();
   }
 
   @Test
@@ -260,11 +260,11 @@ class RecordsStoriesTest extends RecordsStories {
 
     LogDisk.of(seats().get(4)).setNearlyFull(true);
     simulation.runFor(ofSeconds(3));
-    assertThat(log.isOverloaded()).isFalse();
+    assertThat(log.lacksDisk()).isFalse();
 
     LogDisk.of(seats().get(1)).setNearlyFull(true);
     simulation.runFor(ofSeconds(3));
-    assertThat(log.isOverloaded()).isTrue();
+    assertThat(log.lacksDisk()).isTrue();
   }
 
   @Test

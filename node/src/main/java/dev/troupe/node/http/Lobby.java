@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.troupe.cluster.OpenFiles;
+import dev.troupe.process.HeapShare;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -56,7 +57,7 @@ public final class Lobby extends ChannelInboundHandlerAdapter {
    * @param bytesOfEach the most that one connection can make the port hold
    */
   public static int placesFor(int bytesOfEach) {
-    long affordable = Runtime.getRuntime().maxMemory() / 8 / bytesOfEach;
+    long affordable = HeapShare.STRANGERS.bytes() / bytesOfEach;
     return Math.clamp(affordable, 2, OpenFiles.ofThisJvm().forStrangers());
   }
 

@@ -7,10 +7,12 @@ import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.health.Health;
 import dev.troupe.node.stall.Cause;
+import dev.troupe.node.stall.QueueWatch;
 import dev.troupe.process.spi.InspectedEngine;
 import dev.troupe.state.service.StateService;
 import dev.troupe.topics.runtime.TopicsService;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -31,6 +33,7 @@ public record InspectedNode(
     TopicsService topics,
     Health health,
     ToLongFunction<Cause> stalls,
+    Supplier<List<QueueWatch>> queues,
     Supplier<Phase> phase,
     Optional<Supplier<StreamStatistics>> streams,
     Supplier<Optional<Instant>> certificateExpiry) {

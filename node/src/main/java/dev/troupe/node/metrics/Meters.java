@@ -15,8 +15,10 @@ import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.health.Ailment;
 import dev.troupe.node.inspect.InspectedNode;
 import dev.troupe.node.stall.Cause;
+import dev.troupe.node.stall.QueueWatch;
 import dev.troupe.process.spi.InspectedEngine;
 import dev.troupe.state.StateMetrics;
+import dev.troupe.state.service.StateService;
 import dev.troupe.topics.runtime.TopicsService;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
@@ -52,9 +55,11 @@ public final class Meters implements MeterBinder {
       timers.bindTo(registry);
     }
     processes(registry);
+    subject.queues().get().forEach(queue -> queue(registry, queue));
     cluster(registry);
     subject.streams().ifPresent(streams -> streams(new Source<>(registry, streams)));
     state(new Source<>(registry, subject.state().state()::metrics));
+    new Source<>(registry, subject::state).gauge("reads.in.flight", StateService::readsInFlight);
     names(registry);
     saved(new Source<>(registry, subject.log()::status));
     logs(new Source<>(registry, subject.log()::load));
@@ -71,6 +76,14 @@ public final class Meters implements MeterBinder {
     var stalls = new Source<>(registry, subject::stalls);
     for (Cause cause : Cause.values()) {
       stalls.counter("stalls", it -> it.applyAsLong(cause), "cause", TagValues.of(cause));
+    }
+  }
+
+  private void queue(MeterRegistry registry, QueueWatch queue) {
+    var source = new Source<>(registry, () -> queue);
+    source.gauge("queue.wait.seconds", it -> it.lastWait().toNanos() / 1e9, "queue", queue.name());
+    if (queue.bytes() instanceof LongSupplier bytes) {
+      source.gauge("queue.bytes", _ -> bytes.getAsLong(), "queue", queue.name());
     }
   }
 
@@ -179,6 +192,8 @@ public final class Meters implements MeterBinder {
     topics.gauge("topics.relays", TopicsService.Counts::relays);
     topics.gauge("topics.subscribers", TopicsService.Counts::subscribers);
     topics.gauge("topics.log.bytes", TopicsService.Counts::logBytes);
+    topics.gauge("topics.requests.open", TopicsService.Counts::submissions);
+    topics.gauge("topics.requests.bytes", TopicsService.Counts::requestedBytes);
     topics.counter("topics.refused", TopicsService.Counts::refused);
   }
 

@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.HeapShare;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.NodeId;
 import java.security.SecureRandom;
@@ -30,7 +31,7 @@ public record EngineSettings(
   public static EngineSettings of(NodeId id) {
     Runtime jvm = Runtime.getRuntime();
     return new EngineSettings(
-        id, jvm.availableProcessors(), MailboxLimit.DEFAULT, jvm.maxMemory() / 4);
+        id, jvm.availableProcessors(), MailboxLimit.DEFAULT, HeapShare.MAILBOXES.bytes());
   }
 
   /** The defaults, for a fresh incarnation of the node {@code name}. */

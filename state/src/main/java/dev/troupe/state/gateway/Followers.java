@@ -1,5 +1,6 @@
 package dev.troupe.state.gateway;
 
+import dev.troupe.process.HeapShare;
 import dev.troupe.process.index.Index;
 import dev.troupe.process.schedule.GatedLock;
 import dev.troupe.state.read.Follower;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
  */
 final class Followers {
   /** One for each 2 KiB of the heap, of which they then take about a quarter. */
-  private static final long MOST = Math.max(1_000_000, Runtime.getRuntime().maxMemory() / 2048);
+  private static final long MOST = Math.max(1_000_000, HeapShare.SUBSCRIPTIONS.bytes() / 256);
 
   private static final int PARTS = 64;
 

@@ -132,6 +132,11 @@ public final class StateService implements AutoCloseable {
     return state;
   }
 
+  /** See {@link Gateway#readsInFlight}. */
+  public int readsInFlight() {
+    return gateway.readsInFlight();
+  }
+
   /** The same data as another version of the application sees it, for simulated upgrades. */
   public State stateWith(Codec other) {
     return new NodeState(gateway, other);

@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.chat;
 
+import dev.troupe.process.HeapShare;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * budget the oldest are dropped, so clients that stall lose only their own. Thread-safe.
  */
 final class WaitingPages {
-  static final long MOST_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
+  static final long MOST_BYTES = Math.min(64 << 20, HeapShare.APPLICATION.bytes() / 3);
 
   /** About what the objects around a post's text weigh. */
   private static final int BYTES_OF_A_POST = 512;

@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.gateway;
 
+import dev.troupe.process.HeapShare;
 import java.time.Duration;
 
 /**
@@ -28,14 +29,13 @@ public record Limits(
           Duration.ofSeconds(60),
           Duration.ofSeconds(10),
           1 << 20,
-          Runtime.getRuntime().maxMemory() / 8);
+          HeapShare.APPLICATION.bytes() / 3 * 2);
 
   /** The longest post fits even if all that is not ASCII is escaped, at 12 bytes for an emoji. */
   static final int MAX_MESSAGE_BYTES = 64 << 10;
 
   /** Of each budget for sign-ins. Once parsed, bytes take up to five times their number. */
-  static final int SIGN_IN_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 32, 2 << 20, 1 << 30);
+  static final int SIGN_IN_BYTES = Math.clamp(HeapShare.STRANGERS.bytes() / 4, 2 << 20, 1 << 30);
 
   static final int MAX_STRANGERS = 2000;
   static final int SOCKETS_FOR_REFUSALS = 256;

@@ -1,6 +1,5 @@
 package dev.troupe.topics.admission;
 
-import dev.troupe.topics.Receipt;
 import java.time.Duration;
 
 /**
@@ -23,17 +22,8 @@ import java.time.Duration;
  * <p>It reads no clock, and its user guards it. Times are nanoseconds.
  */
 public final class AdmissionWindow {
-  /** The shortest wait that a refusal asks for. */
-  static final Duration SOONEST_RETRY =
-      Duration.ofMillis(new Receipt.Overloaded().retryAfterMillis());
-
-  private static final long LATEST_RETRY = Duration.ofSeconds(30).toNanos();
-
   /** The backlog of a collection or of a burst is worked off sooner. */
   private static final long HICCUP = Duration.ofMillis(250).toNanos();
-
-  /** No more of the time between two requests counts, so a pause or a lull proves nothing. */
-  private static final long LONGEST_STEP = Duration.ofMillis(5).toNanos();
 
   /** A flood is no hiccup, and would pile up seconds of work in that time. */
   private static final long SHORTEST_STEP = HICCUP / 2048;
@@ -41,13 +31,11 @@ public final class AdmissionWindow {
   /** In calm. A probe costs a packet each way. */
   private static final long BETWEEN_PROBES = Duration.ofMillis(20).toNanos();
 
-  private static final long QUIET = Duration.ofSeconds(1).toNanos();
-
   /** A probe shows the window of the round before, so a larger step would overshoot. */
   private static final double LARGEST_STEP = 1.4;
 
-  /** Retries are put off further while over one request is refused for so many admitted. */
-  private static final int ADMITTED_FOR_EACH_REFUSED = 4;
+  /** More requests than come in a round. */
+  private static final int WIDE_OPEN = 8192;
 
   /** However few requests there are, they may be heavy ones. */
   private static final long ALWAYS_LATE = Duration.ofMillis(500).toNanos();
@@ -97,7 +85,7 @@ public final class AdmissionWindow {
   private double window;
   private double retryWindow;
   private long refusedAt;
-  private long retryAfter;
+  private final RetryAfter retryAfter = new RetryAfter();
 
   /**
    * One that admits all so far.
@@ -124,22 +112,32 @@ public final class AdmissionWindow {
 
   /** Whether to take on one request. After this, see whether to {@link #beginProbe}. */
   public boolean admits(boolean isRetry, long now) {
+    return admits(isRetry, true, now);
+  }
+
+  /** The same, but it is refused in any case unless it {@code hasRoom} further on. */
+  boolean admits(boolean isRetry, boolean hasRoom, long now) {
     lull = Math.max(0, now - askedAt);
-    long step = Math.min(lull, LONGEST_STEP);
+    long step = Math.min(lull, RetryAfter.LONGEST_STEP);
     askedAt = now;
     asked += isRetry ? 0 : 1;
     if (!isShedding(now)) {
       isShedding = false;
-      retryAfter = 0;
+      retryAfter.reset();
     }
-    if (isShedding && (isRetry ? admittedRetries >= retryWindow : asked > window)) {
+    if (!hasRoom && !isShedding) {
+      isShedding = true;
+      window = WIDE_OPEN;
+      retryWindow = 1;
+    }
+    if (!hasRoom || (isShedding && (isRetry ? admittedRetries >= retryWindow : asked > window))) {
       refusedAt = now;
-      retryAfter = Math.min(LATEST_RETRY, retryAfter + step);
+      retryAfter.onRefused(step);
       return false;
     }
     lookForOverload(now, step);
     admittedRetries += isRetry ? 1 : 0;
-    retryAfter = Math.max(0, retryAfter - step / ADMITTED_FOR_EACH_REFUSED);
+    retryAfter.onAdmitted(step);
     return true;
   }
 
@@ -182,15 +180,12 @@ public final class AdmissionWindow {
 
   /** Whether it has refused a request in the last second. */
   public boolean isShedding(long now) {
-    return isShedding && now - refusedAt < QUIET;
+    return isShedding && now - refusedAt < RetryAfter.QUIET;
   }
 
-  /**
-   * How long a refused request should stay away: about as long as this overload has gone on. So
-   * after a short one all get through soon, and a long one is not fed by its own retries.
-   */
+  /** See {@link RetryAfter}. */
   public Duration retryAfter() {
-    return Duration.ofNanos(Math.max(SOONEST_RETRY.toNanos(), retryAfter));
+    return retryAfter.atLeast(0);
   }
 
   private void resizeWindows(long now) {

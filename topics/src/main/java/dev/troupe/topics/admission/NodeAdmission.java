@@ -4,6 +4,7 @@ import dev.troupe.process.WorkClass;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.topics.AdmissionControl;
+import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicLinks;
 import dev.troupe.topics.wire.TopicMessage;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It goes to the node that answered last, and then to others until one answers. So only this
  * node's own trouble, or that of all, holds it up.
+ *
+ * <p>What waits beyond the probe's way, as in a slow store, shows in the requests that await their
+ * receipts. So the door also refuses while {@link Submissions} has little room.
  */
 public final class NodeAdmission implements AdmissionControl {
   private static final Duration LATE = Duration.ofMillis(40);
@@ -68,6 +72,7 @@ public final class NodeAdmission implements AdmissionControl {
 
   private final TaskEngine engine;
   private final TopicLinks links;
+  private final Submissions submissions;
   private final BriefLock lock = new BriefLock();
   private final AdmissionWindow window;
   private final List<Stage> stages = new CopyOnWriteArrayList<>();
@@ -88,7 +93,8 @@ public final class NodeAdmission implements AdmissionControl {
   /** By name, each node's quickest round trip, so that distance does not count as a queue. */
   private final Map<String, Long> quickest = new HashMap<>();
 
-  public NodeAdmission(TaskEngine engine, TopicLinks links) {
+  public NodeAdmission(TaskEngine engine, TopicLinks links, Submissions submissions) {
+    this.submissions = submissions;
     this.engine = engine;
     this.links = links;
     window =
@@ -119,7 +125,8 @@ public final class NodeAdmission implements AdmissionControl {
       if (!window.isShedding(now)) {
         refused.clear();
       }
-      isAdmitted = window.admits(isKnown && refused.contains(request), now);
+      boolean isRetry = isKnown && refused.contains(request);
+      isAdmitted = window.admits(isRetry, submissions.hasRoomFor(isRetry), now);
       if (isKnown && !isAdmitted) {
         refused.add(request);
       }

@@ -32,6 +32,14 @@ final class InFlight {
     return messages.isEmpty() && waiters.isEmpty();
   }
 
+  long requestedBytes() {
+    return messages.stream()
+        .map(Message::frame)
+        .filter(Frame::isRequested)
+        .mapToLong(WriteBudget::weightOf)
+        .sum();
+  }
+
   @Nullable Position find(long hash) {
     return byHash.get(hash);
   }

@@ -42,8 +42,8 @@ public final class WriteBudget {
 
   private final long share;
 
-  public WriteBudget(TaskEngine engine, long heapBytes) {
-    share = heapBytes / 32;
+  public WriteBudget(TaskEngine engine, long share) {
+    this.share = share;
     ofAHandler = Math.clamp(share, LARGEST_MESSAGE, LARGEST_HANDLER);
     pending = new ByteGate(engine, Math.min(share, LARGEST_HANDLER) / 2);
     growingHandlers = new ByteGate(engine, Math.min(share, LARGEST_HANDLER) / 4);
@@ -58,7 +58,8 @@ public final class WriteBudget {
    * Whether a request must be refused, whose topic has so much pending. Those who publish unasked
    * wait long before that, and the heavy topics are refused before the light ones.
    */
-  boolean refuses(long topicBytes) {
-    return pending.used() > (topicBytes > OF_A_LIGHT_TOPIC ? share : share + LARGEST_MESSAGE);
+  boolean refuses(long topicBytes, Frame frame) {
+    boolean isLight = topicBytes + weightOf(frame) <= OF_A_LIGHT_TOPIC;
+    return topicBytes > OF_A_TOPIC || pending.used() > (isLight ? share + LARGEST_MESSAGE : share);
   }
 }

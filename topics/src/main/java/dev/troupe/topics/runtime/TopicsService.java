@@ -11,6 +11,7 @@ import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Bytes;
+import dev.troupe.process.HeapShare;
 import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.Durability;
@@ -22,6 +23,7 @@ import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Retention;
 import dev.troupe.topics.Topics;
 import dev.troupe.topics.admission.NodeAdmission;
+import dev.troupe.topics.admission.OwnerAdmission;
 import dev.troupe.topics.log.LogStore;
 import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.owner.OwnedTopic;
@@ -64,6 +66,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
       int relays,
       long subscribers,
       int submissions,
+      long requestedBytes,
       long refused,
       long logBytes) {}
 
@@ -109,6 +112,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
             names::isReviving,
             timeOfDay.getAsLong());
     var submissions = new Submissions(engine, links);
+    door = new NodeAdmission(engine, links, submissions);
     parts =
         new OwnedKind.Parts(
             engine,
@@ -116,13 +120,13 @@ public final class TopicsService implements PubSub, AutoCloseable {
             links,
             new LogStore(retention, engine.clock()),
             new ReadBudget(engine, engine.mailboxBudgetBytes() / 4),
-            new WriteBudget(engine, Runtime.getRuntime().maxMemory()),
-            new StoredKeysPool(engine, Runtime.getRuntime().maxMemory() / 8),
+            new WriteBudget(engine, HeapShare.DURABLE_WRITES.bytes()),
+            new StoredKeysPool(engine, HeapShare.STORED_KEYS.bytes()),
+            new OwnerAdmission(engine.nanoTime()),
             submissions,
             random);
     relays = new RelayTable(engine);
     surveys = new SharedSurveys(engine);
-    door = new NodeAdmission(engine, links);
     links.serve(
         streams, new Dispatcher(kinds, relays, submissions, door, links, new OwedLists(engine)));
     names.onReviving(links.searches()::onReviving);
@@ -289,6 +293,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
         relays.relayCount(),
         relays.subscriberCount(),
         parts.submissions().openCount(),
+        parts.admission().bytesInFlight(),
         parts.submissions().refusedCount(),
         parts.store().allocatedBytes());
   }

@@ -35,7 +35,7 @@ final class OpenTickets {
   private @Nullable Open[] slots = new Open[64];
   private long newest = NONE;
   private int count;
-  private int placesTaken;
+  private volatile int placesTaken;
 
   OpenTickets(int places) {
     this.places = places;
@@ -56,7 +56,7 @@ final class OpenTickets {
       } while (slots[slotOf(newest)] != null);
       slots[slotOf(newest)] = new Open(newest, now, then);
       count++;
-      placesTaken++;
+      placesTaken = placesTaken + 1;
       return newest;
     } finally {
       lock.unlock();
@@ -69,7 +69,7 @@ final class OpenTickets {
         () -> {
           if (find(number) instanceof Open request) {
             request.places += more;
-            placesTaken += more;
+            placesTaken = placesTaken + more;
           }
         });
   }
@@ -97,7 +97,7 @@ final class OpenTickets {
               if (now - request.since >= patience) {
                 ended.add(remove(request));
               } else if (now - request.since >= countsFor) {
-                placesTaken -= request.places;
+                placesTaken = placesTaken - request.places;
                 request.places = 0;
               }
             }
@@ -109,6 +109,10 @@ final class OpenTickets {
   /** Ends all requests, and returns who awaits their receipts. */
   List<Consumer<Receipt>> closeAll() {
     return expire(0, Long.MIN_VALUE, Long.MIN_VALUE);
+  }
+
+  int placesTaken() {
+    return placesTaken;
   }
 
   int count() {
@@ -124,7 +128,7 @@ final class OpenTickets {
   private Consumer<Receipt> remove(Open request) {
     slots[slotOf(request.number)] = null;
     count--;
-    placesTaken -= request.places;
+    placesTaken = placesTaken - request.places;
     return request.then;
   }
 

@@ -68,7 +68,7 @@ class AdmissionWindowTest {
     offer(0.5, ofMillis(100));
     assertThat(offer(0.5, ofSeconds(1)).refused()).isZero();
     assertThat(window.isShedding(now)).isFalse();
-    assertThat(window.retryAfter()).isEqualTo(AdmissionWindow.SOONEST_RETRY);
+    assertThat(window.retryAfter()).isEqualTo(RetryAfter.SOONEST);
   }
 
   /** L211. */

@@ -5,6 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.topics.AdmissionControl;
+import dev.troupe.topics.Receipt;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A node's door is asked 50,000 times a second, about as often as at its capacity. */
@@ -49,6 +52,29 @@ class DoorTest {
     onEnded.run();
     refusedOf(1000);
     assertThat(refusedOf(1000)).isZero();
+  }
+
+  /** T1281. An owner that stands still shows in no probe. */
+  @Test
+  void itShutsBeforeTheOpenRequestsReachTheirBound() {
+    cluster.place("news", 1);
+    cluster.post(0, "news", "first");
+    cluster.nodes.machine(1).node().pause(ofMillis(900));
+    var receipts = new ArrayList<CompletableFuture<Receipt>>();
+
+    for (int i = 0; i < 20_000; i++) {
+      if (door.admits(i)) {
+        receipts.add(cluster.topic(0, "news").publish("word"));
+      }
+      if (i % IN_A_MILLISECOND == 0) {
+        cluster.runFor(ofMillis(1));
+      }
+    }
+
+    assertThat(receipts).hasSizeBetween(10_000, 16_000);
+    assertThat(door.isShedding()).isTrue();
+    cluster.runFor(ofSeconds(3));
+    assertThat(refusedOf(500)).isZero();
   }
 
   /** Asks for so many milliseconds, and counts in units of a millisecond's requests. */

@@ -1,0 +1,64 @@
+package dev.troupe.process;
+
+/**
+ * The parts of the heap that a node's queues and tables may take by default. Whatever grows with
+ * the load takes its bound from here.
+ *
+ * <p>An overload can fill all the queues at once. Together they fit into the two thirds of the heap
+ * that a node should have beyond its live data. On a heap of under 4 GiB some are raised, so that
+ * the largest message fits.
+ */
+public enum HeapShare {
+  /** All mailboxes. */
+  MAILBOXES(1 / 4.0, 1),
+
+  /** What topics have read from disk and not yet passed on. It follows the mailboxes' budget. */
+  PAGES(1 / 16.0, 1),
+
+  /** What the streams to other nodes have yet to send. */
+  STREAMS(1 / 16.0, 1),
+
+  /** The unread messages of a protocol: that of names, of shared state or of the logs. */
+  PROTOCOL_INBOX(1 / 64.0, 3),
+
+  /** Durable messages on their way to disk. */
+  DURABLE_WRITES(1 / 32.0, 1),
+
+  /** What is left for the application's own queues, such as those to its clients. */
+  APPLICATION(3 / 16.0, 1),
+
+  /** The keys by which topics know a retry. Those that were read back may take as much again. */
+  RETRY_KEYS(1 / 5.0, 0),
+
+  /** The older keys that durable topics have read from disk for a late retry. */
+  STORED_KEYS(1 / 8.0, 0),
+
+  /** The heads of the logs of which this node is a replica. */
+  LOG_CACHE(1 / 16.0, 0),
+
+  /** This node's subscriptions to shared state, at 256 bytes each. */
+  SUBSCRIPTIONS(1 / 8.0, 0),
+
+  /** What one port holds for connections that have yet to show a right to it. */
+  STRANGERS(1 / 8.0, 0);
+
+  private final double fraction;
+
+  /** How many queues have such a share. It is 0 for what an overload does not fill. */
+  private final int queues;
+
+  HeapShare(double fraction, int queues) {
+    this.fraction = fraction;
+    this.queues = queues;
+  }
+
+  /** The share in this JVM. */
+  public long bytes() {
+    return (long) (Runtime.getRuntime().maxMemory() * fraction);
+  }
+
+  /** The part of the heap that it takes in the worst overload. */
+  double inAnOverload() {
+    return fraction * queues;
+  }
+}

@@ -1,0 +1,134 @@
+package dev.troupe.topics.admission;
+
+import dev.troupe.process.schedule.BriefLock;
+import dev.troupe.topics.Receipt;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits requests to a node's durable topics by the bytes that they have in flight. Thread-safe.
+ *
+ * <p>The <i>window</i> is what the node has lately stored in half a second. So whatever is slow, be
+ * it the replicas, the network or the node itself, is kept busy and has no more than that to do.
+ *
+ * <p>The window holds once a commit is <i>late</i>: that of the request's topic, by the backlog of
+ * its replicas, or even the quickest of the node's latest. It is twice as wide for each tenth of a
+ * second that this falls short of being late. So a short pause refuses nothing, and neither do slow
+ * replicas of other topics. Once all commits have been late, it holds until nothing has been
+ * refused for a second.
+ */
+public final class OwnerAdmission {
+  /** So much is always admitted. A node that has so little in flight is not late because of it. */
+  static final long LEAST_BYTES = 64 << 10;
+
+  private static final long LATE = Duration.ofMillis(600).toNanos();
+  private static final long IN_TIME = Duration.ofMillis(200).toNanos();
+  private static final double DOUBLES_EVERY = Duration.ofMillis(100).toNanos();
+  private static final double IN_FLIGHT_FOR = Duration.ofMillis(500).toNanos();
+  private static final double RATE_OVER = Duration.ofSeconds(2).toNanos();
+  private static final long PERIOD = Duration.ofMillis(100).toNanos();
+
+  private final AtomicLong inFlight = new AtomicLong();
+  private final BriefLock lock = new BriefLock();
+  private final RetryAfter retryAfter = new RetryAfter();
+
+  private long periodBegan;
+  private long storedInPeriod;
+  private long quickestInPeriod = Long.MAX_VALUE;
+
+  /** Bytes in a nanosecond. */
+  private double rate;
+
+  private long askedAt;
+  private volatile long refusedAt;
+
+  /** The longest that the quickest commit of a period has lately taken, and when that last held. */
+  private volatile long ownWait;
+
+  private volatile long ownWaitAt;
+
+  public OwnerAdmission(long now) {
+    periodBegan = now;
+    askedAt = now;
+    refusedAt = now - RetryAfter.QUIET;
+    ownWaitAt = now;
+  }
+
+  /** An admitted request has so many bytes on their way to disk. */
+  public void onBegun(long bytes) {
+    inFlight.addAndGet(bytes);
+  }
+
+  /** So many are there, the last of them after {@code took} nanoseconds. */
+  public void onStored(long bytes, long took, long now) {
+    inFlight.addAndGet(-bytes);
+    lock.lock();
+    try {
+      storedInPeriod += bytes;
+      quickestInPeriod = Math.min(quickestInPeriod, took);
+      if (now - periodBegan >= PERIOD) {
+        endPeriod(now);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Their topic has left this node first. */
+  public void onAbandoned(long bytes) {
+    inFlight.addAndGet(-bytes);
+  }
+
+  public long bytesInFlight() {
+    return inFlight.get();
+  }
+
+  /** Null if a request is admitted whose topic's replicas are so many nanoseconds behind. */
+  public Receipt.@Nullable Overloaded refusal(long replicasWait, long now) {
+    long own = ownWait(now);
+    long wait = Math.max(own, replicasWait);
+    if (wait < IN_TIME && now - refusedAt >= RetryAfter.QUIET) {
+      return null;
+    }
+    lock.lock();
+    try {
+      long step = Math.clamp(now - askedAt, 0, RetryAfter.LONGEST_STEP);
+      askedAt = now;
+      if (wait < IN_TIME || inFlight.get() <= window(wait)) {
+        retryAfter.onAdmitted(step);
+        return null;
+      }
+      if (now - refusedAt >= RetryAfter.QUIET) {
+        retryAfter.reset();
+      }
+      refusedAt = now;
+      ownWaitAt = own >= replicasWait ? now : ownWaitAt;
+      retryAfter.onRefused(step);
+      return new Receipt.Overloaded(retryAfter.atLeast((long) IN_FLIGHT_FOR).toMillis());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private long ownWait(long now) {
+    return now - ownWaitAt < RetryAfter.QUIET ? ownWait : 0;
+  }
+
+  private double window(long wait) {
+    double narrowest = Math.max(LEAST_BYTES, rate * IN_FLIGHT_FOR);
+    return wait >= LATE ? narrowest : narrowest * Math.pow(2, (LATE - wait) / DOUBLES_EVERY);
+  }
+
+  private void endPeriod(long now) {
+    long length = now - periodBegan;
+    rate += (storedInPeriod - rate * length) / Math.max(RATE_OVER, length);
+    if (quickestInPeriod >= ownWait(now)) {
+      ownWait = quickestInPeriod;
+      ownWaitAt = now;
+    }
+    periodBegan = now;
+    storedInPeriod = 0;
+    quickestInPeriod = Long.MAX_VALUE;
+  }
+}

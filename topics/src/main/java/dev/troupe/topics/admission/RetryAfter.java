@@ -1,0 +1,45 @@
+package dev.troupe.topics.admission;
+
+import dev.troupe.topics.Receipt;
+import java.time.Duration;
+
+/**
+ * How long a refused request should stay away: about as long as this overload has gone on. So after
+ * a short one all get through soon, and a long one is not fed by its own retries.
+ *
+ * <p>Its user guards it. A <i>step</i> is the nanoseconds since the request before.
+ */
+final class RetryAfter {
+  /** The shortest wait that a refusal asks for. */
+  static final Duration SOONEST = Duration.ofMillis(new Receipt.Overloaded().retryAfterMillis());
+
+  /** No more of the time between two requests counts, so a pause or a lull proves nothing. */
+  static final long LONGEST_STEP = Duration.ofMillis(5).toNanos();
+
+  /** An overload is over after so long without a refusal. */
+  static final long QUIET = Duration.ofSeconds(1).toNanos();
+
+  private static final long LATEST = Duration.ofSeconds(30).toNanos();
+
+  /** It grows while over one request is refused for so many admitted. */
+  private static final int ADMITTED_FOR_EACH_REFUSED = 4;
+
+  private long nanos;
+
+  void onRefused(long step) {
+    nanos = Math.min(LATEST, nanos + step);
+  }
+
+  void onAdmitted(long step) {
+    nanos = Math.max(0, nanos - step / ADMITTED_FOR_EACH_REFUSED);
+  }
+
+  void reset() {
+    nanos = 0;
+  }
+
+  /** But no sooner than so many nanoseconds. */
+  Duration atLeast(long wait) {
+    return Duration.ofNanos(Math.clamp(Math.max(wait, nanos), SOONEST.toNanos(), LATEST));
+  }
+}
