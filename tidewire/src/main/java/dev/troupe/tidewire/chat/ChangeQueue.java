@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the joins and leaves that a node has with their users. A crowd that began all at once
+ * Bounds the joins and leaves that a node has with the clerks. A crowd that began all at once
  * would miss its deadline together, and try again. Thread-safe.
  */
 final class ChangeQueue {
@@ -50,6 +50,7 @@ final class ChangeQueue {
     var _ =
         waiter
             .over()
+            .copy()
             .completeOnTimeout(true, Change.ANSWER_WITHIN.toMillis(), TimeUnit.MILLISECONDS)
             .thenRun(this::passOn);
   }

@@ -26,12 +26,15 @@ class ChangeQueueTest {
     assertThat(fresh).isCompletedWithValue(true);
   }
 
+  /** W1200. A change that took that for its own end was never answered. */
   @Test
-  void aChangeThatNeverEndsLosesItsPlace() {
-    var _ = queue.enter(new CompletableFuture<>());
+  void aChangeThatNeverEndsLosesItsPlaceAndNothingElse() {
+    var over = new CompletableFuture<Boolean>();
+    var _ = queue.enter(over);
 
     assertThat(queue.enter(new CompletableFuture<>()))
         .succeedsWithin(Person.PATIENCE)
         .isEqualTo(true);
+    assertThat(over).isNotDone();
   }
 }
