@@ -588,7 +588,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D891](D891-down-is-advised-for-another-release.md). The log advises `down` for running nodes of another release
 - [S895](S895-a-drain-ends-another-nodes-retention.md). A drain ends another node's longer retention
 - [S896](S896-a-retired-nodes-retention-can-stay.md). A retired node's longer retention can stay in force
-- [T897](T897-a-limit-from-a-lost-epoch-withholds-a-replay.md). A limit from a lost epoch withholds a replay (*open*)
+- [T897](T897-a-limit-from-a-lost-epoch-withholds-a-replay.md). A limit from a lost epoch withholds a replay
 - [C910](C910-a-salting-constructor-passes-the-read-back.md). A value that reads differently each time is stored
 - [S911](S911-homes-never-agree-on-unequal-readings.md). An agreed read always fails if two readings of a value are not equal
 - [S912](S912-equals-hides-a-change.md). A subscriber misses a change that `equals` overlooks

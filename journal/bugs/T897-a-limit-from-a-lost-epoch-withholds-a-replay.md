@@ -1,6 +1,6 @@
 # T897. A limit from a lost epoch withholds a replay
 
-**Open.** A subscriber is told of the loss. With `FROM_ONE`, `history` with that limit leaves the same messages out, and does not say so. History without a limit has them.
+The replay cannot be given, and a subscriber was always told so. But `history` with that limit left the same messages out in silence, or with `FROM_TIME_OF_DAY` trusted the clocks.
 
 **Found by** a model's test of the fixes of [T645](T645-an-unknown-position-is-not-replayed-from-before-a-restore.md) and [T767](T767-a-second-restore-sends-a-subscriber-back.md), on real nodes.
 
@@ -28,6 +28,10 @@ Both leave the same disks, with no trace of L, and the same request. In the firs
 
 A mark in the id could mend the second case, but not the first. To show a message that `notBefore` forbids is worse than a gap that is told.
 
-With `FROM_TIME_OF_DAY`, `history` does go by the offsets, and so by the clocks. It is right in both stories unless they were behind when L began.
+**Fix of the silence.** The last page that may be given says `more`, and the next request fails with `HistoryWithheldException`. The branch that compared offsets by the time of day is gone. The chat turns that failure into an empty page with `lost`, since `unavailable` would have its clients retry for ever.
 
-**Test.** `RestoredTopicTest#aLimitFromAnEpochThatARestoreLostWithholdsNothingOfLaterOnes`, marked as known.
+A restore from copies of different ages can also leave a hole inside an epoch, which `history` paged over in silence. That explains the "13 torn values" of [a pass](../passes-after-3cbd999b.md). The page below such a hole is now marked `lost`.
+
+**Test.** `RestoredTopicTest#aLimitFromAnEpochThatARestoreLostWithholdsNothingInSilence` replaces the marked test, which demanded the replay. `#historyGoesOnBelowWhatTheCopiesOfTheHomesAreTooOldFor` checks the mark, and `HistoryTest#postsThatARestoreMayHaveMisplacedAreToldAsLost` the chat.
+
+**Cost.** One more read for the last page, only under such a limit.

@@ -68,6 +68,8 @@ export interface History<Data = Json> {
   posts: Post<Data>[];
   /** Whether there may be older ones. */
   more: boolean;
+  /** Whether posts may be missing for good between these and `before`, as after a restore. */
+  lost: boolean;
 }
 
 /** Why a connection has ended, or could not be made. */

@@ -8,8 +8,10 @@ import java.util.List;
  * @param messages oldest first, and with none left out. A page ends before one that this node
  *     cannot decode, and the request for the next fails with that position.
  * @param more whether older ones can be had, by asking for those before the first of these
+ * @param lost whether messages are missing between these and the position that was asked for, as
+ *     after a restore from copies of different ages
  */
-public record History<E>(List<Event.Published<E>> messages, boolean more) {
+public record History<E>(List<Event.Published<E>> messages, boolean more, boolean lost) {
   /** The most messages that a page may be asked for. */
   public static final int MAX_MESSAGES = 1000;
 
@@ -19,5 +21,10 @@ public record History<E>(List<Event.Published<E>> messages, boolean more) {
   /** Makes the list immutable. */
   public History {
     messages = List.copyOf(messages);
+  }
+
+  /** A page that no hole follows. */
+  public History(List<Event.Published<E>> messages, boolean more) {
+    this(messages, more, false);
   }
 }

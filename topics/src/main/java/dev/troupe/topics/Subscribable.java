@@ -46,7 +46,7 @@ public interface Subscribable<E> {
    *     From#notBefore}
    * @return fails with {@link TopicUnavailableException} within 10 s if the owner or the disks are
    *     out of reach or too busy, or the topic is moving, or this node cannot decode the newest of
-   *     those messages
+   *     those messages. See also {@link HistoryWithheldException}
    */
   CompletableFuture<History<E>> history(
       @Nullable Position before, int count, @Nullable Position joinedAt);

@@ -51,7 +51,8 @@ record ServerMessage(JsonNode json) {
               id(),
               text("room"),
               json.required("posts").valueStream().map(it -> new ServerMessage(it).post()).toList(),
-              flag("more"));
+              flag("more"),
+              flag("lost"));
       case "members" -> new Notice.Members(id(), texts("users"), number("total"), flag("complete"));
       case "refused" ->
           new Notice.Refused(

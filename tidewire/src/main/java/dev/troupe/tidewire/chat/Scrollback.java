@@ -5,10 +5,13 @@ import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.History;
+import dev.troupe.topics.HistoryWithheldException;
 import dev.troupe.topics.Position;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,14 @@ final class Scrollback {
     this.chat = chat;
     this.client = client;
     this.joinedAt = joinedAt;
+  }
+
+  /** No retry would bring those posts, so the client must not be told to make one. */
+  static CompletableFuture<History<Post>> lostIfWithheld(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof HistoryWithheldException
+        ? CompletableFuture.completedFuture(new History<>(List.of(), false, true))
+        : CompletableFuture.failedFuture(failure);
   }
 
   void add(Request.History request) throws Exception {
@@ -89,6 +100,7 @@ final class Scrollback {
         request.tag(),
         request.room(),
         List.copyOf(posts.subList(first, posts.size())),
-        page.more() || first > 0);
+        page.more() || first > 0,
+        page.lost());
   }
 }

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
+import dev.troupe.node.NodeBuilder;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
+import dev.troupe.topics.History;
 import dev.troupe.topics.Position;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -97,6 +99,29 @@ class HistoryTest implements Hooks {
     }
   }
 
+  /** T897. */
+  @Test
+  void postsThatARestoreMayHaveMisplacedAreToldAsLost() {
+    try (var server = start();
+        Talker ada = server.signIn("ada", "hall")) {
+      ada.say("hall", "before");
+    }
+
+    Node.builder().dataFolder(folder.resolve("data")).cluster("restored").markRestored();
+    try (var server = start(Node.builder().cluster("restored"))) {
+      Chat chat = server.server().chat();
+      server.signIn("bob", "hall").say("hall", "after");
+      var forgotten = new Position(7, 2);
+
+      History<Post> newest = chat.history("hall", null, 9, forgotten).join();
+
+      assertThat(newest.messages()).map(it -> it.message().text()).containsExactly("after");
+      assertThat(newest.more()).isTrue();
+      assertThat(chat.history("hall", newest.messages().getFirst().position(), 9, forgotten).join())
+          .isEqualTo(new History<>(List.of(), false, true));
+    }
+  }
+
   @Test
   void aStrangerAndABadRequestGetNothing() {
     try (var server = start();
@@ -125,6 +150,7 @@ class HistoryTest implements Hooks {
     String request = "'type':'history','room':'hall','limit':" + limit;
     for (String before = ""; ; ) {
       JsonNode page = talker.request(request + before);
+      assertThat(page.required("lost").booleanValue()).isFalse();
       pages.add(page.required("posts").valueStream().map(HistoryTest::text).toList());
       if (!page.required("more").booleanValue()) {
         return pages;
@@ -138,9 +164,13 @@ class HistoryTest implements Hooks {
   }
 
   private LoneServer start() {
+    return start(Node.builder());
+  }
+
+  private LoneServer start(NodeBuilder builder) {
     Server server =
         Server.start(
-            Node.builder().dataFolder(folder.resolve("data")).unsafeSingleCopy(),
+            builder.dataFolder(folder.resolve("data")).unsafeSingleCopy(),
             tokens,
             new InetSocketAddress("127.0.0.1", 0),
             Limits.DEFAULT.withFramesPerSecond(100_000),

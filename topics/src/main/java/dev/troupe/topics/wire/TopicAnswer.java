@@ -22,8 +22,11 @@ public sealed interface TopicAnswer {
 
   record Messages(List<Bytes> newestFirst) implements TopicAnswer {}
 
-  /** Consecutive messages with their positions, and whether there are older ones. */
-  record Earlier(List<Position> positions, List<Bytes> messages, boolean more)
+  /**
+   * Consecutive messages with their positions, whether there are older ones, and whether a hole
+   * follows them. None and {@code more} means that those are withheld.
+   */
+  record Earlier(List<Position> positions, List<Bytes> messages, boolean more, boolean lost)
       implements TopicAnswer {
     public int bytes() {
       return messages.stream().mapToInt(Bytes::length).sum();
