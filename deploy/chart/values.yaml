@@ -1,6 +1,10 @@
 # Six spread evenly over three zones. Fewer than three take no writes.
 replicas: 6
 
+# The pods must spread evenly over so many zones at least, and none starts without knowing its own. With 1 they run
+# anywhere, and the loss of a zone may then take every copy of a write.
+zones: 3
+
 # Built with the release's Dockerfile, or FROM that image. None is published, so this must be set.
 image: ""
 imagePullSecrets: []

@@ -41,6 +41,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Durable topics refuse messages. Free space, raise log-disk-mb, or add nodes."}
+      - alert: TroupeExportStuck
+        expr: troupe_exports_stuck > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Topics are not exported, and fill the disk. 'troupe status' names them, and the node's log says why."}
       - alert: TroupeWritesFailing
         expr: increase(troupe_writes_total{outcome!="acknowledged"}[2m]) > 0
         for: 5m

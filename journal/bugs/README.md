@@ -648,6 +648,10 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N1130](N1130-the-judge-does-not-see-a-kill-as-an-end.md). The simulator's judge does not see a kill as an end
 - [N1131](N1131-the-deadline-of-an-end-hits-a-later-watch.md). The deadline of an end hits a later watch
 - [W1132](W1132-a-patient-post-is-given-up-early.md). A patient post is given up early
+- [T1320](T1320-one-message-stops-every-export.md). One message stops every export on its node
+- [T1321](T1321-a-forgotten-option-deletes-history.md). A forgotten option deletes history
+- [W1322](W1322-onpublished-misses-a-dying-rooms-posts.md). `onPublished` misses a dying room's last posts
+- [D1323](D1323-the-chart-can-put-all-copies-in-one-zone.md). The chart can put all copies in one zone
 - [N1133](N1133-a-freed-callback-is-no-work-for-an-idle-stop.md). A stop for idleness ignores the callback of a closed subscription
 - [S1134](S1134-a-receive-lets-a-message-overtake-a-save.md). After a joined save and a `receive`, a message overtakes the save's callback
 - [N1135](N1135-an-idle-stop-drops-what-was-put-back.md). A stop for idleness drops messages that have just been put back

@@ -32,6 +32,6 @@ A mark in the id could mend the second case, but not the first. To show a messag
 
 A restore from copies of different ages can also leave a hole inside an epoch, which `history` paged over in silence. That explains the "13 torn values" of [a pass](../passes-after-3cbd999b.md). The page below such a hole is now marked `lost`.
 
-**Test.** `RestoredTopicTest#aLimitFromAnEpochThatARestoreLostWithholdsNothingInSilence` replaces the marked test, which demanded the replay. `#historyGoesOnBelowWhatTheCopiesOfTheHomesAreTooOldFor` checks the mark, and `HistoryTest#postsThatARestoreMayHaveMisplacedAreToldAsLost` the chat.
+**Test.** `RestoredTopicTest#aLimitFromAnEpochThatARestoreLostWithholdsNothingInSilence` replaces the marked test, which demanded the replay. `#historyGoesOnBelowWhatTheCopiesOfTheHomesAreTooOldFor` checks the mark, and `RestoredHistoryTest` the chat.
 
 **Cost.** One more read for the last page, only under such a limit.

@@ -1,6 +1,9 @@
 {{- if has (int .Values.replicas) (list 1 2) }}
 {{- fail "'replicas' must be at least 3, or 0 to stop the cluster" }}
 {{- end }}
+{{- if lt (int .Values.zones) 1 }}
+{{- fail "'zones' must be at least 1" }}
+{{- end }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -27,7 +30,12 @@ spec:
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
+          {{- if gt (int .Values.zones) 1 }}
+          minDomains: {{ .Values.zones }}
+          whenUnsatisfiable: DoNotSchedule
+          {{- else }}
           whenUnsatisfiable: ScheduleAnyway
+          {{- end }}
           labelSelector:
             matchLabels: {{- include "troupe.selector" . | nindent 14 }}
       {{- if not .Values.shareMachines }}
@@ -37,6 +45,21 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {{- include "troupe.selector" . | nindent 18 }}
+      {{- end }}
+      {{- if gt (int .Values.zones) 1 }}
+      # Nodes that do not know their zones would place the copies of a write anywhere.
+      initContainers:
+        - name: zone
+          {{- include "troupe.container" . | nindent 10 }}
+          command:
+            - sh
+            - -c
+            - '[ -n "$ZONE" ] || { echo "This pod lacks the label topology.kubernetes.io/zone, which Kubernetes sets from 1.35. Have it set, or accept that one zone may hold all copies with zones=1"; exit 1; }'
+          env:
+            - name: ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+          resources: {{ toJson .Values.resources }}
+          terminationMessagePolicy: FallbackToLogsOnError
       {{- end }}
       containers:
         - name: node

@@ -15,4 +15,6 @@ open module dev.troupe.log {
   exports dev.troupe.log.runtime to
       dev.troupe.node,
       dev.troupe.topics;
+  exports dev.troupe.log.wire to
+      dev.troupe.topics;
 }

@@ -8,6 +8,8 @@ open module dev.troupe.topics {
   requires org.slf4j;
 
   exports dev.troupe.topics;
+  exports dev.troupe.topics.owner to
+      dev.troupe.node;
   exports dev.troupe.topics.runtime to
       dev.troupe.node;
 }

@@ -10,11 +10,14 @@ import java.util.Objects;
  * @param bytes for each topic. Beyond that its oldest messages are deleted.
  * @param numbering where a new topic's offsets begin. After a restore they go on from there or from
  *     the backup's last, whichever is higher
+ * @param isAgeStated if not, the age that the cluster has had for the kind holds if that is longer
+ * @param isSizeStated the same for the bytes
  */
-public record Durability(Duration age, long bytes, Numbering numbering) {
-  /** A day, and 64 MiB for each topic. */
+public record Durability(
+    Duration age, long bytes, Numbering numbering, boolean isAgeStated, boolean isSizeStated) {
+  /** A day and 64 MiB for each topic, or what the cluster has had for the kind if that is more. */
   public static final Durability DEFAULT =
-      new Durability(Duration.ofDays(1), 64 << 20, Numbering.FROM_ONE);
+      new Durability(Duration.ofDays(1), 64 << 20, Numbering.FROM_ONE, false, false);
 
   /** Checks the limits. */
   public Durability {
@@ -27,18 +30,28 @@ public record Durability(Duration age, long bytes, Numbering numbering) {
     }
   }
 
+  /** With both limits stated. */
+  public Durability(Duration age, long bytes, Numbering numbering) {
+    this(age, bytes, numbering, true, true);
+  }
+
+  /** A copy with another age, for when your own option is left out. It lowers no earlier one. */
+  public Durability withAgeOfAtLeast(Duration other) {
+    return new Durability(other, bytes, numbering, false, isSizeStated);
+  }
+
   /** A copy with another age. */
   public Durability withAge(Duration other) {
-    return new Durability(other, bytes, numbering);
+    return new Durability(other, bytes, numbering, true, isSizeStated);
   }
 
   /** A copy with another size for each topic. */
   public Durability withBytes(long other) {
-    return new Durability(age, other, numbering);
+    return new Durability(age, other, numbering, isAgeStated, true);
   }
 
   /** A copy with another numbering. */
   public Durability withNumbering(Numbering other) {
-    return new Durability(age, bytes, other);
+    return new Durability(age, bytes, other, isAgeStated, isSizeStated);
   }
 }

@@ -7,12 +7,12 @@ import java.util.List;
 public interface Exporter<E> {
   /**
    * Stores a batch, and returns once it is safe. It may block. If it throws, it gets the same
-   * messages again after a pause. A node makes one call at a time, but calls on different nodes may
-   * overlap, even for one topic.
+   * messages again in smaller batches, so a message that it refuses holds up only its own topic. A
+   * node makes one call at a time, but calls on different nodes may overlap, even for one topic.
    *
    * @param events of any number of topics, and in order for each. They are {@link Event.Published},
-   *     or an {@link Event.Gap} for messages that were deleted first. At a message that its node
-   *     cannot decode, a topic waits for a node that can.
+   *     or an {@link Event.Gap} for messages that were deleted before the kind had an exporter. At
+   *     a message that its node cannot decode, a topic waits for a node that can.
    */
   void export(List<Event<E>> events) throws Exception;
 }

@@ -31,7 +31,8 @@ public interface TopicKind<E> {
   /**
    * Passes every message of this kind's topics to an exporter, at least once. Call it on every node
    * that declares the kind: each exports the topics that it owns. How far a topic has been exported
-   * is stored with it, so an exporter that is added later begins with all that is retained.
+   * is stored with it, so an exporter that is added later begins with all that is retained. While
+   * any node has one, a message is kept until it is exported, whatever the limits say.
    *
    * @throws IllegalStateException if the kind is not {@linkplain PubSub#durableTopics durable}, or
    *     has an exporter on this node

@@ -66,6 +66,15 @@ class ChatCheck {
     }
   }
 
+  /** D1323. */
+  @Test
+  void aPodThatDoesNotKnowItsZoneDoesNotStart() throws Exception {
+    try (var chat = new Installation(new Release(folder))) {
+      assertThat(chat.checkZone("image: troupe", "").waitFor()).isOne();
+      assertThat(chat.checkZone("image: troupe", "zone-1").waitFor()).isZero();
+    }
+  }
+
   /** Ada must be in the rooms of all earlier steps. She then joins one more, and posts to it. */
   private void check(Installation chat, String step) throws Exception {
     chat.awaitWell();

@@ -20,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Renders the chart with Helm, and does with its manifests what Kubernetes would. */
@@ -67,6 +68,17 @@ final class Installation implements AutoCloseable {
       job.kill();
     }
     pods().forEach(Installation::awaitReady);
+  }
+
+  /** Runs a pod's first container, which finds this in the label of its zone. */
+  Process checkZone(String values, String zone) throws Exception {
+    render(values, false);
+    ObjectNode spec = (ObjectNode) find("StatefulSet").at("/spec/template/spec").deepCopy();
+    assertThat(spec.at("/topologySpreadConstraints/0/whenUnsatisfiable").asString())
+        .isEqualTo("DoNotSchedule");
+    spec.set("containers", spec.required("initContainers"));
+    Path root = Files.createDirectories(release.folder.resolve("zone"));
+    return new Pod(release, spec, NAME, zone, "127.77.0.1", root, Map.of(), Map.of()).start();
   }
 
   /** The Secret stays, as Helm's {@code lookup} would have it. */

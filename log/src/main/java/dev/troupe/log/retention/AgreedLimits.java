@@ -62,6 +62,11 @@ final class AgreedLimits {
     recorded.onView(view);
   }
 
+  /** See {@link RecordedLimits#of}. */
+  KeptLimits recorded(Bytes prefix) {
+    return recorded.of(prefix);
+  }
+
   void onSaid(String node, Keeps keeps, long now) {
     Voice voice = voiceOf(node, now);
     if (voice.present == null) {

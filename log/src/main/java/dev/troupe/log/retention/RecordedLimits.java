@@ -19,6 +19,7 @@ final class RecordedLimits {
   // Views are stored with these names.
   private static final String MILLIS = "milliseconds of ";
   private static final String BYTES = "bytes of ";
+  private static final String UNMARKED = "what is not exported of ";
 
   private final Map<String, Long> largest = new HashMap<>();
   private Map<String, Map<String, Long>> ofRemoved = Map.of();
@@ -30,6 +31,9 @@ final class RecordedLimits {
         (prefix, kept) -> {
           named.put(nameOf(MILLIS, prefix), kept.millis());
           named.put(nameOf(BYTES, prefix), kept.bytes());
+          if (kept.keepsUnmarked()) {
+            named.put(nameOf(UNMARKED, prefix), 1L);
+          }
         });
     return named;
   }
@@ -53,9 +57,11 @@ final class RecordedLimits {
 
   /** The most that any node is on record for. */
   KeptLimits of(Bytes prefix) {
-    return new KeptLimits(
-        largest.getOrDefault(nameOf(MILLIS, prefix), 0L),
-        largest.getOrDefault(nameOf(BYTES, prefix), 0L));
+    var kept =
+        new KeptLimits(
+            largest.getOrDefault(nameOf(MILLIS, prefix), 0L),
+            largest.getOrDefault(nameOf(BYTES, prefix), 0L));
+    return largest.containsKey(nameOf(UNMARKED, prefix)) ? kept.keepingUnmarked() : kept;
   }
 
   private static String nameOf(String unit, Bytes prefix) {

@@ -13,10 +13,8 @@ import dev.troupe.log.wire.LogMessage.WhatTime;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -34,7 +32,7 @@ public final class RetentionTerms {
   private final Supplier<LogRegistrar> registrar;
   private final AgreedLimits limits = new AgreedLimits();
   private final Set<NodeId> peers = new LinkedHashSet<>();
-  private final Map<Bytes, KeptLimits> own = new LinkedHashMap<>();
+  private final OwnLimits own = new OwnLimits();
   private List<Cutoff.Rule> rules = List.of();
   private long viewNumber;
   private boolean hasDeclaredAll;
@@ -65,18 +63,16 @@ public final class RetentionTerms {
 
   /** This node asks to keep so much of each log whose name has the prefix. */
   public void declare(Bytes prefix, KeptLimits kept) {
-    own.merge(prefix, kept, KeptLimits::max);
+    own.declare(prefix, kept);
     if (viewNumber > 0) {
-      recordOwn();
-    }
-    if (isStarted) {
-      peers.forEach(this::tell);
+      var _ = own.onRecord(limits::recorded);
+      announceOwn();
     }
   }
 
   public void onView(View view) {
-    if (viewNumber == 0) {
-      recordOwn();
+    boolean isFirst = viewNumber == 0;
+    if (isFirst) {
       host.schedule(AgreedLimits.TO_DECLARE, this::onAllDeclared);
     }
     viewNumber = view.number();
@@ -84,6 +80,9 @@ public final class RetentionTerms {
     members.removeAll(view.declared());
     time.onMembers(members);
     limits.onView(view, members);
+    if (own.onRecord(limits::recorded) || isFirst) {
+      announceOwn();
+    }
     review();
     if (!isStarted && view.logs().since() > 0) {
       isStarted = true;
@@ -138,12 +137,19 @@ public final class RetentionTerms {
     recordOwn();
   }
 
+  private void announceOwn() {
+    recordOwn();
+    if (isStarted) {
+      peers.forEach(this::tell);
+    }
+  }
+
   private void recordOwn() {
-    registrar.get().recordLimits(RecordedLimits.named(own), hasDeclaredAll);
+    registrar.get().recordLimits(RecordedLimits.named(own.all()), hasDeclaredAll);
   }
 
   private void tell(NodeId peer) {
-    host.send(peer, Lane.LIVE, new Keeps(new LinkedHashMap<>(own), viewNumber));
+    host.send(peer, Lane.LIVE, new Keeps(own.all(), viewNumber));
   }
 
   private void review() {

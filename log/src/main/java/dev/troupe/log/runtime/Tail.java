@@ -7,6 +7,7 @@ import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Buffers;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Epoch;
+import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
@@ -15,9 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The records of a held log that wait for a commit. Its {@link HeldLog} guards it. */
 final class Tail {
   final HeldLog.Listener listener;
-  private final long keptMillis;
-  private final long keptBytes;
-  private final long keyMillis;
+  private final KeptLimits kept;
   private @Nullable ByteBuffer records;
   private int releasedBytes;
   private long released;
@@ -28,10 +27,8 @@ final class Tail {
   /** The stamp of the last block with records, or 0 if that is not known. */
   private long recordsMillis;
 
-  Tail(long start, long keptMillis, long keptBytes, long keyMillis, HeldLog.Listener listener) {
-    this.keptMillis = keptMillis;
-    this.keptBytes = keptBytes;
-    this.keyMillis = keyMillis;
+  Tail(long start, KeptLimits kept, HeldLog.Listener listener) {
+    this.kept = kept;
     this.listener = listener;
     last = start;
   }
@@ -42,15 +39,17 @@ final class Tail {
     if (found == null) {
       int minute = Math.clamp(MILLISECONDS.toMinutes(ballot.millis()), 0, Integer.MAX_VALUE / 2);
       var first = new Epoch(random.nextLong(), era, minute, last);
-      return new Chain(first, random.nextLong(), keptMillis, keptBytes, last, Block.origin(last));
+      return new Chain(
+          first, random.nextLong(), kept.millis(), kept.bytes(), last, Block.origin(last));
     }
     recordsMillis = found.newest().count() > 0 ? found.newest().timeMillis() : 0;
     Epoch epoch = found.epoch();
     if (epoch.era() != era) {
       epoch = epoch.next(random.nextLong(), era, found.newest().last(), last);
     }
+    KeptLimits next = kept.inheriting(found.keptMillis(), found.keptBytes());
     return new Chain(
-        epoch, found.keySeed(), keptMillis, keptBytes, found.bookmark(), found.newest());
+        epoch, found.keySeed(), next.millis(), next.bytes(), found.bookmark(), found.newest());
   }
 
   void onOpened(Chain chain) {
@@ -95,7 +94,7 @@ final class Tail {
     }
     Block newest = acknowledged.newest();
     int count = Math.toIntExact(released - newest.last());
-    long stamp = Stamps.after(recordsMillis, nowMillis, steadyMillis, keyMillis);
+    long stamp = Stamps.after(recordsMillis, nowMillis, steadyMillis, kept.keyMillis());
     if (count > 0) {
       recordsMillis = stamp;
     }

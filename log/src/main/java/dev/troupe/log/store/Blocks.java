@@ -4,6 +4,7 @@ import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Epoch;
+import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.LogQuestion.Fetch;
 import dev.troupe.log.wire.LogReply.Fetched;
 import dev.troupe.log.wire.Mark;
@@ -33,6 +34,11 @@ public final class Blocks {
   static final int EFFORT_BYTES = 512 << 10;
 
   private static final int REPAIR_BYTES = 128 << 10;
+
+  /** The milliseconds until it looks again at a block that a reader has yet to get. */
+  private static final long SOONEST_LOOK = 10_000;
+
+  private static final long LATEST_LOOK = 3_600_000;
 
   /**
    * What a name lacks.
@@ -331,12 +337,19 @@ public final class Blocks {
     }
   }
 
-  /** If only its keys keep a block, the slot is looked at again once they have had their time. */
+  /** If only its keys or its reader keep a block, the slot is looked at again later. */
   private boolean mayGo(LogSlot slot, Chain chain, Block block, Cutoff cutoff) {
     if (!cutoff.covers(slot.name, chain, block)) {
       return false;
     }
-    long keyMillis = cutoff.keptOf(slot.name, chain).keyMillis();
+    KeptLimits kept = cutoff.keptOf(slot.name, chain);
+    if (kept.keepsUnmarked(chain, block.last())) {
+      long now = Math.max(0, cutoff.millis());
+      slot.notDueBefore =
+          now + Math.clamp((now - block.timeMillis()) / 16, SOONEST_LOOK, LATEST_LOOK);
+      return false;
+    }
+    long keyMillis = kept.keyMillis();
     if (keyMillis > 0 && block.timeMillis() + keyMillis > cutoff.millis() && block.hasKeys()) {
       long writtenBy = writtenBy(slot.name, chain, block, keyMillis);
       if (writtenBy + keyMillis > cutoff.millis()) {

@@ -2,6 +2,7 @@ package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
+import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
@@ -37,11 +38,12 @@ public final class ExpiryIndex {
 
   /** Whether a head is empty, and by that time had no commit for as long as records are kept. */
   public boolean isSpentAt(SeatEntry entry, long millis) {
-    long age =
-        entry.head().chain() instanceof Chain chain
-            ? latest.keptOf(entry.name(), chain).millis()
-            : 0;
-    return entry.head().isSpentAt(millis, age);
+    if (!(entry.head().chain() instanceof Chain chain)) {
+      return entry.head().isSpentAt(millis, 0);
+    }
+    KeptLimits kept = latest.keptOf(entry.name(), chain);
+    return !kept.keepsUnmarked(chain, chain.newest().last())
+        && entry.head().isSpentAt(millis, kept.millis());
   }
 
   /** Deletes some of what has expired, of any names. Returns whether there is more to do. */

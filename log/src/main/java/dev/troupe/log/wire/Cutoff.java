@@ -26,7 +26,7 @@ public record Cutoff(long millis, List<Rule> rules) {
     for (Rule rule : rules.reversed()) {
       if (name.startsWith(rule.prefix)) {
         return rule.isOfAll
-            ? rule.kept
+            ? rule.kept.inheriting(chain.keptMillis(), chain.keptBytes())
             : rule.kept.max(new KeptLimits(chain.keptMillis(), chain.keptBytes()));
       }
     }

@@ -6,8 +6,17 @@ package dev.troupe.log.wire;
  * @param millis a block that is older may go
  * @param bytes and one that is followed by so many bytes
  * @param keyMillis but one that has a key stays for so long in any case
+ * @param inheritsMillis whether nobody has stated the age, so that a longer one from before holds
+ * @param inheritsBytes the same for the size
+ * @param keepsUnmarked whether a block above its log's {@link Chain#bookmark} stays in any case
  */
-public record KeptLimits(long millis, long bytes, long keyMillis) {
+public record KeptLimits(
+    long millis,
+    long bytes,
+    long keyMillis,
+    boolean inheritsMillis,
+    boolean inheritsBytes,
+    boolean keepsUnmarked) {
   /** More than that is for ever, and sums of it do not overflow. */
   public static final long UNLIMITED = 1L << 56;
 
@@ -16,7 +25,7 @@ public record KeptLimits(long millis, long bytes, long keyMillis) {
 
   /** For a log whose keys nobody needs. */
   public KeptLimits(long millis, long bytes) {
-    this(millis, bytes, 0);
+    this(millis, bytes, 0, false, false, false);
   }
 
   /** At least what either keeps. */
@@ -24,6 +33,24 @@ public record KeptLimits(long millis, long bytes, long keyMillis) {
     return new KeptLimits(
         Math.max(millis, other.millis),
         Math.max(bytes, other.bytes),
-        Math.max(keyMillis, other.keyMillis));
+        Math.max(keyMillis, other.keyMillis),
+        inheritsMillis || other.inheritsMillis,
+        inheritsBytes || other.inheritsBytes,
+        keepsUnmarked || other.keepsUnmarked);
+  }
+
+  /** With those limits from before that it inherits, if they are larger. */
+  public KeptLimits inheriting(long earlierMillis, long earlierBytes) {
+    return max(
+        new KeptLimits(inheritsMillis ? earlierMillis : 0, inheritsBytes ? earlierBytes : 0));
+  }
+
+  public KeptLimits keepingUnmarked() {
+    return new KeptLimits(millis, bytes, keyMillis, inheritsMillis, inheritsBytes, true);
+  }
+
+  /** Whether it keeps a log's records through this offset, because a reader has yet to get them. */
+  public boolean keepsUnmarked(Chain chain, long through) {
+    return keepsUnmarked && through > chain.bookmark();
   }
 }

@@ -15,6 +15,7 @@ import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.Records;
 import dev.troupe.log.runtime.Tip;
+import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.names.resource.Ownership;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.names.simulation.node.WholeNode;
@@ -65,7 +66,17 @@ abstract class RecordsStories {
                     settings,
                     () -> clockErrors.getOrDefault(node.simulated().machine(), Duration.ZERO),
                     link.under(node.simulated()))
-                .durableKind("room", Long.class, 0L, keptFor, keptBytes, keysFor));
+                .durableKind(
+                    "room",
+                    Long.class,
+                    0L,
+                    new KeptLimits(
+                        keptFor.toMillis(),
+                        Math.min(keptBytes, KeptLimits.UNLIMITED),
+                        keysFor.toMillis(),
+                        false,
+                        false,
+                        false)));
   }
 
   static DurableKind<?> kind(Machine machine) {

@@ -289,6 +289,11 @@ public final class ClusterSurvey {
     } else if (vitals.logsFull()) {
       ailments.add(" has no room for posts; give it more disk or log-disk-mb, or add nodes");
     }
+    if (vitals.stuckExports() > 0) {
+      ailments.add(
+          " cannot export %d topics, which keep their messages meanwhile: %s"
+              .formatted(vitals.stuckExports(), String.join("; ", vitals.longestStuck())));
+    }
     if (vitals.certificateExpiry() instanceof Instant end && end.isBefore(Instant.now())) {
       ailments.add(" can neither reconnect nor restart, as its certificate ended at " + end);
     }

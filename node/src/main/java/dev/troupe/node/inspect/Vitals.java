@@ -6,6 +6,7 @@ import dev.troupe.log.runtime.LogStatus;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.health.Ailment;
 import dev.troupe.state.StateMetrics;
+import dev.troupe.topics.owner.StuckExport;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param savedMerging shards in which it does not count for saved state yet
  * @param savedAwaited nodes without which it cannot catch up with saved state
  * @param logsFull whether it has no room for the posts of durable topics
+ * @param stuckExports how many of its topics' exports do not get on
+ * @param longestStuck the first few of those, in words
  * @param diskHealthy whether it can store shared state, saved state and the view
  * @param diskInDoubt whether a crash or damage may have cost it a write that no home has
  * @param staleStore whether this start has set aside a store from before the horizon
@@ -50,11 +53,15 @@ public record Vitals(
     int savedMerging,
     List<String> savedAwaited,
     boolean logsFull,
+    int stuckExports,
+    List<String> longestStuck,
     boolean diskHealthy,
     boolean diskInDoubt,
     boolean staleStore,
     List<NamesService.GivenUp> givenUp,
     @Nullable Instant certificateExpiry) {
+  private static final int EXPORTS_NAMED = 5;
+
   /** A node of an older version says nothing of what it has given up, or is behind on. */
   public Vitals {
     givenUp = Objects.requireNonNullElse(givenUp, List.of());
@@ -69,6 +76,7 @@ public record Vitals(
     MembershipStatus membership = subject.membership().status();
     StateMetrics state = subject.state().state().metrics();
     LogStatus log = subject.log().status();
+    List<StuckExport> stuck = subject.topics().stuckExports();
     return new Vitals(
         subject.phase().get(),
         counts.processes(),
@@ -86,11 +94,18 @@ public record Vitals(
         log.seatsMerging(),
         log.awaited(),
         log.diskFull(),
+        stuck.size(),
+        stuck.stream().limit(EXPORTS_NAMED).map(Vitals::inWords).toList(),
         state.diskHealthy() && !membership.diskFailing() && !log.diskFailing(),
         !subject.state().vouchesForDisk(),
         subject.state().hasStaleStore(),
         subject.names().givenUp(),
         subject.certificateExpiry().get().orElse(null));
+  }
+
+  private static String inWords(StuckExport export) {
+    return "%s at %s for %d s, since %s"
+        .formatted(export.topic(), export.next(), export.since().toSeconds(), export.cause());
   }
 
   /** Of a home of this shard. One that is starting or catching up may have an empty disk. */

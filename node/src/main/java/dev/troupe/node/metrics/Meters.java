@@ -23,6 +23,8 @@ import dev.troupe.topics.runtime.TopicsService;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +41,8 @@ import java.util.function.ToDoubleFunction;
  * docs/operations.md} tells which to watch.
  */
 public final class Meters implements MeterBinder {
+  private static final int EXPORTS_NAMED = 10;
+
   private final InspectedNode subject;
 
   /** A registry refers to the source of a counter only weakly. */
@@ -64,6 +68,7 @@ public final class Meters implements MeterBinder {
     saved(new Source<>(registry, subject.log()::status));
     logs(new Source<>(registry, subject.log()::load));
     topics(new Source<>(registry, subject.topics()::counts));
+    exports(registry);
   }
 
   private void processes(MeterRegistry registry) {
@@ -195,6 +200,25 @@ public final class Meters implements MeterBinder {
     topics.gauge("topics.requests.open", TopicsService.Counts::submissions);
     topics.gauge("topics.requests.bytes", TopicsService.Counts::requestedBytes);
     topics.counter("topics.refused", TopicsService.Counts::refused);
+  }
+
+  /** Only a few topics are named, since each is a series of its own. */
+  private void exports(MeterRegistry registry) {
+    new Source<>(registry, subject.topics()::stuckExports).gauge("exports.stuck", List::size);
+    MultiGauge byTopic = MultiGauge.builder("troupe.export.stuck.seconds").register(registry);
+    subject
+        .topics()
+        .watchStuckExports(
+            stuck ->
+                byTopic.register(
+                    stuck.stream()
+                        .limit(EXPORTS_NAMED)
+                        .<MultiGauge.Row<?>>map(
+                            it ->
+                                MultiGauge.Row.of(
+                                    Tags.of("topic", it.topic()), it.since().toSeconds()))
+                        .toList(),
+                    true));
   }
 
   /** The meters that read one part. */

@@ -25,11 +25,25 @@ class SurveyAilmentsTest {
         .containsExactly(" is still fetching what it has missed of 2 shards");
   }
 
+  /** T1320. */
+  @Test
+  void aStuckExportIsNamed() {
+    assertThat(ailmentsWith(Instant.MAX, Set.of(), List.of("room/hall at 7")))
+        .singleElement()
+        .asString()
+        .contains("cannot export 1 topics", "room/hall at 7");
+  }
+
   private static List<String> ailmentsWith(Instant expiry) {
     return ailmentsWith(expiry, Set.of());
   }
 
   private static List<String> ailmentsWith(Instant expiry, Set<Integer> lagging) {
+    return ailmentsWith(expiry, lagging, List.of());
+  }
+
+  private static List<String> ailmentsWith(
+      Instant expiry, Set<Integer> lagging, List<String> stuck) {
     return ClusterSurvey.ailments(
         new Vitals(
             InspectedNode.Phase.UP,
@@ -48,6 +62,8 @@ class SurveyAilmentsTest {
             0,
             List.of(),
             false,
+            stuck.size(),
+            stuck,
             true,
             false,
             false,

@@ -50,14 +50,16 @@ public interface Hooks {
   }
 
   /**
-   * Runs in the room, once for each post and in their order. The post has been sent and accepted by
-   * then, so if the room crashes or its node dies, its last posts may not get here.
+   * Gets every post at least once, and in order for each room, as the {@link #exporter} does. So it
+   * may block, and after a failure or a throw it gets posts again. If posts are only in memory, it
+   * runs in the room instead, once for each, and misses the last ones of a room that dies.
    */
   default void onPublished(String room, Position position, Post post) {}
 
   /**
-   * Gets every post at least once and in batches, whatever fails, such as for an archive. It is
-   * asked for once, as the node starts, and needs posts to be kept on disk.
+   * Gets every post at least once and in batches, such as for an archive. Posts are kept until it
+   * has taken them, and one that it refuses holds up only its room. It is asked for once, as the
+   * node starts, and needs posts to be kept on disk.
    */
   default Optional<Exporter<Post>> exporter() {
     return Optional.empty();

@@ -68,8 +68,8 @@ final class ServeCommand implements Callable<Integer> {
       names = "--keep-posts",
       paramLabel = "SECONDS",
       description =
-          "How long posts stay on disk, within the setting log-disk-mb. With 0 on all nodes they are only in memory, and can be lost. Default: ${DEFAULT-VALUE}.")
-  long keepPostsSeconds = Chat.KEEP_POSTS.toSeconds();
+          "How long posts stay on disk, within the setting log-disk-mb. With 0 on all nodes they are only in memory, and can be lost. Default: an hour, or what the cluster has had if that is longer.")
+  @Nullable Long keepPostsSeconds;
 
   @Option(
       names = "--hooks",
@@ -79,10 +79,10 @@ final class ServeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, MalformedURLException {
-    if (keepPostsSeconds < 0) {
+    if (keepPostsSeconds != null && keepPostsSeconds < 0) {
       throw new IllegalArgumentException("--keep-posts takes 0 or more seconds");
     }
-    var keepPosts = Duration.ofSeconds(keepPostsSeconds);
+    Duration keepPosts = keepPostsSeconds == null ? null : Duration.ofSeconds(keepPostsSeconds);
     Hooks hooks = hooks();
     Server server =
         Server.start(
@@ -98,7 +98,7 @@ final class ServeCommand implements Callable<Integer> {
     while (!server.node().isReady() && !status.isDone()) {
       Thread.sleep(POLL);
     }
-    if (keepPosts.isZero() && server.chat().clusterKeepsPosts()) {
+    if (!server.chat().keepsPosts() && server.chat().clusterKeepsPosts()) {
       server.close();
       throw new IllegalArgumentException(
           "This cluster keeps posts on disk, and cannot go back. Give --keep-posts 1 or more");

@@ -18,11 +18,7 @@ public record Server(Node node, Chat chat, Gateway gateway) implements AutoClose
   public static Server start(
       NodeBuilder settings, Tokens tokens, InetSocketAddress address, Limits limits) {
     return start(
-        settings,
-        tokens,
-        address,
-        limits,
-        node -> new Chat(node, RESTARTS, Chat.KEEP_POSTS, Hooks.none()));
+        settings, tokens, address, limits, node -> new Chat(node, RESTARTS, null, Hooks.none()));
   }
 
   /** The same, around a chat service that the caller makes. */

@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
-import dev.troupe.node.NodeBuilder;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
-import dev.troupe.topics.History;
 import dev.troupe.topics.Position;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -33,6 +32,7 @@ class HistoryTest implements Hooks {
   private final List<Event<Post>> exported = new CopyOnWriteArrayList<>();
   private final Path folder;
   private final Tokens tokens;
+  private volatile boolean isHookDown;
 
   HistoryTest(@TempDir Path folder) throws IOException {
     this.folder = folder;
@@ -41,6 +41,9 @@ class HistoryTest implements Hooks {
 
   @Override
   public void onPublished(String room, Position position, Post post) {
+    if (isHookDown) {
+      throw new IllegalStateException("a failure that the test has asked for");
+    }
     announced.add(post.text());
   }
 
@@ -99,26 +102,30 @@ class HistoryTest implements Hooks {
     }
   }
 
-  /** T897. */
+  /** W1322. */
   @Test
-  void postsThatARestoreMayHaveMisplacedAreToldAsLost() {
+  void aPostThatOnPublishedHasMissedIsToldOfAndComesAfterARestart() {
+    isHookDown = true;
     try (var server = start();
         Talker ada = server.signIn("ada", "hall")) {
-      ada.say("hall", "before");
+      var registry = new SimpleMeterRegistry();
+      server.server().node().metrics().bindTo(registry);
+      List.of("a", "b").forEach(text -> ada.say("hall", text));
+
+      await()
+          .atMost(Talker.PATIENCE)
+          .until(
+              () ->
+                  registry.find("troupe.export.stuck.seconds").tag("topic", "room/hall").gauge()
+                      != null);
+      assertThat(registry.get("troupe.exports.stuck").gauge().value()).isOne();
     }
+    isHookDown = false;
 
-    Node.builder().dataFolder(folder.resolve("data")).cluster("restored").markRestored();
-    try (var server = start(Node.builder().cluster("restored"))) {
-      Chat chat = server.server().chat();
-      server.signIn("bob", "hall").say("hall", "after");
-      var forgotten = new Position(7, 2);
-
-      History<Post> newest = chat.history("hall", null, 9, forgotten).join();
-
-      assertThat(newest.messages()).map(it -> it.message().text()).containsExactly("after");
-      assertThat(newest.more()).isTrue();
-      assertThat(chat.history("hall", newest.messages().getFirst().position(), 9, forgotten).join())
-          .isEqualTo(new History<>(List.of(), false, true));
+    try (var server = start();
+        Talker ada = server.signIn("ada")) {
+      ada.first("live");
+      await().atMost(Talker.PATIENCE).until(() -> announced.equals(List.of("a", "b")));
     }
   }
 
@@ -164,13 +171,9 @@ class HistoryTest implements Hooks {
   }
 
   private LoneServer start() {
-    return start(Node.builder());
-  }
-
-  private LoneServer start(NodeBuilder builder) {
     Server server =
         Server.start(
-            builder.dataFolder(folder.resolve("data")).unsafeSingleCopy(),
+            Node.builder().dataFolder(folder.resolve("data")).unsafeSingleCopy(),
             tokens,
             new InetSocketAddress("127.0.0.1", 0),
             Limits.DEFAULT.withFramesPerSecond(100_000),

@@ -13,52 +13,70 @@ import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.wire.TopicEntry;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Passes the messages of the durable topics of one kind that this node owns to an {@link Exporter},
- * in batches across those topics. Thread-safe.
+ * in batches across those topics. See {@link ExportQueue} for those that fail. Thread-safe.
  *
  * <p>Invariant: a topic's stored mark rises only to an offset through which an exporter has
  * returned. So whoever owns the topic next goes on from there, and may repeat but never skips.
  */
 final class Exports {
   private static final Logger LOG = LoggerFactory.getLogger(Exports.class);
-  private static final int TOPICS_A_BATCH = 1024;
   private static final int BYTES_A_BATCH = 4 << 20;
-  private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
-  private static final int MOST_DOUBLINGS = 7;
 
-  /** A type may be registered at any time. */
-  private static final Duration BEFORE_DECODING_AGAIN = Duration.ofSeconds(10);
+  /** An exporter whose database is down fails for every topic, and is spared a flood of calls. */
+  private static final Duration AFTER_A_FAILURE = Duration.ofMillis(50);
+
+  /** A topic that has failed for less is not worth telling. */
+  private static final Duration TOLD_AFTER = Duration.ofSeconds(5);
+
+  /** A call that has not returned in this time is told too. */
+  private static final Duration LONGEST_CALL = Duration.ofSeconds(30);
+
+  private static final String FAILS = "the exporter fails";
+  private static final String HANGS = "the exporter does not return";
+  private static final String UNDECODABLE = "this node cannot decode that message";
+  private static final String UNREAD = "that message cannot be read from disk";
 
   private record Next() {}
 
   /** The first of what a topic has to export. */
-  private record Share(OwnedTopic topic, OwnedTopic.Span span, TopicLog.Slice slice) {}
+  private record Share(OwnedTopic topic, OwnedTopic.Span span, TopicLog.Slice slice) {
+    Position after(long offset) {
+      return span.at(offset + 1);
+    }
+  }
+
+  /**
+   * Why a topic is stuck. It gives ever fewer messages at a time, so that all before the one at
+   * fault are exported.
+   *
+   * @param through it is cleared once it is exported through this offset
+   */
+  private record Trouble(Position next, String cause, long since, long through, int mostMessages) {}
+
+  private record Call(List<Share> shares, long since) {}
 
   private final String kind;
   private final OwnedKind.Parts parts;
   private final BriefLock lock = new BriefLock();
-
-  /** The topics that may have something to export, in turn. */
-  private final SequencedSet<OwnedTopic> due = new LinkedHashSet<>();
-
-  /** Those whose next message this node could not decode a moment ago. */
-  private final Set<OwnedTopic> unreadable = new HashSet<>();
-
-  private final LogThrottle warnings = new LogThrottle(BEFORE_DECODING_AGAIN);
+  private final ExportQueue<OwnedTopic> queue = new ExportQueue<>();
+  private final Map<OwnedTopic, Trouble> troubles = new ConcurrentHashMap<>();
+  private final LogThrottle warnings = new LogThrottle(Duration.ofSeconds(10));
+  private final LogThrottle batchWarnings = new LogThrottle(Duration.ofSeconds(10));
   private volatile @Nullable Pid<Next> pump;
+  private volatile @Nullable Call call;
   private boolean isPumping;
 
   Exports(String kind, OwnedKind.Parts parts) {
@@ -78,65 +96,108 @@ final class Exports {
   }
 
   void onNews(OwnedTopic topic) {
-    if (pump instanceof Pid<Next> process && lock.get(() -> addAndMustWake(topic))) {
+    if (isOn()) {
+      changeAndWake(() -> queue.add(topic));
+    }
+  }
+
+  /** A batch that is under way may yet bring it back. It is then found to have nothing. */
+  void forget(OwnedTopic topic) {
+    lock.run(() -> queue.remove(topic));
+    troubles.remove(topic);
+  }
+
+  List<StuckExport> stuck() {
+    long now = now();
+    Stream<StuckExport> failing =
+        troubles.entrySet().stream()
+            .map(
+                it ->
+                    stuck(
+                        it.getKey(),
+                        it.getValue().next(),
+                        it.getValue().cause(),
+                        now - it.getValue().since()));
+    Stream<StuckExport> hanging =
+        call instanceof Call(var shares, long since) && now - since >= LONGEST_CALL.toNanos()
+            ? shares.stream()
+                .filter(it -> !troubles.containsKey(it.topic()))
+                .map(it -> stuck(it.topic(), it.after(it.span().after()), HANGS, now - since))
+            : Stream.empty();
+    return Stream.concat(failing, hanging)
+        .filter(it -> it.since().compareTo(TOLD_AFTER) >= 0)
+        .toList();
+  }
+
+  private static StuckExport stuck(OwnedTopic topic, Position next, String cause, long nanos) {
+    return new StuckExport(topic.name().toString(), next, cause, Duration.ofNanos(nanos));
+  }
+
+  private void changeAndWake(Runnable change) {
+    boolean wasResting =
+        lock.get(
+            () -> {
+              change.run();
+              boolean was = !isPumping;
+              isPumping = true;
+              return was;
+            });
+    if (wasResting && pump instanceof Pid<Next> process) {
       process.send(new Next());
     }
   }
 
-  void forget(OwnedTopic topic) {
-    lock.run(() -> due.remove(topic));
-  }
-
-  private boolean addAndMustWake(OwnedTopic topic) {
-    if (unreadable.contains(topic)) {
-      return false;
-    }
-    due.add(topic);
-    boolean wasResting = !isPumping;
-    isPumping = true;
-    return wasResting;
-  }
-
-  private void waitAt(OwnedTopic topic, Position position) {
-    if (warnings.admits(parts.engine().nanoTime())) {
-      LOG.warn(
-          "The export of topic {} waits at {}, since this node cannot decode that message. Deploy a version that can, before the message expires",
-          topic.name(),
-          position);
-    }
-    lock.run(
-        () -> {
-          unreadable.add(topic);
-          due.remove(topic);
-        });
-    Runnable retry =
-        () -> {
-          lock.run(() -> unreadable.remove(topic));
-          onNews(topic);
-        };
-    parts
-        .engine()
-        .clock()
-        .after(BEFORE_DECODING_AGAIN.toNanos(), () -> parts.engine().execute(retry));
-  }
-
-  private List<OwnedTopic> takeDue(int most) {
-    var taken = new ArrayList<OwnedTopic>();
-    while (!due.isEmpty() && taken.size() < most) {
-      taken.add(due.removeFirst());
-    }
+  private List<OwnedTopic> take(int most) {
+    List<OwnedTopic> taken = queue.take(most);
     isPumping = !taken.isEmpty();
     return taken;
+  }
+
+  private void onProgress(OwnedTopic topic, Position next) {
+    if (troubles.get(topic) instanceof Trouble it && next.offset() <= it.through()) {
+      int more = (int) Math.min(2L * it.mostMessages(), it.through() - next.offset() + 1);
+      troubles.put(topic, new Trouble(next, it.cause(), it.since(), it.through(), more));
+      lock.run(() -> queue.retry(topic));
+    } else {
+      troubles.remove(topic);
+      lock.run(() -> queue.onCleared(topic));
+    }
+  }
+
+  /** The topic has failed by itself, with so many messages from {@code next} on. */
+  private void onStuck(
+      OwnedTopic topic, Position next, int messages, String cause, @Nullable Throwable failure) {
+    long since = troubles.get(topic) instanceof Trouble earlier ? earlier.since() : now();
+    long through = next.offset() + messages - 1;
+    troubles.put(topic, new Trouble(next, cause, since, through, Math.max(1, messages / 2)));
+    if (messages > 1) {
+      lock.run(() -> queue.retry(topic));
+      return;
+    }
+    if (warnings.admits(now())) {
+      LOG.warn(
+          "The export of topic {} waits at {}, since {}. It is tried again, and its messages are kept meanwhile",
+          topic.name(),
+          next,
+          cause,
+          failure);
+    }
+    Duration rest = lock.get(() -> queue.onStuck(topic));
+    Runnable retry = () -> changeAndWake(() -> queue.onRested(topic));
+    parts.engine().clock().after(rest.toNanos(), () -> parts.engine().execute(retry));
+  }
+
+  private long now() {
+    return parts.engine().nanoTime();
   }
 
   /** A process, so that the exporter may block. */
   private final class Pump implements Behavior<Next> {
     private final Class<?> type;
     private final Exporter<Object> exporter;
-    private int failures;
 
     /** A read brings one message at least, so fewer topics fit while those are large. */
-    private int mostTopics = TOPICS_A_BATCH;
+    private int mostTopics = ExportQueue.MOST_TOPICS;
 
     Pump(Class<?> type, Exporter<Object> exporter) {
       this.type = type;
@@ -145,7 +206,7 @@ final class Exports {
 
     @Override
     public void onMessage(Context<Next> self, Next next) {
-      List<OwnedTopic> topics = lock.get(() -> takeDue(mostTopics));
+      List<OwnedTopic> topics = lock.get(() -> take(mostTopics));
       if (topics.isEmpty()) {
         return;
       }
@@ -153,83 +214,123 @@ final class Exports {
       var reads = new ArrayList<CompletableFuture<Optional<Share>>>();
       for (OwnedTopic topic : topics) {
         if (room.get() <= 0) {
-          onNews(topic);
+          lock.run(() -> queue.putBack(topic));
         } else if (topic.unexported() instanceof OwnedTopic.Span span) {
           reads.add(
-              topic
-                  .read(span.after(), span.head().offset(), BYTES_A_BATCH / topics.size())
-                  .exceptionally(_ -> new TopicLog.Slice(span.after(), List.of()))
+              read(topic, span, BYTES_A_BATCH / topics.size())
                   .thenApply(slice -> ifItFits(new Share(topic, span, slice), room)));
+        } else if (troubles.containsKey(topic)) {
+          forget(topic);
         }
       }
       self.onComplete(
           CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)),
           _ -> {
             List<Share> shares = reads.stream().flatMap(it -> it.join().stream()).toList();
-            mostTopics = room.get() <= 0 ? shares.size() : Math.min(2 * mostTopics, TOPICS_A_BATCH);
-            export(self, shares);
+            mostTopics =
+                room.get() <= 0 ? shares.size() : Math.min(2 * mostTopics, ExportQueue.MOST_TOPICS);
+            if (export(shares)) {
+              self.pid().send(new Next());
+            } else {
+              self.sendAfter(AFTER_A_FAILURE, new Next());
+            }
           });
+    }
+
+    private CompletableFuture<TopicLog.Slice> read(
+        OwnedTopic topic, OwnedTopic.Span span, int bytes) {
+      int most = troubles.get(topic) instanceof Trouble it ? it.mostMessages() : Integer.MAX_VALUE;
+      return topic
+          .read(span.after(), span.head().offset(), bytes)
+          .exceptionally(_ -> new TopicLog.Slice(span.after(), List.of()))
+          .thenApply(
+              it ->
+                  new TopicLog.Slice(
+                      it.after(), it.messages().subList(0, Math.min(most, it.messages().size()))));
     }
 
     private Optional<Share> ifItFits(Share share, AtomicLong room) {
       if (room.getAndAdd(-share.slice().extent().bytes()) > 0) {
         return Optional.of(share);
       }
-      onNews(share.topic());
+      lock.run(() -> queue.putBack(share.topic()));
       return Optional.empty();
     }
 
-    private void export(Context<Next> self, List<Share> shares) {
+    /** Returns false if the exporter has failed for a single topic. */
+    private boolean export(List<Share> shares) {
       var events = new ArrayList<Event<Object>>();
-      long[] decoded = shares.stream().mapToLong(share -> decode(share, events)).toArray();
-      boolean hasProgressed =
-          events.isEmpty()
-              ? shares.stream().noneMatch(it -> it.slice().messages().isEmpty())
-              : hand(events);
-      for (int index = 0; index < decoded.length; index++) {
-        OwnedTopic topic = shares.get(index).topic();
-        if (hasProgressed) {
-          topic.onExported(decoded[index]);
+      var handed = new ArrayList<Share>();
+      for (Share share : shares) {
+        int before = events.size();
+        Share decoded = decode(share, events);
+        if (events.size() > before) {
+          handed.add(decoded);
+        } else {
+          String cause = share.slice().messages().isEmpty() ? UNREAD : UNDECODABLE;
+          onStuck(share.topic(), share.after(share.span().after()), 1, cause, null);
         }
-        onNews(topic);
       }
-      if (hasProgressed) {
-        failures = 0;
-        self.pid().send(new Next());
+      if (handed.isEmpty()) {
+        return true;
+      }
+      Throwable failure = hand(events, handed);
+      if (failure == null) {
+        lock.run(queue::onSuccess);
+        for (Share share : handed) {
+          long through = share.slice().after() + share.slice().messages().size();
+          share.topic().onExported(through);
+          onProgress(share.topic(), share.after(through));
+        }
+      } else if (handed.size() > 1) {
+        lock.run(() -> queue.onFailure(handed.stream().map(Share::topic).toList()));
       } else {
-        long times = 1L << Math.min(failures++, MOST_DOUBLINGS);
-        self.sendAfter(FIRST_PAUSE.multipliedBy(times), new Next());
+        Share share = handed.getFirst();
+        int messages = Math.max(1, share.slice().messages().size());
+        onStuck(share.topic(), share.after(share.slice().after()), messages, FAILS, failure);
       }
+      return failure == null || handed.size() > 1;
     }
 
     /** Whatever the exporter throws, this process must live to try again. */
-    private boolean hand(List<Event<Object>> events) {
+    private @Nullable Throwable hand(List<Event<Object>> events, List<Share> shares) {
+      call = new Call(shares, now());
       try {
         exporter.export(List.copyOf(events));
-        return true;
+        return null;
       } catch (Throwable failure) {
-        LOG.warn("The exporter of '{}' has failed, and will get its batch again", kind, failure);
-        return false;
+        if (events.size() > 1 && batchWarnings.admits(now())) {
+          LOG.warn(
+              "The exporter of '{}' has failed, and will get its batch again in parts",
+              kind,
+              failure);
+        }
+        return failure;
+      } finally {
+        call = null;
       }
     }
 
-    /** Returns the offset that it has got through. */
-    private long decode(Share share, List<Event<Object>> events) {
+    /** Returns the part of the share that it has got through. */
+    private Share decode(Share share, List<Event<Object>> events) {
       String id = share.topic().id();
-      long offset = share.slice().after();
-      if (offset > share.span().after()) {
-        events.add(new Event.Gap<>(id, share.span().at(offset), Event.Cause.EVICTED));
+      long after = share.slice().after();
+      if (after > share.span().after()) {
+        events.add(new Event.Gap<>(id, share.span().at(after), Event.Cause.EVICTED));
       }
+      int count = 0;
       for (Bytes message : share.slice().messages()) {
-        var entry = new TopicEntry(share.span().at(offset + 1), message.toArray());
+        var entry = new TopicEntry(share.after(after + count), message.toArray());
         if (!(entry.open(id, type, parts.codec()) instanceof Event.Published<Object> published)) {
-          waitAt(share.topic(), entry.position());
           break;
         }
         events.add(published);
-        offset++;
+        count++;
       }
-      return offset;
+      return new Share(
+          share.topic(),
+          share.span(),
+          new TopicLog.Slice(after, share.slice().messages().subList(0, count)));
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.log.Saved;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.LogService;
+import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.resource.Resources;
@@ -29,6 +30,7 @@ import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.owner.OwnedTopic;
 import dev.troupe.topics.owner.ReadBudget;
 import dev.troupe.topics.owner.StoredKeysPool;
+import dev.troupe.topics.owner.StuckExport;
 import dev.troupe.topics.owner.WriteBudget;
 import dev.troupe.topics.relay.RelayKind;
 import dev.troupe.topics.relay.RelayTable;
@@ -36,11 +38,15 @@ import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.time.TopicTiming;
 import dev.troupe.topics.wire.TopicLinks;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -72,6 +78,8 @@ public final class TopicsService implements PubSub, AutoCloseable {
 
   private static final long BETWEEN_SWEEPS = Duration.ofSeconds(10).toNanos();
 
+  private static final long BETWEEN_REPORTS = Duration.ofSeconds(2).toNanos();
+
   /** The entity of a plain topic keeps nothing, so it need not run while nobody publishes. */
   private static final KeepAliveOptions PLAIN =
       KeepAliveOptions.DEFAULT.withIdleTimeout(Duration.ofMinutes(1));
@@ -84,6 +92,8 @@ public final class TopicsService implements PubSub, AutoCloseable {
   private final NodeAdmission door;
   private final OpenRequests requests = new OpenRequests();
   private final Map<String, LocalKind> kinds = new ConcurrentHashMap<>();
+  private final List<Consumer<List<StuckExport>>> exportWatchers = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean isExporting = new AtomicBoolean();
 
   /**
    * Takes the topics' channel, before the node goes on the network.
@@ -199,14 +209,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
         type,
         options,
         durability.numbering(),
-        logs.get()
-            .durableKind(
-                kind,
-                Bytes.class,
-                Bytes.EMPTY,
-                durability.age(),
-                durability.bytes(),
-                TopicTiming.DURABLE_KEYS_NEEDED),
+        logs.get().durableKind(kind, Bytes.class, Bytes.EMPTY, limitsOf(durability)),
         (owned, topic) -> factory.apply(owned.publisher(topic)));
   }
 
@@ -220,15 +223,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
       KeepAliveOptions options,
       Durability durability) {
     Objects.requireNonNull(factory, "factory");
-    DurableKind<S> stored =
-        logs.get()
-            .durableKind(
-                kind,
-                stateType,
-                initial,
-                durability.age(),
-                durability.bytes(),
-                TopicTiming.DURABLE_KEYS_NEEDED);
+    DurableKind<S> stored = logs.get().durableKind(kind, stateType, initial, limitsOf(durability));
     return declare(
         kind,
         type,
@@ -261,7 +256,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
       KeepAlive<M> entities =
           names.<M, OwnedTopic>keepAlive(
               kind, owned, topic -> behaviors.apply(owned, topic), options);
-      sweepLater(owned);
+      repeat(BETWEEN_SWEEPS, owned::sweep);
       if (stored != null) {
         logs.get().keepTopicsOf(kind);
       }
@@ -298,6 +293,23 @@ public final class TopicsService implements PubSub, AutoCloseable {
         parts.store().allocatedBytes());
   }
 
+  /** This node's topics whose export does not get on, the longest stuck first. */
+  public List<StuckExport> stuckExports() {
+    return kinds.values().stream()
+        .flatMap(kind -> kind.owned().stuckExports().stream())
+        .sorted(
+            Comparator.comparing(StuckExport::since).reversed().thenComparing(StuckExport::topic))
+        .toList();
+  }
+
+  /**
+   * Has a worker call this with the {@link #stuckExports} every few seconds, if any kind is
+   * exported.
+   */
+  public void watchStuckExports(Consumer<List<StuckExport>> watcher) {
+    exportWatchers.add(watcher);
+  }
+
   /** Ends the requests that are still open. */
   @Override
   public void close() {
@@ -312,17 +324,31 @@ public final class TopicsService implements PubSub, AutoCloseable {
           "To export the kind '%s', declare it with durableTopics".formatted(owned.kind()));
     }
     owned.export(type, exporter);
+    stored.keepUnmarked();
+    if (!isExporting.getAndSet(true)) {
+      repeat(BETWEEN_REPORTS, () -> exportWatchers.forEach(it -> it.accept(stuckExports())));
+    }
     new ExportScanner(owned.kind(), stored, names, parts.engine())
         .visit((int) parts.random().getAsLong());
   }
 
-  private void sweepLater(OwnedKind kind) {
+  private static KeptLimits limitsOf(Durability durability) {
+    return new KeptLimits(
+        durability.age().toMillis(),
+        Math.min(durability.bytes(), KeptLimits.UNLIMITED),
+        TopicTiming.DURABLE_KEYS_NEEDED.toMillis(),
+        !durability.isAgeStated(),
+        !durability.isSizeStated(),
+        false);
+  }
+
+  private void repeat(long nanos, Runnable task) {
     DeliveryEngine engine = parts.engine();
-    Runnable sweep =
+    Runnable once =
         () -> {
-          kind.sweep();
-          sweepLater(kind);
+          task.run();
+          repeat(nanos, task);
         };
-    engine.clock().after(BETWEEN_SWEEPS, () -> engine.execute(sweep));
+    engine.clock().after(nanos, () -> engine.execute(once));
   }
 }

@@ -41,6 +41,8 @@ class DurableExpiryTest {
 
     List<Event<String>> exported = new ArrayList<>();
     kinds = restart(Duration.ZERO);
+    assertThat(cluster.await(kinds.getFirst().get("hall").history(null, 9, null)).messages())
+        .hasSize(1);
     kinds.forEach(kind -> kind.export(exported::addAll));
     Position last = publish(kinds.getFirst().get("hall"), "new");
     cluster.simulation().runFor(ofSeconds(5));
