@@ -13,11 +13,11 @@ Dense nodes with durable posts collapsed with no fault. In each loop below, bein
 | Reopening a log | Too few seats have answered for 5 s | Never for slowness. At most once in 5 s for each name, through a window of 1 MiB |
 | A commit that a slow seat has missed | Its window was full when the round ended | It is sent once. After a second, only the highest of each name, within 16 MiB and a quarter of the window |
 | A merge for a third copy | A commit was declined or did not fit, a stream began, or a member went | After a lull, or each 30 s. Four shards at a time, and none beside more urgent merges |
-| A merge for a vote or a step | A start, or a change of the group | 128 shards at a time, with one page open each. A failed one begins again after 25 to 800 ms |
+| A merge for a vote or a step | A start, or a change of the group | 128 shards at a time, and 0.5 to 4 MiB of pages. A failed one begins again after 25 to 800 ms |
 | A sweep | Each hour, for each shard | As a merge for a third copy. One that fails is not repeated |
 | A repair | A home lacks blocks, or a spare has some | 512 names at a time, and 0.5 to 4 MiB of transfers. One that fails waits 500 ms. It passes over a seat only after 2 s of silence |
 | A read's hedge | A seat is 250 ms late | `HedgeBudget`, unless the seat has answered nothing for that long |
-| A read's next try | No seat had the records | 256 reads at a time, each every 100 ms and for 5 s |
+| A read's next try | No seat had the records | 128 of them at a time, each after 100 ms and for 5 s. They leave the places of first tries, which are 256 for pages and 1,024 for keys |
 | Opening a store that has failed | Each second | Jobs fail at once meanwhile |
 
 A seat that owes 4,096 replies is asked no further question. Each queue of the store holds 65,536 jobs, and the reads, merges and repairs of a node whose stream has ended are not run.

@@ -609,7 +609,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W957](W957-a-stay-during-a-pause-is-not-told.md). A connected client is not told of a stay during its node's pause
 - [S960](S960-an-added-node-never-catches-up-on-slow-links.md). On slow links an added node never catches up
 - [D961](D961-a-protocol-without-memory-does-not-end-the-jvm.md). A node whose protocol runs out of memory does not exit at once
-- [S962](S962-merges-fill-a-slow-link.md). On slow links, requests fail while an added node merges (*open*)
+- [S962](S962-merges-fill-a-slow-link.md). On slow links, requests fail while an added node merges
 - [R1000](R1000-a-worker-without-a-core-is-taken-for-stuck.md). A worker that waits for a core is taken for stuck
 - [W1001](W1001-a-quiet-moment-shrinks-the-heap.md). A quiet moment shrinks the heap, and a busy node then collects without a break
 - [W1010](W1010-a-second-stay-without-an-end-passes-for-told.md). A second stay without an end passes for one that was told
@@ -680,3 +680,4 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [O1280](O1280-a-lapsed-lease-keeps-itself-lapsed.md). A lease that lapses under load makes the load that keeps it lapsed
 - [T1281](T1281-no-check-sees-the-store-fall-behind.md). No check sees the store fall behind
 - [S1282](S1282-a-slow-home-holds-up-reads-from-others.md). One slow home holds up the reads from all others, and has them asked again
+- [D1266](D1266-reads-of-a-group-that-is-down-hold-up-all.md). Reads of a group that is down hold up all others

@@ -6,6 +6,6 @@
 
 **Cause.** Not traced on real nodes. By reading, 128 merges copy pages of heads at once, with no common bound in bytes, and reads wait behind them in the bulk lane. A page's size is not known before it comes.
 
-**Fix.** **Open.** None was tried. Merges could take turns in `Transfers`, if a request said how many bytes it wants.
+**Fix.** The merges' pages take turns in a `Transfers` of their own, whose window shrinks while they are late. A page counts as much as recent ones brought, and as half a full page at least. Without that floor, the empty pages of a second source opened the window too far, and one read of 120 still failed. The real case was not run again.
 
-**Test.** `SlowLinkStoriesTest#historyCanBeReadWhileAnAddedNodeMergesLargeHeads` is marked. With 256 shards and heads of 60 KB on a link of 600 KB/s, 57 of 120 reads fail. None does with small heads, or with 8 shards and so at most 8 merges at once. It does not show the unconfirmed post.
+**Test.** `SlowLinkStoriesTest#historyCanBeReadWhileAnAddedNodeMergesLargeHeads` failed before. With 256 shards and heads of 60 KB on a link of 600 KB/s, 57 of 120 reads failed. None did with small heads, or with 8 shards and so at most 8 merges at once. It does not show the unconfirmed post.

@@ -10,6 +10,7 @@ import dev.troupe.log.wire.LogMessage.Asked;
 import dev.troupe.log.wire.LogMessage.Replied;
 import dev.troupe.log.wire.LogQuestion;
 import dev.troupe.log.wire.LogReply;
+import dev.troupe.log.wire.Verdict;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
@@ -53,6 +54,13 @@ public final class Questions {
       silences.onAnswer(from, host.nanoTime());
     }
     end(replied.id(), replied.reply());
+  }
+
+  /** A seat that stores commits is not silent. Its replies wait behind those. */
+  public void onAnswers(NodeId from, LogMessage.Answers answers) {
+    if (!open.isEmpty() && answers.all().getLast() instanceof Verdict.Stored) {
+      silences.onAnswer(from, host.nanoTime());
+    }
   }
 
   private void end(long id, LogReply reply) {

@@ -7,6 +7,7 @@ import dev.troupe.log.store.Blocks;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.StorePipeline;
+import dev.troupe.log.time.Transfers;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.LogQuestion;

@@ -82,6 +82,7 @@ final class Merge {
             node,
             Bytes.EMPTY,
             nothing,
+            () -> {},
             answer -> {
               hasFoundThirdCopies |= answer.hasThirdCopies();
               onStanding(node, answer.standing());
@@ -171,7 +172,7 @@ final class Merge {
           raise(entries, new Floor(sweep, Ballot.NONE));
           return MergePage.ofDigests(entries, shard, after);
         },
-        known -> merges.compare(this, sources.element(), after, known, this::onCompared));
+        known -> merges.comparePage(this, sources.element(), after, known, this::onCompared));
   }
 
   private void onCompared(Compared answer) {

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  */
 record MergePage<T>(List<T> items, Optional<Bytes> through) {
   private static final int MOST_ENTRIES = 128;
-  private static final int MOST_BYTES = 64 << 10;
+  static final int MOST_BYTES = 64 << 10;
 
   /** What this disk has above a name. */
   static MergePage<EntryDigest> ofDigests(Entries entries, int shard, Bytes after) {

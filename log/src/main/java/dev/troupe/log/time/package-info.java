@@ -1,2 +1,2 @@
-/** This module's timeouts, as far as they depend on others. */
+/** This module's timeouts, as far as they depend on others, and the paces that its parts share. */
 package dev.troupe.log.time;

@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.runtime.Records;
@@ -46,8 +45,8 @@ class SlowLinkStoriesTest extends RecordsStories {
         .allMatch(node -> node.part(LogService.class).status().seatsMerging() == 0);
   }
 
+  /** S962. */
   @Test
-  @KnownBug("S962")
   void historyCanBeReadWhileAnAddedNodeMergesLargeHeads() {
     readWhileANodeIsAdded(60_000);
   }

@@ -7,6 +7,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.view.View;
+import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.wire.LogMessage;
@@ -15,9 +17,11 @@ import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.state.disk.MemoryStorage.Condition;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,6 +128,64 @@ class SteadyStoriesTest extends RecordsStories {
     assertThat(longest).isLessThan(ofMillis(200));
     awaitCalm(logs);
     assertThat(LogDisk.of(cluster.machine(2)).entries()).hasSize(logs.size());
+  }
+
+  /** D1265. */
+  @Test
+  void theKeysOfOpeningsWaitForSeatsThatAreBehind() {
+    keysFor = ofMinutes(2);
+    start(3);
+    List<HeldLog> logs = openMany(400);
+    logs.forEach(log -> append(log, 10));
+    simulation.runFor(ofSeconds(5));
+    simulation.machines().forEach(machine -> LogDisk.slowRows(machine, ofMillis(50), link));
+
+    DurableKind<?> kind = kind(cluster.machine(0));
+    var keys =
+        IntStream.range(0, logs.size())
+            .mapToObj(it -> kind.recentKeys("r" + it, logs.get(it).tip(), 100, _ -> true))
+            .toList();
+    simulation.runFor(ofSeconds(6));
+    assertThat(keys).anyMatch(read -> !read.isDone());
+    simulation.runFor(ofSeconds(60));
+
+    assertThat(keys).allMatch(read -> read.state() == Future.State.SUCCESS);
+  }
+
+  /** D1266. */
+  @Test
+  void readsOfAGroupThatIsDownHoldUpNoOthers() {
+    start(7);
+    List<Machine> homes = seats().subList(0, 3);
+    Machine reader =
+        simulation.machines().stream().filter(it -> !homes.contains(it)).findFirst().orElseThrow();
+    View view = reader.node().view().orElseThrow();
+    String other =
+        IntStream.range(0, 100)
+            .mapToObj(it -> "r" + it)
+            .filter(
+                id ->
+                    view.group(view.shardOf("room/" + id))
+                        .seats()
+                        .subList(0, 3)
+                        .contains(reader.name()))
+            .findFirst()
+            .orElseThrow();
+    List<HeldLog> logs = openAll(reader, List.of(ID, other));
+    logs.forEach(log -> post(log, 3, 1));
+    simulation.runFor(ofSeconds(5));
+    homes.forEach(Machine::crash);
+    simulation.runFor(ofSeconds(5));
+
+    Collections.nCopies(1_000, logs.getFirst().tip())
+        .forEach(
+            tip -> {
+              var _ = kind(reader).read(ID, tip, 0, tip.last(), 1_000);
+            });
+    var page = kind(reader).read(other, logs.getLast().tip(), 0, START + 3, 1_000);
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(page).isCompleted();
   }
 
   @Test

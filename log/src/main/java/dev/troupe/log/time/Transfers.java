@@ -1,4 +1,4 @@
-package dev.troupe.log.blocks;
+package dev.troupe.log.time;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -7,32 +7,32 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Gives the repairs' transfers their turns. Reads share the bulk lane with them, and wait behind
- * all that is on its way.
+ * Gives the transfers of repairs, or of merges, their turns. Reads share the bulk lane with them,
+ * and wait behind all that is on its way.
  *
  * <p><b>Invariant:</b> those that run are expected to weigh a window at most, and one more
  * transfer. The window shrinks while transfers are late, and grows while they are not.
  */
-final class Transfers {
+public final class Transfers {
   private static final int MOST_BYTES = 4 << 20;
   private static final int LEAST_BYTES = 512 << 10;
   private static final long LATE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private record Transfer(long bytes, Consumer<Runnable> start) {}
 
-  /** Bounded by the repairs that run. */
+  /** Bounded by the repairs or merges that run. */
   private final Queue<Transfer> waiting = new ArrayDeque<>();
 
   private final LongSupplier nanoTime;
   private long window = LEAST_BYTES;
   private long runningBytes;
 
-  Transfers(LongSupplier nanoTime) {
+  public Transfers(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
   }
 
   /** {@code start} is given what it must run once, in a later step, when it has ended. */
-  void add(long bytes, Consumer<Runnable> start) {
+  public void add(long bytes, Consumer<Runnable> start) {
     waiting.add(new Transfer(bytes, start));
     startMore();
   }
