@@ -29,6 +29,9 @@ public final class FormerSeats {
 
   private final BitSet empty = new BitSet();
 
+  /** Other jobs can overtake a deletion, so it looks here whether the seat was taken meanwhile. */
+  private volatile int deleting = -1;
+
   public FormerSeats(Host<?> host, LogSeats seats, StorePipeline store) {
     this.host = host;
     this.seats = seats;
@@ -44,6 +47,7 @@ public final class FormerSeats {
       if (seats.sitsIn(shard) || seats.hasUnacceptedLoss(shard)) {
         unseated.clear(shard);
         empty.clear(shard);
+        deleting = deleting == shard ? -1 : deleting;
       }
     }
   }
@@ -60,10 +64,13 @@ public final class FormerSeats {
   }
 
   private void delete(int shard, Bytes after) {
-    // In line with the merges, so that it deletes nothing of a seat that was taken since.
+    deleting = shard;
     store.submit(
-        JobPriority.MERGE,
+        JobPriority.REPAIR,
         entries -> {
+          if (deleting != shard) {
+            return Optional.of(after);
+          }
           entries.setFloor(shard, Floor.NONE);
           MergePage<EntryDigest> page = MergePage.ofDigests(entries, shard, after);
           Bytes last = after;
