@@ -31,6 +31,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Founding a cluster once](founding-a-cluster-once.md): why empty disks never make a second one.
 - [Replacing a machine](replacing-a-machine.md) that may still be running, and keeping fencing tokens from falling.
 - [Moving seats](moving-seats.md): changing a group without losing its majority.
+- [Replacing a dead seat](replacing-a-dead-seat.md): it stops voting first, and stays only for its data.
 
 **Names**
 - [One holder for a name](one-holder-for-a-name.md): what the model and the stories found, and random faults did not.

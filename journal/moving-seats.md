@@ -9,7 +9,7 @@ The first design let a group "gain, lose or replace" one seat per view. Replacin
 [a b x | c d]  ->  [a b y | c d x]  ->  [a b y | c d]        homes | other seats
 ```
 
-We add before we drop. Dropping first would leave a group of 5 able to lose only one more node, and a group of 3 with two homes.
+A seat whose node is gone is now [replaced in another way](replacing-a-dead-seat.md). Otherwise we add before we drop. Dropping first would leave a group of 5 able to lose only one more node, and a group of 3 with two homes.
 The newcomer takes the position of the node that it replaces at once, so copying starts with the first step, and goes to the node that keeps the data.
 The seat at the back is by definition on its way out, so a new leader needs no memory of the plan.
 

@@ -9,8 +9,11 @@
 **The zone takes the heir with it.** Then three old seats of six were left, and waited for an operator. Three of six meet every majority of the six, and three old ones every majority of the five before. So the group goes on once they have settled and the other three are gone.
 `LostZoneStoriesTest#theyDoAlsoIfItIsTheHeirsOwnZoneThatDies` failed before. `ViewHistory` demanded a majority for every step. It also allows this one, if those three keep their seats. The model has it in `five-six-five`.
 
-**What is left.** Such a group is stopped until the copy ends, or until the zone has been silent for `repair-after-s`. It waits for an operator if the heir is one of the three that are left, and has not merged yet. Only that is safe: the three dead seats may have had a commit among themselves.
+**What was left.** Such a group was stopped until the copy ends, or until the zone has been silent for `repair-after-s`. It waited for an operator if the heir was one of the three that were left, and had not copied everything. Only that is safe: the three dead seats may have had a commit among themselves.
 
 **Test.** `ReplicaPlacementTest`, and `LostZoneStoriesTest` on whole simulated nodes.
 
-**Still open.** `LostZoneStoriesTest#theyDoAlsoIfAnotherZoneDiesAsTheCopyBegins` is marked. Two minutes later, 4 of 32 entities do not run. If the zone dies 20 s later, all do.
+**Second fix.** On thirty machines 12% of the rooms then stayed down for good, since the copy took longer than the 27 s between the repair's start and the zone's death. A dead seat now [stops voting at once](../replacing-a-dead-seat.md), and its heir votes as soon as it has the heads. That begins after 45 s of silence.
+`LostZoneStoriesTest#theGroupsGoOnHoweverLongTheFirstNodesHistoryIsCopied`, `theyDoAlsoIfItIsTheHeirsOwnZoneThatDies` and `theyDoAlsoIfAnotherZoneDiesSecondsAfterTheCopyHasBegun` demand it.
+
+**A limit.** The marked test killed the zone in the very moment in which the repair began. The three dead seats may then have a commit or a lease among themselves, so the group must wait, and `status` gives the command. `aGroupThatLosesThreeSeatsBeforeTheFirstIsReplacedWaitsForThem` demands that.

@@ -423,7 +423,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S430](S430-a-slow-home-holds-up-sign-ins.md). A home with a slow disk holds up sign-ins for as long as it is slow
 - [S431](S431-a-slow-disk-keeps-a-node-from-becoming-ready.md). A node that restarts on a slow disk is not ready after a minute
 - [C430](C430-a-window-never-grows-to-a-peer-that-became-far.md). A stream to a peer that has become far ends as too slow (*open*)
-- [N460](N460-a-zone-dies-during-a-repair.md). A zone that dies while a lost node is being replaced stops the cluster for good (*open*)
+- [N460](N460-a-zone-dies-during-a-repair.md). A zone that dies while a lost node is being replaced stops the cluster for good
+- [D1300](D1300-a-restart-beside-two-dead-nodes-waits.md). After a restart beside two dead nodes, logs wait for an operator (*a limit*)
 - [N461](N461-replacing-a-zone-stops-its-groups.md). A minute after a zone has died, its groups stop while their new seats catch up
 - [W462](W462-the-audit-counts-a-killed-nodes-last-moment-twice.md). On separate machines the audit counts a killed node's last moment twice
 - [W1340](W1340-the-audit-depends-on-the-order-of-entries.md). The audit's counts depend on the order in which it reads

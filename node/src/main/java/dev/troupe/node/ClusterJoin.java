@@ -9,6 +9,7 @@ import dev.troupe.cluster.membership.MembershipMessage;
 import dev.troupe.cluster.membership.MembershipSettings;
 import dev.troupe.cluster.membership.NodeLocation;
 import dev.troupe.cluster.membership.Platform;
+import dev.troupe.cluster.membership.SettledViews;
 import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.view.View;
 import dev.troupe.node.metrics.ClusterEvents;
@@ -24,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +47,7 @@ final class ClusterJoin {
       Settings settings,
       Hosts hosts,
       DataFolder folder,
-      LongSupplier settledView,
+      SettledViews settled,
       CompletableFuture<?> serving,
       Removal removal,
       Lifetime lifetime)
@@ -74,7 +74,7 @@ final class ClusterJoin {
                     platform,
                     membershipSettings(settings),
                     this::onView,
-                    settledView,
+                    settled,
                     removal,
                     removal::onOut));
     (settings.network().isPresent() ? folder.founders() : Optional.of(1))

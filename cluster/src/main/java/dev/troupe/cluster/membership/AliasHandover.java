@@ -148,6 +148,7 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
             released.number(),
             0,
             0,
+            0,
             false,
             false,
             List.of(),

@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -31,7 +32,7 @@ import java.util.stream.IntStream;
  * the whole agreement, so one format serves the log, the network and the disk.
  */
 public record Change(Bytes bytes) {
-  private static final byte FORMAT = 8;
+  private static final byte FORMAT = 9;
 
   // A disk may still have a view in any earlier format. These are the first to have each part.
   private static final byte WITH_LOCATIONS = 2;
@@ -41,6 +42,7 @@ public record Change(Bytes bytes) {
   private static final byte WITH_THREE_DISKS = 6;
   private static final byte WITH_LIMITS = 7;
   private static final byte WITH_FORMER_HOMES = 8;
+  private static final byte WITH_VACANCIES = 9;
 
   private interface Writer<T> {
     void write(T element) throws IOException;
@@ -330,15 +332,18 @@ public record Change(Bytes bytes) {
         changed,
         shard -> {
           out.writeShort(shard);
-          out.writeLong(after.group(shard).since());
+          Group group = after.group(shard);
+          out.writeLong(group.placedIn());
           writeAll(
-              out,
-              after.group(shard).seats(),
-              seat -> out.writeShort(Collections.binarySearch(names, seat)));
-          writeAll(out, after.group(shard).taken(), out::writeLong);
-          out.writeByte(after.group(shard).formerSize());
-          out.writeBoolean(after.group(shard).dismissesLast());
-          writeAll(out, after.group(shard).formerHomes(), out::writeUTF);
+              out, group.places(), place -> out.writeShort(Collections.binarySearch(names, place)));
+          writeAll(out, group.taken(), out::writeLong);
+          out.writeByte(group.formerSize());
+          out.writeBoolean(group.dismissesLast());
+          writeAll(out, group.formerHomes(), out::writeUTF);
+          out.writeBoolean(group.vacancy().isPresent());
+          if (group.vacancy().isPresent()) {
+            out.writeLong(group.since());
+          }
         });
   }
 
@@ -358,7 +363,12 @@ public record Change(Bytes bytes) {
                   readAll(in, in::readLong),
                   in.readByte(),
                   format >= WITH_THREE_DISKS && in.readBoolean(),
-                  format < WITH_FORMER_HOMES ? List.of() : readAll(in, in::readUTF));
+                  format < WITH_FORMER_HOMES ? List.of() : readAll(in, in::readUTF),
+                  Optional.empty());
+      if (format >= WITH_VACANCIES && in.readBoolean()) {
+        long seatedIn = in.readLong();
+        group = seatedIn > since ? group.withLeaver().seatingHeir(seatedIn) : group.withLeaver();
+      }
       if (shard == groups.size()) {
         groups.add(group);
       } else {

@@ -26,7 +26,7 @@ final class Heartbeats {
 
   private final Host<?> host;
   private final Map<NodeId, Heard> heard = new LinkedHashMap<>();
-  private final Map<NodeId, Long> lastSettled = new HashMap<>();
+  private final Map<NodeId, Report> lastWords = new HashMap<>();
   private Map<NodeId, Duration> silences = Map.of();
 
   Heartbeats(Host<?> host) {
@@ -57,13 +57,13 @@ final class Heartbeats {
     Map<NodeId, Duration> longer = new HashMap<>();
     silent.forEach(id -> longer.put(id, silence(id).plus(hearsMost ? tick : Duration.ZERO)));
     silences = longer;
-    heard.forEach((node, entry) -> lastSettled.put(node, entry.report().settled()));
-    lastSettled.keySet().removeIf(node -> !view.holds(node));
+    heard.forEach((node, entry) -> lastWords.put(node, entry.report()));
+    lastWords.keySet().removeIf(node -> !view.holds(node));
   }
 
   void forgetSilence() {
     silences = Map.of();
-    lastSettled.clear();
+    lastWords.clear();
   }
 
   Optional<Report> report(NodeId node) {
@@ -99,18 +99,19 @@ final class Heartbeats {
   Conditions conditions(View view, Duration repairAfter) {
     Map<String, Long> settled = new HashMap<>();
     Map<String, Long> last = new HashMap<>();
+    Map<String, Long> leases = new HashMap<>();
     Set<String> lost = new HashSet<>();
     for (Member member : view.members().values()) {
       report(member.id()).ifPresent(report -> settled.put(member.name(), report.settled()));
-      if (lastSettled.get(member.id()) instanceof Long number) {
-        last.put(member.name(), number);
+      if (report(member.id()).orElse(lastWords.get(member.id())) instanceof Report word) {
+        last.put(member.name(), word.settled());
+        leases.put(member.name(), word.leasesSettled());
       }
       if (silence(member.id()).compareTo(repairAfter) >= 0) {
         lost.add(member.name());
       }
     }
-    last.putAll(settled);
-    return new Conditions(settled, lost, declared(view), last);
+    return new Conditions(settled, lost, declared(view), last, leases);
   }
 
   /** The members that some node says an operator has given up on, unless they are heard from. */

@@ -31,7 +31,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -59,7 +58,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
 
   private final Host<MembershipMessage> host;
   private final MembershipSettings settings;
-  private final LongSupplier settledView;
+  private final SettledViews settled;
   private final ConnectedPeers peers;
   private final Agreements agreements;
   private final Heartbeats heartbeats;
@@ -90,17 +89,16 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
       Platform platform,
       MembershipSettings settings,
       Consumer<View> views,
-      LongSupplier settledView,
+      SettledViews settled,
       Consumer<String> removed) {
-    this(host, disk, platform, settings, views, settledView, Handover.none(), removed);
+    this(host, disk, platform, settings, views, settled, Handover.none(), removed);
   }
 
   /**
    * A node that will look for its cluster.
    *
    * @param views gets each view that this node may use
-   * @param settledView the newest view that this node's protocols have finished acting on; no group
-   *     takes its next step before that
+   * @param settled no group takes its next step before those views
    * @param removed is told why, if the cluster has gone on without this node and its {@code
    *     handover} is over. It must then stop
    */
@@ -110,12 +108,12 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
       Platform platform,
       MembershipSettings settings,
       Consumer<View> views,
-      LongSupplier settledView,
+      SettledViews settled,
       Handover handover,
       Consumer<String> removed) {
     this.host = host;
     this.settings = settings;
-    this.settledView = settledView;
+    this.settled = settled;
     NodeId self = host.self().id();
     this.platform = platform;
     this.handover = handover;
@@ -440,7 +438,8 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
         agreements.cluster(),
         agreements.savedNumber(),
         agreements.released().number(),
-        Math.min(settledView.getAsLong(), standing.published()),
+        Math.min(settled.ofAll(), standing.published()),
+        Math.min(settled.ofLeases(), standing.published()),
         voting.epoch(),
         voting.isLeader(),
         isDiskFailing(),

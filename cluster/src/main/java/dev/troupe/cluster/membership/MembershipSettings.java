@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param seeds where to look for other nodes; this node's own address may be among them
  * @param shards how many a cluster gets that this node founds; an existing one keeps its own
- * @param repairAfter how long a silent node keeps its seats
+ * @param repairAfter how long a silent node stays a member
  * @param gathering how long to listen for nodes that know better, before founding a cluster or
  *     restarting it; zero only suits a node that no other will ever join
  */

@@ -1,6 +1,8 @@
 package dev.troupe.cluster.membership;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * The times of membership that must fit each other, and those of the streams. {@code TimingTest}
@@ -31,5 +33,20 @@ public final class MembershipTiming {
   /** An attempt to start an epoch is given up after so long. */
   public static final Duration EPOCH_ATTEMPT = Duration.ofSeconds(6);
 
+  /** A silent member's seats are replaced so long before it may be removed. */
+  private static final Duration HEAD_START = Duration.ofSeconds(15);
+
+  /** But not while it may be restarting, or while the others take over its names and clients. */
+  private static final Duration EARLIEST_HEAD_START = Duration.ofSeconds(35);
+
   private MembershipTiming() {}
+
+  /**
+   * How long a silent member keeps its seats. Until their heirs have merged, the loss of a zone
+   * stops some groups for good, so that begins early.
+   */
+  static Duration replaceAfter(Duration repairAfter) {
+    Duration early = Collections.max(List.of(repairAfter.minus(HEAD_START), EARLIEST_HEAD_START));
+    return Collections.min(List.of(early, repairAfter));
+  }
 }

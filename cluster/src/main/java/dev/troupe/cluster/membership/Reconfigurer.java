@@ -88,7 +88,7 @@ final class Reconfigurer {
           replacements.among(members.keySet()),
           view.groups());
     }
-    List<Group> groups = place(view, conditions);
+    List<Group> groups = place(view);
     Set<String> departed = departed(current, conditions);
     departed.removeIf(name -> !conditions.isGone(name) && !reports(view, name, Stage.LEAVING));
     // One that dies in its drain first ceases to be leaving, or it would pass for drained.
@@ -189,14 +189,15 @@ final class Reconfigurer {
       }
     }
     if (!departed.isEmpty()) {
-      view.groups().forEach(group -> group.seats().forEach(departed::remove));
+      view.groups().forEach(group -> group.places().forEach(departed::remove));
       departed.removeAll(current.keepers());
     }
     return departed;
   }
 
   /** Placement looks at every node for every seat, so it is not asked the same thing twice. */
-  private List<Group> place(View view, Conditions conditions) {
+  private List<Group> place(View view) {
+    Conditions conditions = heartbeats.conditions(view, MembershipTiming.replaceAfter(repairAfter));
     Situation situation = new Situation(view.number(), conditions);
     if (situation.equals(atRest)) {
       return view.groups();

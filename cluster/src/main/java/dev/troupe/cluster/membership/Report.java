@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param saved the number of the agreement on its disk
  * @param released the newest agreement that it knows to be fit for use
  * @param settled the newest view that its protocols have finished acting on
+ * @param leasesSettled the same for its leases alone
  * @param voting the epoch in which it votes, or 0
  * @param declared the nodes that an operator has told it are gone
  * @param evidence what it can show that earlier starts under its name have ended
@@ -38,6 +39,7 @@ public record Report(
     long saved,
     long released,
     long settled,
+    long leasesSettled,
     long voting,
     boolean leading,
     boolean diskFailing,

@@ -214,7 +214,8 @@ final class Standing {
       published = released.number();
       wasAboutToGo =
           released.leaving().contains(self.name())
-              && released.groups().stream().noneMatch(group -> group.seats().contains(self.name()));
+              && released.groups().stream()
+                  .noneMatch(group -> group.places().contains(self.name()));
       handover.onAwaited(
           agreements.released().removed(), Removals.mayStillRun(agreements.released()));
       views.accept(released);

@@ -14,23 +14,26 @@ import java.util.Set;
  * @param lost members that have been silent for so long that their seats should move
  * @param declared members that an operator says are gone for good, so no group waits for them
  * @param lastSettled the same as {@code settled}, with the last word of those who are silent now
+ * @param leasesSettled the same for their leases alone
  */
 public record Conditions(
     Map<String, Long> settled,
     Set<String> lost,
     Set<String> declared,
-    Map<String, Long> lastSettled) {
+    Map<String, Long> lastSettled,
+    Map<String, Long> leasesSettled) {
   /** Makes the collections immutable. */
   public Conditions {
     settled = Map.copyOf(settled);
     lost = Set.copyOf(lost);
     declared = Set.copyOf(declared);
     lastSettled = Map.copyOf(lastSettled);
+    leasesSettled = Map.copyOf(leasesSettled);
   }
 
   /** Nothing is known of silent members. */
   public Conditions(Map<String, Long> settled, Set<String> lost, Set<String> declared) {
-    this(settled, lost, declared, settled);
+    this(settled, lost, declared, settled, settled);
   }
 
   /** As if the last reports of silent members had only just arrived, unless those are gone. */
@@ -38,6 +41,11 @@ public record Conditions(
     Map<String, Long> heard = new HashMap<>(lastSettled);
     heard.keySet().removeIf(this::isGone);
     return new Conditions(heard, lost, declared);
+  }
+
+  /** As if nothing but leases had to settle. A member's word on those holds though it has died. */
+  Conditions ofLeases() {
+    return new Conditions(leasesSettled, lost, declared);
   }
 
   /** Every member has settled the view, except those that are lost. */

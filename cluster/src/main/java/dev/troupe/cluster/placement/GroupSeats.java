@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ final class GroupSeats {
   private final Group before;
   private boolean changed;
   private boolean dismissesLast;
+  private boolean hasLeaver;
 
   GroupSeats(int shard, int wanted, boolean needsThreeDisks, Group before, List<Seatholder> seats) {
     this.needsThreeDisks = needsThreeDisks;
@@ -48,9 +50,12 @@ final class GroupSeats {
     if (!changed) {
       return before;
     }
+    if (before.awaitsHeir()) {
+      return before.seatingHeir(number);
+    }
     Group next = before.step(seats.stream().map(node -> node.name).toList(), number);
     next = next.remembering(formerHomes(next, members));
-    return dismissesLast ? next.dismissingLast() : next;
+    return hasLeaver ? next.withLeaver() : dismissesLast ? next.dismissingLast() : next;
   }
 
   /**
@@ -187,23 +192,41 @@ final class GroupSeats {
   }
 
   /**
-   * With three live seats of five, a sixth would stop the group until it had caught up. So those
-   * three first become the homes, and then a seat that is gone is dropped.
-   *
-   * @return whether it has taken such a step
+   * Once an heir has been added, this makes the seat that it replaces a leaver if that is gone. But
+   * not if the group can take steps only as long as that seat counts as declared.
    */
-  boolean makeRoom() {
-    List<Seatholder> live = seats.stream().filter(node -> node.live).toList();
-    Seatholder gone = seats.stream().filter(node -> node.gone).findFirst().orElse(null);
-    if (seats.size() != Group.SEATS || live.size() != Group.HOMES || gone == null) {
-      return false;
-    }
-    if (seats.indexOf(gone) < Group.HOMES) {
-      letGo(seats.indexOf(gone), live.getLast());
+  void retireLastIfGone() {
+    long answering =
+        seats.subList(0, seats.size() - 1).stream()
+            .filter(node -> before.seats().contains(node.name) && (node.live || node.declared))
+            .count();
+    hasLeaver = seats.getLast().gone && 2 * answering > before.seats().size() - 1;
+  }
+
+  /** The only step of a group that awaits an heir. */
+  void seatHeir() {
+    changed = true;
+  }
+
+  /**
+   * Drops the leaver once the group has settled. If a home has gone meanwhile, the leaver may have
+   * one of the three copies, so a spare first takes that home's place. With no spare to do that,
+   * the leaver votes again if that can help, and the group shrinks as any other.
+   */
+  void endVacancy() {
+    Seatholder leaver = seats.getLast();
+    int voting = seats.size() - 1;
+    int homes = Math.min(Group.HOMES, voting);
+    int silent = IntStream.range(0, homes).filter(it -> !at(it).live).findFirst().orElse(-1);
+    List<Seatholder> spares = seats.subList(homes, voting).stream().filter(it -> it.live).toList();
+    if (silent < 0 || leaver.declared) {
+      dropLast();
+    } else if (bestFor(silent, spares) instanceof Seatholder spare) {
+      give(silent, spare);
+      hasLeaver = true;
     } else {
-      letGo(seats.indexOf(seats.getLast().gone ? seats.getLast() : gone), null);
+      changed = leaver.live || seats.stream().anyMatch(node -> node.declared);
     }
-    return true;
   }
 
   void dropLast() {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /**
  * At most one step for each group. Repairs come first. Balancing waits until there are none and all
@@ -51,7 +52,7 @@ final class PlacementRound {
       }
     }
     for (Group group : view.groups()) {
-      List<Seatholder> seats = group.seats().stream().map(nodes::get).toList();
+      List<Seatholder> seats = group.places().stream().map(nodes::get).toList();
       groups.add(new GroupSeats(groups.size(), wanted, view.logs().needThreeDisks(), group, seats));
     }
   }
@@ -62,17 +63,26 @@ final class PlacementRound {
     }
     boolean atRest = true;
     Conditions lastHeard = conditions.asLastHeard();
+    Conditions leases = conditions.ofLeases();
     for (int shard = 0; shard < groups.size(); shard++) {
       GroupSeats group = groups.get(shard);
-      boolean settled = isSettled(view.group(shard));
-      if (settled) {
+      Group before = view.group(shard);
+      boolean settled = isSettled(before);
+      if (before.awaitsHeir()) {
+        if (leases.majorityHasSettled(view, before, before.since())) {
+          group.seatHeir();
+        }
+      } else if (settled && before.vacancy().isPresent()) {
+        group.endVacancy();
+      } else if (settled) {
         repair(group);
         group.endIdleDismissal();
         group.noteThirdCopies();
-      } else if (hasReplacedLastSeat(view.group(shard), lastHeard)) {
+      } else if (hasReplacedLastSeat(before, lastHeard)) {
         group.dropLast();
       }
-      atRest &= settled && !group.isChanged() && group.size() == wanted;
+      atRest &=
+          settled && !group.isChanged() && group.size() == wanted && before.vacancy().isEmpty();
     }
     if (atRest) {
       int homes = Math.min(Group.HOMES, wanted);
@@ -117,39 +127,45 @@ final class PlacementRound {
   }
 
   /**
-   * A seat that is gone raises the majority until it is dropped, so two more deaths would stop the
-   * group for good. What those two had settled still counts: their reports may as well be late.
+   * A sixth that is gone need not wait for those who have died since. What they had settled still
+   * counts: their reports may as well be late.
    */
   private boolean hasReplacedLastSeat(Group group, Conditions lastHeard) {
-    return group.seats().size() > Group.SEATS
-        && conditions.isGone(group.seats().getLast())
+    return group.places().size() > Group.SEATS
+        && conditions.isGone(group.places().getLast())
         && group.homes().stream().allMatch(home -> lastHeard.hasSettled(home, group.since()))
         && lastHeard.majorityHasSettled(view, group, group.since());
   }
 
   private void repair(GroupSeats group) {
-    if (group.size() > wanted) {
+    int size = group.size();
+    if (size > wanted) {
       group.shrink();
       return;
     }
-    if (group.makeRoom()) {
-      return;
+    replace(group, node -> node.gone);
+    if (!group.isChanged()) {
+      replace(group, node -> !node.staying);
     }
+    if (group.size() == size
+        && size < wanted
+        && group.bestFor(size, candidates) instanceof Seatholder newcomer) {
+      group.give(size, newcomer);
+    }
+  }
+
+  private void replace(GroupSeats group, Predicate<Seatholder> isToGo) {
     int size = group.size();
-    for (int position = 0; position < wanted; position++) {
-      boolean isFree = position == group.size();
-      if (isFree || !group.at(position).staying) {
-        Seatholder heir = group.bestFor(position, candidates);
-        if (heir != null) {
-          group.give(position, heir);
-        }
-        if (isFree || group.size() > size) {
+    for (int position = 0; position < size; position++) {
+      if (isToGo.test(group.at(position))
+          && group.bestFor(position, candidates) instanceof Seatholder heir) {
+        group.give(position, heir);
+        if (group.size() > size) {
+          group.retireLastIfGone();
           return;
         }
-        if (heir != null) {
-          // A spare has become the one new home. Its place is filled at once, which saves a step.
-          position = Group.HOMES - 1;
-        }
+        // A spare has become the one new home. Its place is filled at once, which saves a step.
+        position = Group.HOMES - 1;
       }
     }
   }

@@ -16,7 +16,11 @@ import java.util.Set;
  * <p><b>Invariant:</b> in one step a group gains a seat or loses one, never both, and at most one
  * of its homes is new. It takes that step only once a majority of its seats, and every home that is
  * not gone, have settled the step before. Of six seats, three that are not new will do once the
- * others are gone.
+ * others are gone. The heir of a {@link dev.troupe.cluster.view.Vacancy} gets its seat as soon as a
+ * majority's leases have settled, since that step moves no data.
+ *
+ * <p><b>Invariant:</b> whichever nodes could keep a group going before a seat that is gone is
+ * replaced, can do so at every step of that.
  *
  * <p><b>Invariant:</b> a seat is dropped only if it is no home and all the homes have settled, or
  * if it is declared. So three seats have all that the homes ever shared, less the disks that were

@@ -11,13 +11,21 @@ import java.util.Optional;
  * @param number the view that last changed the group, admitted one of its seats or recorded a loss
  *     of its logs. It never falls, and a shard's rosters of one number have the same starts in the
  *     same order
+ * @param voting so many of the seats, from the first, make up its majorities. A further one is the
+ *     leaver of a {@link Vacancy}
  * @param formerSize how many seats the group had before its last step
  * @param lostIn see {@link Logs#lostIn(int)}
  * @param leastDisks see {@link Logs#needThreeDisks}
  * @param counted so many of the seats, from the first, count towards a {@link #quorum}
  */
 public record Roster(
-    long number, List<Seat> seats, int formerSize, long lostIn, int leastDisks, int counted) {
+    long number,
+    List<Seat> seats,
+    int voting,
+    int formerSize,
+    long lostIn,
+    int leastDisks,
+    int counted) {
   /**
    * One seat.
    *
@@ -39,7 +47,7 @@ public record Roster(
 
   /** The least number of seats of which any two sets overlap. */
   public int majority() {
-    return seats.size() / 2 + 1;
+    return voting / 2 + 1;
   }
 
   /** So many seats must agree to anything that is done to a log. */
@@ -49,7 +57,7 @@ public record Roster(
 
   /** So many seats overlap every majority, from before the group's last step or after it. */
   public int mergeQuorum() {
-    return (Math.max(seats.size(), formerSize) + 1) / 2;
+    return (Math.max(voting, formerSize) + 1) / 2;
   }
 
   /** Whether so many seats can be all that is left of a quorum, before the last step or after. */
@@ -69,6 +77,11 @@ public record Roster(
    */
   public boolean awaitsThirdCopies() {
     return leastDisks >= Group.HOMES && seats.size() < Math.min(formerSize, Group.SEATS);
+  }
+
+  /** Whether that start has a seat which misses all commits, and so counts for no majority. */
+  public boolean isLeaver(NodeId node) {
+    return voting < seats.size() && seats.getLast().node.equals(node);
   }
 
   /** The seat of this very start of a node. */

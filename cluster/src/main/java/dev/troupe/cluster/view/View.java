@@ -116,7 +116,7 @@ public record View(
 
   private static boolean hasFullGroups(int keptMembers, List<Group> groups) {
     return keptMembers >= Group.SEATS
-        && groups.stream().allMatch(group -> group.seats().size() >= Group.SEATS);
+        && groups.stream().allMatch(group -> group.places().size() >= Group.SEATS);
   }
 
   /** The same, with nobody declared gone or unconfirmed. */
@@ -167,21 +167,23 @@ public record View(
   public Roster roster(int shard) {
     Group group = group(shard);
     var seats = new ArrayList<Roster.Seat>();
-    long newest = Math.max(group.since(), logs.lostIn(shard));
-    for (String name : group.seats()) {
+    long newest = Math.max(group.placedIn(), logs.lostIn(shard));
+    for (String name : group.places()) {
       long since = Math.max(admittedIn(name), group.taken().get(seats.size()));
       NodeId node = requireNonNull(members.get(name)).id();
       seats.add(
           new Roster.Seat(node, since, declared.contains(name), unconfirmed.containsKey(name)));
       newest = Math.max(newest, since);
     }
+    int voting = seats.size() - (group.vacancy().isPresent() ? 1 : 0);
     return new Roster(
         newest,
         seats,
+        voting,
         group.formerSize(),
         logs.lostIn(shard),
         logs.needThreeDisks() ? Group.HOMES : 1,
-        seats.size() - (group.dismissesLast() ? 1 : 0));
+        voting - (group.dismissesLast() ? 1 : 0));
   }
 
   /** How many shards wait for an operator to accept a loss, of shared state or of logs. */

@@ -66,6 +66,18 @@ class SavedViewTest {
     assertThat(Change.between(after, ended).applyTo(after)).isEqualTo(ended);
   }
 
+  @Test
+  void soIsEachStageOfAVacancy() {
+    var heir = new Member(new NodeId("b", 2), new Address("i", 81), "y");
+    Group begun = VIEW.group(0).step(List.of("b", "a"), 8).withLeaver();
+
+    for (Group group : List.of(begun, begun.seatingHeir(9))) {
+      View view = VIEW.followedBy(9, Map.of("a", MEMBER, "b", heir), Set.of(), List.of(group));
+      Agreement agreement = agreement(view, Map.of(NODE, LOCATION));
+      assertThat(Change.whole(agreement).applyTo(Agreement.NONE)).isEqualTo(agreement);
+    }
+  }
+
   private static Agreement agreement(View view, Map<NodeId, NodeLocation> locations) {
     return new Agreement(9, 5, List.of(NODE), List.of(), view, locations, List.of());
   }

@@ -56,7 +56,7 @@ class ReplicaPlacementTest {
 
     int share = homes(before, "n0");
     System.out.printf("loss %d: share %d, moved %d, steps %d%n", nodes, share, homesMoved, steps);
-    assertThat(view.groups()).noneMatch(group -> group.seats().contains("n0"));
+    assertThat(view.groups()).noneMatch(group -> group.places().contains("n0"));
     assertThat(homesMoved).isLessThanOrEqualTo(share + share / 10);
   }
 
@@ -189,21 +189,72 @@ class ReplicaPlacementTest {
     assertThat(next.seats()).contains("n0");
   }
 
-  /** N460. */
+  /** N460. No home has settled, and the zone's last words were only on its leases. */
   @Test
   void aZoneThatDiesWhileALostNodesShareIsCopiedLeavesEveryGroupAMajority() {
     View before = cluster(30);
     Set<String> lost = Set.of("n17");
+    Map<String, Long> last = Conditions.allSettled(before, lost).settled();
     View view = after(before, Conditions.allSettled(before, lost));
-    Map<String, Long> last = Conditions.allSettled(view, lost).settled();
+    Map<String, Long> leases = Conditions.allSettled(view, lost).settled();
     Map<String, Long> live = new HashMap<>(last);
     IntStream.range(0, 10).forEach(node -> live.remove("n" + 3 * node));
 
-    assertThat(after(view, new Conditions(live, lost, Set.of(), last)).groups())
-        .allMatch(group -> isMajority(live.keySet(), group));
-    assertThat(after(view, new Conditions(live, lost, Set.of())).groups())
-        .as("unless its homes had yet to settle")
+    View next = after(view, new Conditions(live, lost, Set.of(), last, leases));
+    assertThat(next.groups()).allMatch(group -> isMajority(live.keySet(), group));
+    for (int shard = 0; shard < Shards.DEFAULT_COUNT; shard++) {
+      assertThat(next.group(shard).places()).isEqualTo(view.group(shard).places());
+      assertThat(next.roster(shard)).as("so no merge begins anew").isEqualTo(view.roster(shard));
+    }
+    assertThat(after(view, new Conditions(live, lost, Set.of(), last, last)).groups())
+        .as("unless the leases had yet to settle")
         .isEqualTo(view.groups());
+  }
+
+  /** N460. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6, 9, 30})
+  void anyMajorityOfTheSeatsThatAreLeftStaysOneWhileALostSeatIsReplaced(int nodes) {
+    View before = cluster(nodes);
+    Set<String> lost = Set.of("n0");
+
+    for (View view = before; hasPlaces(view, "n0"); ) {
+      view = after(view, Conditions.allSettled(view, lost));
+      for (int shard = 0; shard < Shards.DEFAULT_COUNT; shard++) {
+        Group old = before.group(shard);
+        assertThat(view.group(shard).seats()).containsAll(added(List.of("n0"), old.seats()));
+        assertThat(view.group(shard).majority()).isLessThanOrEqualTo(old.majority());
+        assertThat(view.roster(shard).quorum()).isEqualTo(before.roster(shard).quorum());
+      }
+    }
+  }
+
+  @Test
+  void aLeaverKeepsItsPlaceUntilASpareHasTakenThatOfAHomeThatIsLostToo() {
+    View view = withGroup(cluster(8), "n0", "n1", "n2", "n3", "n4");
+    view = after(view, Conditions.allSettled(view, Set.of("n0")));
+    view = after(view, Conditions.allSettled(view, Set.of("n0")));
+    Set<String> lost = Set.of("n0", "n1");
+
+    View next = after(view, Conditions.allSettled(view, lost));
+
+    assertThat(next.group(0).homes()).doesNotContainAnyElementsOf(lost);
+    assertThat(next.group(0).seats()).hasSameElementsAs(view.group(0).seats());
+    assertThat(next.group(0).places()).endsWith("n0");
+    assertThat(rest(next, lost).group(0).places()).hasSize(5).doesNotContainAnyElementsOf(lost);
+  }
+
+  @Test
+  void aLeaverThatIsNeededAfterAllTakesItsSeatAnew() {
+    View view = withGroup(cluster(4), "n0", "n1", "n2");
+    view = after(view, Conditions.allSettled(view, Set.of("n0")));
+    view = after(view, Conditions.allSettled(view, Set.of("n0")));
+
+    View next = after(view, Conditions.allSettled(view, Set.of("n3")));
+
+    assertThat(next.group(0).seats()).contains("n0");
+    assertThat(next.roster(0).seats().getLast().since()).isEqualTo(next.number());
+    assertThat(rest(next, Set.of("n3")).group(0).places()).containsOnly("n0", "n1", "n2");
   }
 
   /** N461. */
@@ -223,7 +274,7 @@ class ReplicaPlacementTest {
       view = next;
     }
     assertThat(view.groups())
-        .allMatch(group -> added(List.copyOf(lost), group.seats()).size() == 5);
+        .allMatch(group -> added(List.copyOf(lost), group.places()).size() == 5);
   }
 
   @Test
@@ -249,6 +300,10 @@ class ReplicaPlacementTest {
             added(before.seats(), after.seats()).size()
                 + added(after.seats(), before.seats()).size();
         assertThat(seats).isLessThanOrEqualTo(1);
+        assertThat(
+                added(before.places(), after.places()).size()
+                    + added(after.places(), before.places()).size())
+            .isLessThanOrEqualTo(1);
         assertThat(added(before.homes(), after.homes())).hasSizeLessThan(2);
         homesMoved += added(before.homes(), after.homes()).size();
       }
@@ -268,6 +323,10 @@ class ReplicaPlacementTest {
   private static View after(View view, Conditions conditions) {
     List<Group> groups = ReplicaPlacement.next(view, conditions);
     return view.followedBy(view.number() + 1, view.members(), view.leaving(), groups);
+  }
+
+  private static boolean hasPlaces(View view, String name) {
+    return view.groups().stream().anyMatch(group -> group.places().contains(name));
   }
 
   private static boolean isMajority(Set<String> nodes, Group group) {

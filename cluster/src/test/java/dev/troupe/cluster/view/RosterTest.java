@@ -28,6 +28,6 @@ class RosterTest {
         IntStream.range(0, size)
             .mapToObj(i -> new Roster.Seat(new NodeId("n" + i, 1), 1, false, false))
             .toList();
-    return new Roster(1, seats, formerSize, 0, 1, size);
+    return new Roster(1, seats, size, formerSize, 0, 1, size);
   }
 }

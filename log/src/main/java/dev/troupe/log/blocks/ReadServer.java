@@ -76,7 +76,7 @@ public final class ReadServer {
               entries -> new LogReply.Fetched(entries.blocks().lowestIn(shard, gap), 0, true));
       case LogQuestion.Offer(SeatEntry entry) when serves -> onOffer(from, asked, entry);
       case LogQuestion.Mention mention when serves -> onMention(from, asked, mention);
-      case LogQuestion.Names names when serves && seats.votes(shard) ->
+      case LogQuestion.Names names when serves && seats.counts(shard) ->
           answer(from, asked, entries -> list(entries, shard, names));
       case LogQuestion.Newer(Bytes name, Version than) when serves ->
           answer(

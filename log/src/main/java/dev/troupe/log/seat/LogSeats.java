@@ -162,8 +162,19 @@ public final class LogSeats {
   }
 
   /** Whether its vote, or the group's next step, waits for a merge. */
-  boolean isAwaited(int shard) {
+  private boolean isAwaited(int shard) {
     return sitsIn(shard) && (!votes(shard) || merged[shard] < lastStep(shard));
+  }
+
+  /** Whether its answers may count towards a majority. */
+  public boolean counts(int shard) {
+    return votes(shard) && !rosters.get(shard).isLeaver(self);
+  }
+
+  /** Whether its merge is awaited, and would not hold up that of a vacancy's heir. */
+  boolean isUrgent(int shard) {
+    Roster roster = rosters.get(shard);
+    return isAwaited(shard) && !(votes(shard) && roster.voting() < roster.seats().size());
   }
 
   void onMerged(int shard, long roster) {
@@ -187,6 +198,6 @@ public final class LogSeats {
   }
 
   long lastStep(int shard) {
-    return Objects.requireNonNull(view).group(shard).since();
+    return Objects.requireNonNull(view).group(shard).placedIn();
   }
 }

@@ -135,7 +135,7 @@ final class Merge {
       return;
     }
     answered.add(node);
-    if (standing.votes()) {
+    if (standing.votes() && !roster.isLeaver(node)) {
       voters.add(node);
     }
     if (standing.hasForgotten()) {

@@ -62,7 +62,7 @@ class QuorumReadTest {
             });
     var seats =
         List.of(new Roster.Seat(SLOW, 1, false, false), new Roster.Seat(QUICK, 1, false, false));
-    var roster = new Roster(1, seats, 2, 0, 0, 2);
+    var roster = new Roster(1, seats, 2, 2, 0, 0, 2);
     Bytes none = Bytes.copyOf(new byte[0]);
     var names = new LogQuestion.Names(none, none, false);
     new QuorumRead<>(host, questions, 0, roster, names, LogReply.Named.class, goal).start();

@@ -118,7 +118,7 @@ public final class DiskFaults {
    * sound folder may be unable to prove itself, which is counted.
    */
   private void checkNoLossIsRecorded(View view) {
-    hasHadTwoSeats |= view.groups().stream().anyMatch(it -> it.seats().size() < Group.HOMES);
+    hasHadTwoSeats |= view.groups().stream().anyMatch(it -> it.places().size() < Group.HOMES);
     if (hasHadTwoSeats || hasFalseAlarm || view.logs().lostIn().isEmpty()) {
       return;
     }

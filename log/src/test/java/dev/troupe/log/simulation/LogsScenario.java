@@ -75,6 +75,11 @@ public final class LogsScenario implements Scenario {
     var tenants =
         new Tenants() {
           @Override
+          public long leasesSettledView(SimulatedNode node) {
+            return Long.MAX_VALUE;
+          }
+
+          @Override
           public long settledView(SimulatedNode node) {
             return node.part(Lag.class).protocol.settledView();
           }

@@ -4,9 +4,10 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.Saved;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.KeepAliveOptions;
@@ -16,6 +17,7 @@ import dev.troupe.process.Behavior;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,86 +28,162 @@ class LostZoneStoriesTest {
 
   private final List<Integer> found = new ArrayList<>();
 
-  /** It stands for a long copy. */
-  private long heirsHaveSettled;
+  /** It stands for a copy that takes as long as the test wants. */
+  private long heirsHaveSettled = Long.MAX_VALUE;
+
+  /** N460, as in the workload {@code thirty}. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void theGroupsGoOnHoweverLongTheFirstNodesHistoryIsCopied(long seed) {
+    SimulatedCluster cluster = loseANode(seed, ofMinutes(1));
+    Simulation simulation = cluster.simulation();
+    simulation.runFor(ofSeconds(44));
+    assertThat(view(cluster).groups()).allMatch(group -> group.places().size() == 5);
+    copyForEver(cluster);
+    simulation.runFor(ofSeconds(11));
+    assertThat(view(cluster).groups())
+        .anyMatch(group -> group.places().contains("n8"))
+        .allMatch(group -> group.seats().size() == 5 && !group.seats().contains("n8"));
+
+    List.of(0, 3, 6).forEach(node -> cluster.machine(node).retire());
+    simulation.runFor(ofSeconds(10));
+    countAll(cluster, 1);
+
+    heirsHaveSettled = Long.MAX_VALUE;
+    simulation.runUntil(ofMinutes(2), () -> view(cluster).members().size() == 5);
+    countAll(cluster, 2);
+  }
+
+  /** N460. That zone has two of the five seats at most, which the group could always bear. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void theyDoAlsoIfItIsTheHeirsOwnZoneThatDies(long seed) {
+    SimulatedCluster cluster = loseANode(seed, ofSeconds(20));
+    awaitRepair(cluster);
+    List.of(2, 5).forEach(node -> cluster.machine(node).retire());
+    cluster.simulation().runFor(ofSeconds(10));
+    countAll(cluster, 1);
+
+    cluster.simulation().runUntil(ofMinutes(2), () -> view(cluster).members().size() == 6);
+    countAll(cluster, 2);
+  }
 
   /** N460. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void theGroupsGoOnOnceTheFirstNodesHeirsHaveCaughtUp(long seed) {
+  @ValueSource(longs = {1, 2})
+  void theyDoAlsoIfAnotherZoneDiesSecondsAfterTheCopyHasBegun(long seed) {
+    SimulatedCluster cluster = loseANode(seed, ofSeconds(20));
+    copyForEver(cluster);
+    awaitRepair(cluster);
+    cluster.simulation().runFor(ofSeconds(5));
+    List.of(0, 3, 6).forEach(node -> cluster.machine(node).retire());
+    cluster.simulation().runFor(ofSeconds(10));
+
+    countAll(cluster, 1);
+  }
+
+  /** The three that are silent may have a commit or a lease among themselves. */
+  @Test
+  void aGroupThatLosesThreeSeatsBeforeTheFirstIsReplacedWaitsForThem() {
+    SimulatedCluster cluster = loseANode(1, ofSeconds(20));
+    Simulation simulation = cluster.simulation();
+    awaitRepair(cluster);
+    var cut =
+        simulation.network().isolate(cluster.machine(0), cluster.machine(3), cluster.machine(6));
+    simulation.runFor(ofMinutes(2));
+
+    assertThat(view(cluster).groups()).anyMatch(Group::awaitsHeir);
+    assertThat(view(cluster).logs().lostIn()).isEmpty();
+    cut.heal();
+    simulation.runUntil(
+        ofMinutes(2), () -> view(cluster).groups().stream().noneMatch(Group::awaitsHeir));
+    simulation.runFor(ofSeconds(20));
+    countAll(cluster, 1);
+  }
+
+  @Test
+  void aNodeThatIsHeardAgainAfterItsSeatsWereReplacedStaysAMemberAndGetsItsHomesBack() {
+    SimulatedCluster cluster = start(1, ofMinutes(1));
+    Simulation simulation = cluster.simulation();
+    View before = view(cluster);
+    var cut = simulation.network().isolate(cluster.machine(8));
+    simulation.runFor(ofSeconds(58));
+    assertThat(view(cluster).groups()).noneMatch(group -> group.seats().contains("n8"));
+
+    cut.heal();
+    simulation.runFor(ofSeconds(40));
+
+    assertThat(view(cluster).members()).isEqualTo(before.members());
+    assertThat(view(cluster).groups().stream().map(group -> Set.copyOf(group.homes())))
+        .isEqualTo(before.groups().stream().map(group -> Set.copyOf(group.homes())).toList());
+    countAll(cluster, 1);
+  }
+
+  /** D1300. It may be back on an old disk, and the other two copies of a commit are away. */
+  @Test
+  void aRestartBesideALostZoneWaitsUntilAnOperatorGivesThatUp() {
+    SimulatedCluster cluster = start(1, ofMinutes(1));
+    LogService restarted = restartBesideALostZone(cluster, ofSeconds(20));
+    cluster.simulation().runFor(ofMinutes(2));
+    assertThat(restarted.status().awaited()).containsExactly("n0", "n3", "n6");
+
+    Membership membership = cluster.machine(1).node().part(Membership.class);
+    restarted.status().awaited().forEach(membership::declareDown);
+    cluster.simulation().runFor(ofSeconds(30));
+
+    countAll(cluster, 1);
+    assertThat(view(cluster).logs().lostIn()).isEmpty();
+  }
+
+  /** D1300. */
+  @Test
+  void itNeedsNoOperatorOnceEachGroupHasReplacedOneSeat() {
+    SimulatedCluster cluster = start(1, ofMinutes(1));
+    copyForEver(cluster);
+    restartBesideALostZone(cluster, ofSeconds(55));
+    cluster.simulation().runFor(ofSeconds(15));
+
+    countAll(cluster, 1);
+  }
+
+  private static LogService restartBesideALostZone(SimulatedCluster cluster, Duration after) {
+    List.of(0, 3, 6).forEach(node -> cluster.machine(node).retire());
+    cluster.simulation().runFor(after);
+    cluster.machine(4).kill();
+    cluster.machine(4).start();
+    return cluster.machine(4).node().part(LogService.class);
+  }
+
+  private SimulatedCluster loseANode(long seed, Duration repairAfter) {
+    SimulatedCluster cluster = start(seed, repairAfter);
+    cluster.machine(8).retire();
+    return cluster;
+  }
+
+  private SimulatedCluster start(long seed, Duration repairAfter) {
     var simulation = new Simulation(seed);
-    var cluster = new SimulatedCluster(simulation, ofMinutes(1), node -> declare(simulation, node));
+    var cluster = new SimulatedCluster(simulation, repairAfter, node -> declare(simulation, node));
     simulation.start(cluster, 9);
     cluster.awaitReady();
     countAll(cluster, 0);
+    return cluster;
+  }
 
-    cluster.machine(8).retire();
-    simulation.runFor(ofSeconds(59));
+  /** The heirs in the zone of the lost node settle no later view, except for their leases. */
+  private void copyForEver(SimulatedCluster cluster) {
     heirsHaveSettled = view(cluster).number();
     for (int heir : List.of(2, 5)) {
       LogService logs = cluster.machine(heir).node().part(LogService.class);
       cluster.node(heir).settlesWith(() -> Math.min(logs.settledView(), heirsHaveSettled));
     }
-    simulation.runFor(ofSeconds(15));
-    assertThat(view(cluster).groups()).anyMatch(group -> group.seats().size() == 6);
-    List.of(0, 3, 6).forEach(node -> cluster.machine(node).retire());
-    simulation.runFor(ofSeconds(20));
-    heirsHaveSettled = Long.MAX_VALUE;
-    simulation.runFor(ofSeconds(10));
-    countAll(cluster, 1);
-
-    simulation.runUntil(ofMinutes(2), () -> view(cluster).members().size() == 5);
-    countAll(cluster, 2);
   }
 
-  /** N460. Three of six seats are left, which is no majority. */
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2})
-  void theyDoAlsoIfItIsTheHeirsOwnZoneThatDies(long seed) {
-    var simulation = new Simulation(seed);
-    var cluster =
-        new SimulatedCluster(simulation, ofSeconds(20), node -> declare(simulation, node));
-    simulation.start(cluster, 9);
-    cluster.awaitReady();
-    countAll(cluster, 0);
-
-    cluster.machine(8).retire();
-    simulation.runUntil(
-        ofMinutes(1), () -> view(cluster).groups().stream().anyMatch(it -> it.seats().size() == 6));
-    List.of(2, 5).forEach(node -> cluster.machine(node).retire());
-
-    simulation.runUntil(ofMinutes(2), () -> view(cluster).members().size() == 6);
-    countAll(cluster, 1);
-  }
-
-  /** The heirs are among the three seats of six that are left, and have not merged. */
-  @Test
-  @KnownBug("N460")
-  void theyDoAlsoIfAnotherZoneDiesAsTheCopyBegins() {
-    loseAnotherZoneAfter(Duration.ZERO);
-  }
-
-  @Test
-  void control_anotherZoneDiesAfterTheCopy() {
-    loseAnotherZoneAfter(ofSeconds(20));
-  }
-
-  private void loseAnotherZoneAfter(Duration copying) {
-    var simulation = new Simulation(1);
-    var cluster =
-        new SimulatedCluster(simulation, ofSeconds(20), node -> declare(simulation, node));
-    simulation.start(cluster, 9);
-    cluster.awaitReady();
-    countAll(cluster, 0);
-
-    cluster.machine(8).retire();
-    simulation.runUntil(
-        ofMinutes(1), () -> view(cluster).groups().stream().anyMatch(it -> it.seats().size() == 6));
-    simulation.runFor(copying);
-    List.of(0, 3, 6).forEach(node -> cluster.machine(node).retire());
-    simulation.runFor(ofMinutes(2));
-
-    countAll(cluster, 1);
+  private static void awaitRepair(SimulatedCluster cluster) {
+    cluster
+        .simulation()
+        .runUntil(
+            ofMinutes(1),
+            () -> view(cluster).groups().stream().anyMatch(it -> it.places().size() == 6));
   }
 
   private void countAll(SimulatedCluster cluster, int saved) {

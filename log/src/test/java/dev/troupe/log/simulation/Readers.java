@@ -66,7 +66,7 @@ final class Readers {
       int shard = shardOf(transcript);
       Group group = view.group(shard);
       int whole = 0;
-      for (String seat : group.seats()) {
+      for (String seat : group.places()) {
         Entries disk = LogDisk.of(simulation.machine(seat)).recovered();
         if (group.homes().contains(seat)) {
           whole += transcript.checkHome(seat, disk, shard) ? 1 : 0;

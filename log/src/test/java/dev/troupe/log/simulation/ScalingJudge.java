@@ -43,7 +43,7 @@ final class ScalingJudge {
     if (left - newest.declared().size() < Group.HOMES || (hasDrained && left < Group.SEATS)) {
       owesThree = false;
     } else if (left - newest.leaving().size() >= Group.SEATS) {
-      owesThree |= newest.groups().stream().allMatch(it -> it.seats().size() >= Group.SEATS);
+      owesThree |= newest.groups().stream().allMatch(it -> it.places().size() >= Group.SEATS);
     }
     members = newest.members().keySet();
     followed = newest.number();
@@ -62,6 +62,6 @@ final class ScalingJudge {
         && node.view().orElse(null) instanceof View last
         && last.number() < newest.number()
         && last.leaving().contains(name)
-        && last.groups().stream().noneMatch(group -> group.seats().contains(name));
+        && last.groups().stream().noneMatch(group -> group.places().contains(name));
   }
 }

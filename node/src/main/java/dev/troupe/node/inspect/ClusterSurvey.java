@@ -110,7 +110,8 @@ public final class ClusterSurvey {
     int unsaved =
         countShards(
             shard ->
-                !Collections.disjoint(view.group(shard).seats(), names) && mayHaveLostSaves(shard));
+                !Collections.disjoint(view.group(shard).places(), names)
+                    && mayHaveLostSaves(shard));
     if (view.logs().since() > 0 && unsaved > 0) {
       warnings.add(
           unsaved
@@ -226,7 +227,9 @@ public final class ClusterSurvey {
       problems.add(shards.withoutCopy() + " shards cannot be read from here");
     }
     if (shards.withoutMajority() > 0) {
-      problems.add(shards.withoutMajority() + " shards have no majority for their names here");
+      problems.add(
+          "%d shards have no majority for their names here, and wait for %s. %s"
+              .formatted(shards.withoutMajority(), awaitedSeats(), adviseDown(awaitedSeats())));
     }
     int shortOfSeats = shortOfSeats();
     if (shortOfSeats > 0) {
@@ -261,13 +264,13 @@ public final class ClusterSurvey {
             .filter(name -> !view.leaving().contains(name) && !view.declared().contains(name))
             .filter(name -> !view.unconfirmed().containsKey(name))
             .count();
-    return staying < Group.SEATS ? 0 : count(group -> group.seats().size() < Group.SEATS);
+    return staying < Group.SEATS ? 0 : count(group -> group.places().size() < Group.SEATS);
   }
 
   /** A commit is on any quorum of seats, and one that has yet to merge may have an old disk. */
   private boolean mayHaveLostSaves(int shard) {
     long unsure =
-        view.group(shard).seats().stream()
+        view.group(shard).places().stream()
             .filter(seat -> !(answers.get(seat) instanceof Vitals it && it.savedMerging() == 0))
             .count();
     return view.roster(shard).mayBeAllCopies((int) unsure);
@@ -392,6 +395,17 @@ public final class ClusterSurvey {
             + " home: ACKNOWLEDGED WRITES MAY BE LOST. Keep their newer folders, if there are any."
             + " Agreed reads of those shards fail until you run 'bin/troupe accept-loss'")
         .formatted(loss.homes(), loss.shards().size());
+  }
+
+  /** The silent nodes of the groups that have no majority. */
+  private List<String> awaitedSeats() {
+    return view.groups().stream()
+        .filter(this::lacksMajority)
+        .flatMap(group -> group.places().stream())
+        .filter(name -> !answers.containsKey(name))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private boolean lacksMajority(Group group) {

@@ -63,7 +63,7 @@ public final class StatePeers {
     view = newer;
     aboutToGo =
         (newer.leaving().contains(self.name()) || isRemoved())
-            && newer.groups().stream().noneMatch(group -> group.seats().contains(self.name()));
+            && newer.groups().stream().noneMatch(group -> group.places().contains(self.name()));
     recount();
   }
 

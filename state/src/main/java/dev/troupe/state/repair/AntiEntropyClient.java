@@ -221,7 +221,7 @@ public final class AntiEntropyClient {
   }
 
   private boolean isSeat(NodeId peer, int shard) {
-    return peers.view().group(shard).seats().contains(peer.name());
+    return peers.view().group(shard).places().contains(peer.name());
   }
 
   /** After the steps that are waiting, which may bring a hundred more offers. */

@@ -299,7 +299,7 @@ public final class CatchUp {
   private Stream<NodeId> missingSeats(int shard, Progress progress) {
     View view = peers.view();
     return missing(progress)
-        .filter(peer -> view.group(shard).seats().contains(peer.name()))
+        .filter(peer -> view.group(shard).places().contains(peer.name()))
         .filter(peer -> !view.declared().contains(peer.name()));
   }
 

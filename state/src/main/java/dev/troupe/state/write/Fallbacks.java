@@ -37,7 +37,7 @@ final class Fallbacks {
         + (peers.view().leaving().contains(member.name()) ? 8 : 0)
         + (hasCopyIn(delivery, member.zone()) ? 4 : 0)
         + (member.id().equals(peers.self()) ? 0 : 2)
-        + (peers.view().group(delivery.delta.shard()).seats().contains(member.name()) ? 0 : 1);
+        + (peers.view().group(delivery.delta.shard()).places().contains(member.name()) ? 0 : 1);
   }
 
   private static boolean isUnused(DeltaDelivery.@Nullable Copy copy) {

@@ -170,7 +170,7 @@ final class Seating implements Seats {
 
   private boolean mayRemove(String name, List<Group> next, Conditions conditions) {
     if (Stream.concat(view.groups().stream(), next.stream())
-        .anyMatch(group -> group.seats().contains(name))) {
+        .anyMatch(group -> group.places().contains(name))) {
       seatlessSince.remove(name);
       return false;
     }

@@ -78,7 +78,7 @@ final class Siege {
       return;
     }
     Group group = group();
-    List<String> targets = random.nextInt(4) == 0 ? group.seats() : group.homes();
+    List<String> targets = random.nextInt(4) == 0 ? group.places() : group.homes();
     Machine target = simulation.machine(simulation.pick(targets));
     if (target.isRetired()) {
       goOn(group);

@@ -7,6 +7,7 @@ import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.membership.MembershipMessage;
 import dev.troupe.cluster.membership.MembershipSettings;
 import dev.troupe.cluster.membership.MembershipStatus;
+import dev.troupe.cluster.membership.SettledViews;
 import dev.troupe.cluster.placement.Conditions;
 import dev.troupe.cluster.placement.ReplicaPlacement;
 import dev.troupe.cluster.protocol.Custody;
@@ -110,7 +111,9 @@ public final class MembershipScenario implements Scenario {
                     node.platform(),
                     settings,
                     view -> use(node, view, settled),
-                    () -> Math.min(settled.get(), tenants.settledView(node)),
+                    SettledViews.of(
+                        () -> Math.min(settled.get(), tenants.settledView(node)),
+                        () -> Math.min(settled.get(), tenants.leasesSettledView(node))),
                     handover,
                     _ -> restart(node)));
     node.whenReplaced().thenRun(handover::onReplaced).thenRun(() -> restart(node));
@@ -299,6 +302,9 @@ public final class MembershipScenario implements Scenario {
     long newest = history.newest().map(View::number).orElse(0L);
     if (view.number() > newest) {
       simulation.count(view.number() - newest < 5 ? "views" : "restarts of the cluster");
+      if (view.groups().stream().anyMatch(group -> group.vacancy().isPresent())) {
+        simulation.count("views with a vacancy");
+      }
 
       destroyed.retainAll(view.members().keySet());
 

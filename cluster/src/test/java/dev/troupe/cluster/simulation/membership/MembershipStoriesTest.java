@@ -61,13 +61,16 @@ class MembershipStoriesTest {
   }
 
   @Test
-  void aSilentNodeKeepsItsSeatsForAMinute() {
+  void aSilentNodeKeepsItsSeatsFor45SecondsAndIsAMemberForAMinute() {
     form(7);
     View before = view();
     bystanders().getFirst().retire();
 
-    simulation.runFor(ofSeconds(59));
+    simulation.runFor(ofSeconds(44));
     assertThat(view()).isEqualTo(before);
+    simulation.runFor(ofSeconds(15));
+    assertThat(view().groups()).isNotEqualTo(before.groups());
+    assertThat(view().members()).isEqualTo(before.members());
     simulation.runUntilPasses(ofSeconds(40), scenario::checkProgress);
   }
 

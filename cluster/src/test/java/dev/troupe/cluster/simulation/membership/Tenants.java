@@ -13,6 +13,11 @@ public interface Tenants {
     return Long.MAX_VALUE;
   }
 
+  /** The same for their leases alone. */
+  default long leasesSettledView(SimulatedNode node) {
+    return settledView(node);
+  }
+
   /** What they still do on a node that was removed. */
   default Handover handover(SimulatedNode node) {
     return Handover.none();

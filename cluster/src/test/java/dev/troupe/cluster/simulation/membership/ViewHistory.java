@@ -78,7 +78,9 @@ public final class ViewHistory {
   private void checkGroup(View view, int shard) {
     Group group = view.group(shard);
     check(
-        view.members().keySet().containsAll(group.seats())
+        view.members().keySet().containsAll(group.places())
+            && group.places().containsAll(group.seats())
+            && Set.copyOf(group.places()).size() == group.places().size()
             && Set.copyOf(group.seats()).size() == group.seats().size(),
         "the seats of shard %d are not distinct members in %s",
         shard,
@@ -106,6 +108,7 @@ public final class ViewHistory {
   private void checkStep(int shard, Group from, Group to) {
     check(
         added(from.seats(), to.seats()) + added(to.seats(), from.seats()) <= 1
+            && added(from.places(), to.places()) + added(to.places(), from.places()) <= 1
             && added(from.homes(), to.homes()) <= 1,
         "shard %d went from %s to %s in one step",
         shard,
@@ -120,7 +123,7 @@ public final class ViewHistory {
     long steady =
         from.seats().stream()
             .filter(seat -> settled.getOrDefault(seat, 0L) >= from.since())
-            .filter(seat -> from.taken().get(from.seats().indexOf(seat)) < from.since())
+            .filter(seat -> from.taken().get(from.places().indexOf(seat)) < from.since())
             .filter(to.seats()::contains)
             .count();
     check(

@@ -200,6 +200,11 @@ public final class SimulatedCluster implements Scenario {
 
   private final class UpperLayers implements Tenants {
     @Override
+    public long leasesSettledView(SimulatedNode node) {
+      return WholeNode.of(node).leasesSettledView();
+    }
+
+    @Override
     public long settledView(SimulatedNode node) {
       return WholeNode.of(node).settledView();
     }

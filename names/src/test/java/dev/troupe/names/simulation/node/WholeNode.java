@@ -147,6 +147,10 @@ public final class WholeNode {
     settledAbove = settledView;
   }
 
+  long leasesSettledView() {
+    return names.settledView();
+  }
+
   long settledView() {
     return Math.min(settledAbove.getAsLong(), Math.min(state.settledView(), names.settledView()));
   }

@@ -105,6 +105,11 @@ public final class StackScenario implements Scenario {
 
   private final class UpperLayers implements Tenants {
     @Override
+    public long leasesSettledView(SimulatedNode node) {
+      return NamesLoad.protocolOf(node).replica.settledView();
+    }
+
+    @Override
     public long settledView(SimulatedNode node) {
       return Math.min(
           node.part(StateService.class).settledView(),
