@@ -423,7 +423,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S430](S430-a-slow-home-holds-up-sign-ins.md). A home with a slow disk holds up sign-ins for as long as it is slow
 - [S431](S431-a-slow-disk-keeps-a-node-from-becoming-ready.md). A node that restarts on a slow disk is not ready after a minute
 - [C430](C430-a-window-never-grows-to-a-peer-that-became-far.md). A stream to a peer that has become far ends as too slow (*open*)
-- [N460](N460-a-zone-dies-during-a-repair.md). A zone that dies while a lost node is being replaced stops the cluster for good (*open*)
+- [N460](N460-a-zone-dies-during-a-repair.md). A zone that dies while a lost node is being replaced stops the cluster for good
+- [D1300](D1300-a-restart-beside-two-dead-nodes-waits.md). After a restart beside two dead nodes, logs wait for an operator (*a limit*)
 - [N461](N461-replacing-a-zone-stops-its-groups.md). A minute after a zone has died, its groups stop while their new seats catch up
 - [W462](W462-the-audit-counts-a-killed-nodes-last-moment-twice.md). On separate machines the audit counts a killed node's last moment twice
 - [W1340](W1340-the-audit-depends-on-the-order-of-entries.md). The audit's counts depend on the order in which it reads
@@ -588,7 +589,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D891](D891-down-is-advised-for-another-release.md). The log advises `down` for running nodes of another release
 - [S895](S895-a-drain-ends-another-nodes-retention.md). A drain ends another node's longer retention
 - [S896](S896-a-retired-nodes-retention-can-stay.md). A retired node's longer retention can stay in force
-- [T897](T897-a-limit-from-a-lost-epoch-withholds-a-replay.md). A limit from a lost epoch withholds a replay (*open*)
+- [T897](T897-a-limit-from-a-lost-epoch-withholds-a-replay.md). A limit from a lost epoch withholds a replay
 - [C910](C910-a-salting-constructor-passes-the-read-back.md). A value that reads differently each time is stored
 - [S911](S911-homes-never-agree-on-unequal-readings.md). An agreed read always fails if two readings of a value are not equal
 - [S912](S912-equals-hides-a-change.md). A subscriber misses a change that `equals` overlooks
@@ -609,7 +610,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W957](W957-a-stay-during-a-pause-is-not-told.md). A connected client is not told of a stay during its node's pause
 - [S960](S960-an-added-node-never-catches-up-on-slow-links.md). On slow links an added node never catches up
 - [D961](D961-a-protocol-without-memory-does-not-end-the-jvm.md). A node whose protocol runs out of memory does not exit at once
-- [S962](S962-merges-fill-a-slow-link.md). On slow links, requests fail while an added node merges (*open*)
+- [S962](S962-merges-fill-a-slow-link.md). On slow links, requests fail while an added node merges
 - [R1000](R1000-a-worker-without-a-core-is-taken-for-stuck.md). A worker that waits for a core is taken for stuck
 - [W1001](W1001-a-quiet-moment-shrinks-the-heap.md). A quiet moment shrinks the heap, and a busy node then collects without a break
 - [W1010](W1010-a-second-stay-without-an-end-passes-for-told.md). A second stay without an end passes for one that was told
@@ -648,6 +649,10 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N1130](N1130-the-judge-does-not-see-a-kill-as-an-end.md). The simulator's judge does not see a kill as an end
 - [N1131](N1131-the-deadline-of-an-end-hits-a-later-watch.md). The deadline of an end hits a later watch
 - [W1132](W1132-a-patient-post-is-given-up-early.md). A patient post is given up early
+- [T1320](T1320-one-message-stops-every-export.md). One message stops every export on its node
+- [T1321](T1321-a-forgotten-option-deletes-history.md). A forgotten option deletes history
+- [W1322](W1322-onpublished-misses-a-dying-rooms-posts.md). `onPublished` misses a dying room's last posts
+- [D1323](D1323-the-chart-can-put-all-copies-in-one-zone.md). The chart can put all copies in one zone
 - [N1133](N1133-a-freed-callback-is-no-work-for-an-idle-stop.md). A stop for idleness ignores the callback of a closed subscription
 - [S1134](S1134-a-receive-lets-a-message-overtake-a-save.md). After a joined save and a `receive`, a message overtakes the save's callback
 - [N1135](N1135-an-idle-stop-drops-what-was-put-back.md). A stop for idleness drops messages that have just been put back
@@ -681,3 +686,4 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T1281](T1281-no-check-sees-the-store-fall-behind.md). No check sees the store fall behind
 - [S1282](S1282-a-slow-home-holds-up-reads-from-others.md). One slow home holds up the reads from all others, and has them asked again
 - [W1200](W1200-a-change-is-never-answered.md). A join or a leave is never answered
+- [D1266](D1266-reads-of-a-group-that-is-down-hold-up-all.md). Reads of a group that is down hold up all others

@@ -11,6 +11,7 @@ import dev.troupe.tidewire.chat.Post;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
 import dev.troupe.topics.Position;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -31,6 +32,7 @@ class HistoryTest implements Hooks {
   private final List<Event<Post>> exported = new CopyOnWriteArrayList<>();
   private final Path folder;
   private final Tokens tokens;
+  private volatile boolean isHookDown;
 
   HistoryTest(@TempDir Path folder) throws IOException {
     this.folder = folder;
@@ -39,6 +41,9 @@ class HistoryTest implements Hooks {
 
   @Override
   public void onPublished(String room, Position position, Post post) {
+    if (isHookDown) {
+      throw new IllegalStateException("a failure that the test has asked for");
+    }
     announced.add(post.text());
   }
 
@@ -97,6 +102,33 @@ class HistoryTest implements Hooks {
     }
   }
 
+  /** W1322. */
+  @Test
+  void aPostThatOnPublishedHasMissedIsToldOfAndComesAfterARestart() {
+    isHookDown = true;
+    try (var server = start();
+        Talker ada = server.signIn("ada", "hall")) {
+      var registry = new SimpleMeterRegistry();
+      server.server().node().metrics().bindTo(registry);
+      List.of("a", "b").forEach(text -> ada.say("hall", text));
+
+      await()
+          .atMost(Talker.PATIENCE)
+          .until(
+              () ->
+                  registry.find("troupe.export.stuck.seconds").tag("topic", "room/hall").gauge()
+                      != null);
+      assertThat(registry.get("troupe.exports.stuck").gauge().value()).isOne();
+    }
+    isHookDown = false;
+
+    try (var server = start();
+        Talker ada = server.signIn("ada")) {
+      ada.first("live");
+      await().atMost(Talker.PATIENCE).until(() -> announced.equals(List.of("a", "b")));
+    }
+  }
+
   @Test
   void aStrangerAndABadRequestGetNothing() {
     try (var server = start();
@@ -125,6 +157,7 @@ class HistoryTest implements Hooks {
     String request = "'type':'history','room':'hall','limit':" + limit;
     for (String before = ""; ; ) {
       JsonNode page = talker.request(request + before);
+      assertThat(page.required("lost").booleanValue()).isFalse();
       pages.add(page.required("posts").valueStream().map(HistoryTest::text).toList());
       if (!page.required("more").booleanValue()) {
         return pages;
