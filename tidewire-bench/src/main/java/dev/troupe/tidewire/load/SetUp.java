@@ -66,9 +66,13 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
   private void saveMemberships() throws InterruptedException {
     Share share = traffic.residents().posters().share();
     Window window = new Window("Saving memberships");
-    for (int membership = 0; membership < share.size(); membership++) {
-      String user = Ids.user(share.user(membership));
-      String room = Ids.room(share.room(membership));
+    // A user's rooms go together, so that they share the writes of its record.
+    long[] byUser = new long[share.size()];
+    Arrays.setAll(byUser, it -> (long) share.user(it) << Integer.SIZE | share.room(it));
+    Arrays.sort(byUser);
+    for (long membership : byUser) {
+      String user = Ids.user((int) (membership >> Integer.SIZE));
+      String room = Ids.room((int) membership);
       window.run(() -> stage.chat().preload(user, room).retrying(PATIENCE));
     }
     window.finish();

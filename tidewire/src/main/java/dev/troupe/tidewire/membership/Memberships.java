@@ -53,7 +53,7 @@ public final class Memberships {
    *
    * @param listener takes note of a revision before it returns, and says whether a copy on this
    *     node may now be trusted less. It must not block
-   * @param whenUsable what reads and changes wait for, since earlier formats may have to be
+   * @param whenUsable what a user without a record waits for, since it may have yet to be
    *     converted
    */
   public Memberships(
@@ -91,7 +91,15 @@ public final class Memberships {
    * @return fails within 10 s. Cancelling it ends the read
    */
   public CompletableFuture<Stays> read(String user) {
-    return onceUsable(() -> readNow(user));
+    if (isUsable()) {
+      return readNow(user);
+    }
+    return readNow(user)
+        .thenCompose(
+            stays ->
+                stays.version() > 0
+                    ? CompletableFuture.completedFuture(stays)
+                    : whenUsable.get().thenCompose(_ -> readNow(user)));
   }
 
   private CompletableFuture<Stays> readNow(String user) {
@@ -123,8 +131,9 @@ public final class Memberships {
    * @return fails if the outcome is unknown, after {@code patience} at the latest
    */
   public CompletableFuture<Verdict> change(String user, Intent intent, Duration patience) {
-    return onceUsable(
-        () -> clerk(user).ask(reply -> new ClerkMessage.Amend(user, intent, reply), patience));
+    Supplier<CompletableFuture<Verdict>> ask =
+        () -> clerk(user).ask(reply -> new ClerkMessage.Amend(user, intent, reply), patience);
+    return isUsable() ? ask.get() : read(user).thenCompose(_ -> ask.get());
   }
 
   /**
@@ -174,11 +183,8 @@ public final class Memberships {
     return Reachability.isFirst(node) && Reachability.absentFrom(node).isEmpty();
   }
 
-  private <T> CompletableFuture<T> onceUsable(Supplier<CompletableFuture<T>> call) {
-    CompletableFuture<Void> usable = whenUsable.get();
-    return usable.state() == Future.State.SUCCESS
-        ? call.get()
-        : usable.thenCompose(_ -> call.get());
+  private boolean isUsable() {
+    return whenUsable.get().state() == Future.State.SUCCESS;
   }
 
   private int members() {
