@@ -8,8 +8,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the joins and leaves that a node has with the clerks. A crowd that began all at once
- * would miss its deadline together, and try again. Thread-safe.
+ * Bounds the joins and leaves that a node has with the clerks. A crowd that began all at once would
+ * miss its deadline together, and try again. Thread-safe.
  */
 final class ChangeQueue {
   /** That leaves a change half of its time. */

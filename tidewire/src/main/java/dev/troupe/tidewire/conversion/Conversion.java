@@ -57,7 +57,9 @@ public final class Conversion {
     node.spawn(new Watcher(new Pages(node.state(), earlier, memberships, isName)));
   }
 
-  /** Completes once a user without a record surely has no rooms. Until then it fails within seconds. */
+  /**
+   * Completes once a user without a record surely has no rooms. Until then it fails within seconds.
+   */
   public CompletableFuture<Void> whenUsable() {
     return converted;
   }

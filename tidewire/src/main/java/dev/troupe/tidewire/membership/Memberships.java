@@ -53,8 +53,7 @@ public final class Memberships {
    *
    * @param listener takes note of a revision before it returns, and says whether a copy on this
    *     node may now be trusted less. It must not block
-   * @param whenUsable what a user without a record waits for, since it may have yet to be
-   *     converted
+   * @param whenUsable what a user without a record waits for, since it may have yet to be converted
    */
   public Memberships(
       Node node,
