@@ -40,7 +40,9 @@ With fewer than three nodes in reach a clerk refuses a change at once. It could 
 
 ## The checks
 
-`ClerkScenarioTest` runs the real clerk in virtual time, among stand-ins that keep only their contracts. It adds what the models leave out: five seats, several users and rooms, overlapping passes, a join's early answer, dropped marks, spares, progress, and a clerk that is replaced after any step, with or without dying. The patches `verify/planted/stays-*` hold the models' mistakes and some of the code's own. Ten of the fourteen fall within 40 seeds. A promise after the note takes 219, and a list's old write that is tried again takes 288, so the test runs 400. The scenario missed a dropped mark that raises no floor, which `StaysTest` catches.
+`ClerkScenarioTest` runs the real clerk in virtual time, among stand-ins that keep only their contracts. It adds what the models leave out: five seats, several users and rooms, overlapping passes, a join's early answer, dropped marks, spares, progress, and a clerk that is replaced after any step, with or without dying. The patches `verify/planted/stays-*` hold the models' mistakes and some of the code's own. Most fall within 40 seeds. A promise after the note takes about 200, so the test runs 400. The scenario misses a dropped mark that raises no floor, and a list's failed write that is repeated after a later one, so each of those has a story of its own.
+
+`SimulatedMembershipsTest` runs clerks and leases on the real log, names and shared state, through random faults and a change of the view. Neither simulation found a mistake in the clerk. A test of the largest record did: 10,000 of the longest names took 4.4 MB, and the refused commit would have crashed a clerk that other users share. The names of a user's rooms are now bounded too.
 
 ## What it costs
 

@@ -163,8 +163,9 @@ final class Clerk implements Behavior<ClerkMessage> {
 
   private void onPromise(Account account, RecordPromise<Stays> promise) {
     Stays stored = promise.value();
-    if (stored.era() == promise.era()) {
-      enterInNote(account, promise, stored, false);
+    boolean isNew = stored.version() == 0 && !office.hasLostDisks(account.user());
+    if (isNew || stored.era() == promise.era()) {
+      enterInNote(account, promise, stored.inEra(promise.era()), false);
       return;
     }
     self.onComplete(

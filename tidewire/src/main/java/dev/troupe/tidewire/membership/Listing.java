@@ -1,14 +1,13 @@
 package dev.troupe.tidewire.membership;
 
 import dev.troupe.process.Context;
-import dev.troupe.state.SharedSet;
-import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +40,9 @@ final class Listing {
   /** Each place's last entry, until that is acknowledged. */
   private final Map<Place, Entry> latest = new HashMap<>();
 
+  /** For each room whose write of new members is open, those who have come since. */
+  private final Map<String, List<Entry>> nextToEnter = new HashMap<>();
+
   private final List<Entry> unwritten = new ArrayList<>();
   private final List<Entry> failed = new ArrayList<>();
 
@@ -56,25 +58,20 @@ final class Listing {
     unwritten.add(entry);
   }
 
-  /** All who enter one room share a write. */
   void flush() {
     var entering = new LinkedHashMap<String, List<Entry>>();
     for (Entry entry : unwritten) {
-      if (latest.get(entry.place) != entry) {
-        continue;
-      }
-      if (entry.isMember) {
-        entering.computeIfAbsent(entry.place.room(), _ -> new ArrayList<>()).add(entry);
+      String room = entry.place.room();
+      if (!entry.isMember) {
+        takeOut(entry);
+      } else if (nextToEnter.get(room) instanceof List<Entry> next) {
+        next.add(entry);
       } else {
-        await(office.membersOf(entry.place.room()).remove(entry.place.user()), List.of(entry));
+        entering.computeIfAbsent(room, _ -> new ArrayList<>()).add(entry);
       }
     }
     unwritten.clear();
-    entering.forEach(
-        (room, entries) -> {
-          SharedSet<String> members = office.membersOf(room);
-          await(members.addAll(entries.stream().map(it -> it.place.user()).toList()), entries);
-        });
+    entering.forEach(this::enter);
   }
 
   void retry() {
@@ -83,16 +80,40 @@ final class Listing {
     flush();
   }
 
-  private void await(Write write, List<Entry> entries) {
+  /** One list takes only a few thousand writes a second, so a crowd must come in few of them. */
+  private void enter(String room, List<Entry> entries) {
+    entries.removeIf(this::isOutdated);
+    if (entries.isEmpty()) {
+      return;
+    }
+    nextToEnter.put(room, new ArrayList<>(0));
+    List<String> users = entries.stream().map(it -> it.place.user()).toList();
     self.onComplete(
-        write.outcome(),
+        office.membersOf(room).addAll(users).outcome(),
         outcome -> {
-          if (outcome instanceof WriteOutcome.Acknowledged) {
-            entries.forEach(this::settle);
-          } else {
-            failed.addAll(entries);
-          }
+          enter(room, Objects.requireNonNull(nextToEnter.remove(room)));
+          onOutcome(outcome, entries);
         });
+  }
+
+  private void takeOut(Entry entry) {
+    if (!isOutdated(entry)) {
+      self.onComplete(
+          office.membersOf(entry.place.room()).remove(entry.place.user()).outcome(),
+          outcome -> onOutcome(outcome, List.of(entry)));
+    }
+  }
+
+  private boolean isOutdated(Entry entry) {
+    return latest.get(entry.place) != entry;
+  }
+
+  private void onOutcome(WriteOutcome outcome, List<Entry> entries) {
+    if (outcome instanceof WriteOutcome.Acknowledged) {
+      entries.forEach(this::settle);
+    } else {
+      failed.addAll(entries);
+    }
   }
 
   private void settle(Entry acknowledged) {

@@ -216,6 +216,14 @@ public final class Memberships {
     }
 
     @Override
+    public boolean hasLostDisks(String user) {
+      return node.cluster()
+          .view()
+          .map(view -> view.logs().lostIn(view.shardOf(STAYS_OF + user)) != 0)
+          .orElse(true);
+    }
+
+    @Override
     public boolean reachesThreeDisks() {
       return 1 + node.cluster().reachable().size() >= Math.min(3, members());
     }

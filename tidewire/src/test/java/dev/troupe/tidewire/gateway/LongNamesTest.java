@@ -25,8 +25,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LongNamesTest {
   @ParameterizedTest
   @CsvSource({"64, false", "64, true", "10, true"})
-  void aClientThatIsSlowToReadItsSignInIsNotClosed(int length, boolean withGaps, @TempDir Path folder)
-      throws IOException {
+  void aClientThatIsSlowToReadItsSignInIsNotClosed(
+      int length, boolean withGaps, @TempDir Path folder) throws IOException {
     List<String> rooms =
         IntStream.range(0, Math.min(Chat.MAX_ROOMS_OF_USER, Stays.MAX_NAME_BYTES / 4 / length))
             .mapToObj(it -> Character.toString(0x20000 + it).repeat(length))

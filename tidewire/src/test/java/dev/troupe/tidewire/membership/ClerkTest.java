@@ -39,6 +39,36 @@ class ClerkTest {
     assertThat(world.listWrites).isLessThan(10);
   }
 
+  /** W351. */
+  @Test
+  void soDoesOneThatTricklesInWhileItsListIsSlow() {
+    world.forEachWrite = Duration.ofMillis(500);
+
+    for (int user = 0; user < 100; user++) {
+      var _ = join("user " + user, "hall");
+      world.run(Duration.ofMillis(10));
+    }
+    world.run(A_WHILE);
+
+    assertThat(world.user("user 99").listed).containsExactly("hall");
+    assertThat(world.listWrites).isLessThan(5);
+  }
+
+  @Test
+  void aFailedWriteOfAListIsNotRepeatedAfterALaterOne() {
+    world.takesLists = false;
+    var _ = join("ada", "hall");
+    world.run(A_MOMENT);
+    world.takesLists = true;
+    world.forEachWrite = Duration.ofMillis(500);
+
+    var left = leave("ada", "hall", ada.replicas.chosen().asBase());
+    world.run(A_WHILE);
+
+    assertThat(left.getNow(null)).isInstanceOf(Done.class);
+    assertThat(ada.listed).isEmpty();
+  }
+
   @Test
   void aJoinDoesNotWaitForItsSpreadButWhatFollowsAnEndDoes() {
     world.takesSpreads = false;
@@ -158,6 +188,18 @@ class ClerkTest {
 
     assertThat(read().open()).containsOnlyKeys("attic");
     assertThat(await(join("ada", "hall"))).isInstanceOf(Stale.class);
+  }
+
+  @Test
+  void soDoesTheFirstOfAUserThatTheLastSeatHasNeverHeardOf() {
+    ada.replicas.setFirstAway(true);
+    await(join("ada", "hall"));
+    ada.replicas.setFirstAway(false);
+    ada.replicas.loseAllDisksButTheFirst();
+
+    await(join("ada", "attic"));
+
+    assertThat(read().open()).containsOnlyKeys("hall", "attic");
   }
 
   @Test

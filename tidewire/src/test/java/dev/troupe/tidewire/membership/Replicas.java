@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 
 /** One record on its seats, as in Paxos. Each message to a seat and back has its own fate. */
 final class Replicas {
+  private static final long FIRST_ERA = 7;
+
   private static final class Seat {
     long promised;
     long ballot;
@@ -28,7 +30,7 @@ final class Replicas {
   private final String user;
   private final List<Seat> seats = new ArrayList<>();
   private long ballots;
-  private long era;
+  private long era = FIRST_ERA;
   private Head chosen = new Head(0, Stays.NONE);
 
   Replicas(Agenda agenda, String user, int count) {
@@ -40,6 +42,10 @@ final class Replicas {
   /** The last value that a majority has taken. */
   Stays chosen() {
     return chosen.value();
+  }
+
+  boolean haveLostDisks() {
+    return era != FIRST_ERA;
   }
 
   long copiesOf(long version) {

@@ -82,6 +82,7 @@ final class World {
   boolean takesLists = true;
 
   boolean takesSpreads = true;
+  Duration forEachWrite = Duration.ZERO;
   int saves;
   int listWrites;
 
@@ -239,6 +240,11 @@ final class World {
       }
 
       @Override
+      public boolean hasLostDisks(String user) {
+        return user(user).replicas.haveLostDisks();
+      }
+
+      @Override
       public boolean reachesThreeDisks() {
         return true;
       }
@@ -257,7 +263,9 @@ final class World {
       agenda.later(
           () -> {
             effect.run();
-            agenda.later(() -> outcome.complete(new WriteOutcome.Acknowledged()));
+            agenda.after(
+                forEachWrite,
+                () -> agenda.later(() -> outcome.complete(new WriteOutcome.Acknowledged())));
           });
     } else {
       if (takesLists) {
