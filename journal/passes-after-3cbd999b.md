@@ -45,8 +45,6 @@ The passes at `1d249065` tried D1053, S1054, S1022, R1055, N1052, N1056, S1034, 
 
 - Of 300 saves of 1 MB at once on saturated cores, up to 272 ended with `NAME_LOST`. A restart with that data and one empty disk was not ready after 90 s.
 - Two reruns of the cases of restores passed, but one printed 13 torn values, and the other a `complete` list that lacked three members for up to a minute.
-- A new client that replays old posts gets a gap with `invalid_position`.
-- A client that retries an accepted key while its topic refuses keys is published twice once the key has expired (T1021).
 - After two wiped disks under load, `status` was well although they were not handed over. Two restarts then left agreed reads unsure, as in S414.
 - `RollingRestartTest`'s workload still has failed posts on four cores, as at `3cbd999b`: nodes shed load for over 10 s.
 - The benchmark's `Crowd.onDismissed` throws if a starved node sends its clients away unplanned.
@@ -54,13 +52,11 @@ The passes at `1d249065` tried D1053, S1054, S1022, R1055, N1052, N1056, S1034, 
 - A burst of 12,000 saves of 100 KB ended 97% of their entities with `NAME_LOST`. All were back in 54 s.
 - One failing disk and one dead node failed half of the agreed reads.
 - `troupe drain`, sent to the leaving node, once failed with "Connection refused" as that node stopped.
-- A throwing `onPublished` got rooms given up, and their posts failed after the hook had recovered.
 - Two runs of the chat with faults had 26 signalled gaps and lacked two `left`. Runs without faults had about 25 needless gaps, probably W880.
 - The chat's checker failed its rule `close` with seed 4411: a node rested after flapping cuts on saturated cores.
 - On shared cores, `JoinInACutTest` once could not start a room, and `PostInAPauseTest` once lost its connection.
 - Under faults, 338 connections got nine needless gaps with `invalid_position`. W1011 gives such gaps. After its fix, one run of `chat-fixes-2/stays` with pauses, cuts and a kill had no gap in 411 connections, and lacked no last `left`.
 - Of four nodes with a leak, three exited after 13 to 23 s, and one still ran after 25 s (D961).
-- By reading, over 55 large handlers that call each other can still time out (T680).
 - `remindEvery` may fire twice after a backward step of the clock and a move.
 - On starved cores, one run delivered a third less than `3cbd999b`, and had 3,534 late signals against none.
 - `readAgreed` is 2 to 8 times slower while a set's members are added again, and can then fail (S756).
@@ -71,6 +67,15 @@ The passes at `1d249065` tried D1053, S1054, S1022, R1055, N1052, N1056, S1034, 
 - One record of supervisors failed its checker, for a tree that ended in the second of its node's SIGTERM.
 - A watch that is cancelled after the warning of an end leaves N1131's timer set. By reading, a new watch within one round trip of it can still get `NO_CONNECTION`.
 - By reading, D1063's fix aborts a running `@Scheduled` method that is reactive or suspends.
+
+## Leads about topics that were traced later
+
+| Lead | What it was |
+| --- | --- |
+| A client that retries an accepted key while its topic refuses keys is published twice | A bug. It was reproduced, and is mended with [T1021](bugs/T1021-keys-that-are-read-back-have-no-bound.md) |
+| A throwing `onPublished` got rooms given up | The hook ran in the room. With posts on disk it no longer does ([W1322](bugs/W1322-onpublished-misses-a-dying-rooms-posts.md)). With posts in memory a throw restarts the room, as one of `mayPost` does |
+| A new client that replays old posts gets a gap with `invalid_position` | By reading, the JavaScript client makes that gap itself, as the fix of [W785](bugs/W785-a-new-client-tells-old-posts.md) means it to. The run's record is gone |
+| Over 55 large handlers that call each other can time out | By reading, that is the limit that [T680](bugs/T680-large-handlers-wait-for-each-other.md) left and the manual states: beyond 16 MiB, one goes on each second. The calls fail, and nothing is lost. It was not run |
 
 ## Changed checks
 

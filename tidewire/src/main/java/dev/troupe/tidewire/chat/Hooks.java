@@ -52,7 +52,8 @@ public interface Hooks {
   /**
    * Gets every post at least once, and in order for each room, as the {@link #exporter} does. So it
    * may block, and after a failure or a throw it gets posts again. If posts are only in memory, it
-   * runs in the room instead, once for each, and misses the last ones of a room that dies.
+   * runs in the room instead, once for each, and misses the last ones of a room that dies. A throw
+   * then restarts the room.
    */
   default void onPublished(String room, Position position, Post post) {}
 
