@@ -45,6 +45,7 @@ final class Forwarders {
   private final RestartLimit limit;
   private final Map<String, Run> byUser = new ConcurrentHashMap<>();
   private final LeaseWaiters leaseWaiters;
+  private final RecordReads reads;
   private volatile Reach reach = Reach.ALL;
 
   /** A bit for each of the watcher's last eight looks, which is set if that was late. */
@@ -55,6 +56,7 @@ final class Forwarders {
     this.chat = chat;
     this.limit = limit;
     leaseWaiters = new LeaseWaiters(chat);
+    reads = new RecordReads(user -> chat.memberships().read(user), node::nanoTime);
   }
 
   void watchNodes() {
@@ -112,6 +114,10 @@ final class Forwarders {
 
   Iterator<String> users() {
     return byUser.keySet().iterator();
+  }
+
+  RecordReads reads() {
+    return reads;
   }
 
   LeaseWaiters leaseWaiters() {

@@ -9,7 +9,6 @@ import dev.troupe.tidewire.lease.Lease;
 import dev.troupe.tidewire.stays.Stays;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +58,7 @@ final class RecordCopy {
   private boolean isAwaited;
 
   private boolean isInUse;
-  private @Nullable CompletableFuture<Stays> read;
+  private @Nullable CompletableFuture<Forwarders.Copy> read;
   private @Nullable Timer retry;
   private @Nullable Timer deadline;
   private int failures;
@@ -160,25 +159,24 @@ final class RecordCopy {
   }
 
   private void beginRead(WorkClass urgency) {
-    long began = chat.nanoTime();
-    CompletableFuture<Stays> begun = urgency.call(() -> chat.memberships().read(user));
+    CompletableFuture<Forwarders.Copy> begun = chat.forwarders().reads().read(user, urgency);
     read = begun;
-    // A read ends as live work, and so would all the feeds and replays that follow from it.
-    var ended = new CompletableFuture<Optional<Stays>>();
-    var _ =
-        begun.whenComplete(
-            (found, _) -> urgency.run(() -> ended.complete(Optional.ofNullable(found))));
     self.onComplete(
-        ended,
+        begun,
         found -> {
           if (read == begun) {
-            read = null;
-            found.ifPresentOrElse(stays -> onRead(stays, began), this::retryLater);
+            onRead(found.stays(), found.readAt());
+          }
+        },
+        _ -> {
+          if (read == begun) {
+            retryLater();
           }
         });
   }
 
   private void onRead(Stays found, long began) {
+    read = null;
     failures = 0;
     readAt = began;
     isAwaited = true;
@@ -187,11 +185,12 @@ final class RecordCopy {
   }
 
   private void retryLater() {
+    read = null;
     retry = self.sendAfter(RETRIES.delay(++failures, ThreadLocalRandom.current()), Due.RETRY);
   }
 
   private void endRead() {
-    if (read instanceof CompletableFuture<Stays> open) {
+    if (read instanceof CompletableFuture<?> open) {
       read = null;
       open.cancel(false);
     }
