@@ -260,7 +260,10 @@ final class Arrears {
     beginNow.remove(room);
     if (nextStart != null && hasEpoch(nextStart)) {
       places.put(room, nextStart);
-      client.onNotice(new Notice.Rejoined(room, nextStart, cursor()));
+      // An old leave is no news to a client that stands at the next join.
+      if (stay.ended() > signedInAt || !nextStart.equals(end)) {
+        client.onNotice(new Notice.Rejoined(room, nextStart, cursor()));
+      }
     } else {
       if (nextStart == null) {
         places.remove(room);

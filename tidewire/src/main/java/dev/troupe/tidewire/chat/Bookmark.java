@@ -27,6 +27,9 @@ record Bookmark(
    */
   private static final int ROOMS_BY_LEFT = 600;
 
+  /** Stands for a position of no epoch, which needs a gap like any that is not genuine. */
+  private static final Position OF_NO_ROOM = new Position(-1, 0);
+
   /**
    * What it is owed.
    *
@@ -48,6 +51,7 @@ record Bookmark(
   Debt against(Stays record) {
     Cursor told = cursor != null ? cursor : new Cursor(record.era(), 0, List.of());
     var places = new HashMap<>(positions);
+    places.replaceAll((_, at) -> Arrears.hasEpoch(at) ? at : OF_NO_ROOM);
     if (told.era() != record.era()
         || told.through() > record.version()
         || told.later().stream().anyMatch(end -> end > record.version())) {

@@ -143,6 +143,25 @@ class MissedStaysTest {
     assertThat(returnAfterANewJoin()).containsExactly("Gap", "next");
   }
 
+  @Test
+  void alsoIfItsPositionIsOfNoEpoch() {
+    laptop.positions.put(ROOM, Stay.LONG_AGO);
+
+    assertThat(returnAfterANewJoin()).containsExactly("Gap", "next");
+  }
+
+  @Test
+  void itIsNotToldOfALeaveAfterWhichTheNextStayBeginsWhereItStands() {
+    readAPostAndGoAway();
+    home.post("first");
+    leave();
+    join();
+    leave();
+
+    assertThat(returnAfterANewJoin()).containsExactly("first", "next");
+    assertThat(laptop.notices).isEmpty();
+  }
+
   /** W703, W813. */
   @Test
   void thePostsOfAnImportedStayAreReplayed() {
