@@ -57,7 +57,9 @@ class RecordReadsTest {
   }
 
   private List<CompletableFuture<Forwarders.Copy>> ask(int count) {
-    return IntStream.range(0, count).mapToObj(it -> reads.read("u" + it, WorkClass.RECOVERY)).toList();
+    return IntStream.range(0, count)
+        .mapToObj(it -> reads.read("u" + it, WorkClass.RECOVERY))
+        .toList();
   }
 
   private CompletableFuture<Stays> begin(String user) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.View;
-import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.node.Node;
+import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.membership.Memberships;
 import java.io.IOException;
@@ -57,7 +57,8 @@ class ThirdCopyTest {
     View view = nodes.getFirst().cluster().view().orElseThrow();
     return IntStream.range(0, 1000)
         .mapToObj(number -> "ada" + number)
-        .filter(it -> view.group(view.shardOf(Memberships.STAYS_OF + it)).seats().containsAll(seats))
+        .filter(
+            it -> view.group(view.shardOf(Memberships.STAYS_OF + it)).seats().containsAll(seats))
         .findFirst()
         .orElseThrow();
   }

@@ -24,7 +24,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Clerks and leases on the real log, names and shared state, in a simulated cluster. */
 class SimulatedMembershipsTest {
@@ -192,6 +195,33 @@ class SimulatedMembershipsTest {
     cluster.advance(ofSeconds(70));
     assertThat(sparesIn(cluster)).isEmpty();
     cluster.run(3, story::checkAtRest);
+  }
+
+  /** They come in many grants, and none but the last may renew the lease. */
+  @ParameterizedTest
+  @CsvSource({"60, true", "80, false"})
+  void aNodeThatWasAwayHearsAllThatItMissedOrDistrustsItsCopies(int thousands, boolean keepsThem) {
+    TestCluster<Site> cluster = plan(3).start(1);
+    Site present = cluster.application(0);
+    Site absent = cluster.application(2);
+    Lease lease = absent.memberships.leases().of("ada");
+    cluster.awaitUntil(() -> lease.isHeldAt(absent.node.nanoTime()));
+    absent.readAt.put("ada", absent.node.nanoTime());
+
+    try (var _ = cluster.isolate(2)) {
+      for (long from = 1; from < 1000L * thousands; from += 1000) {
+        List<Revision> news =
+            LongStream.range(from, from + 1000)
+                .mapToObj(version -> new Revision("ada", 0, version, null))
+                .toList();
+        cluster.run(
+            0, _ -> assertThat(cluster.await(present.memberships.leases().spread(news))).isTrue());
+      }
+    }
+    cluster.awaitUntil(() -> lease.isHeldAt(absent.node.nanoTime()));
+
+    assertThat(absent.trustsItsCopyOf("ada")).isEqualTo(keepsThem);
+    assertThat(absent.known).containsEntry("ada", 1000L * thousands);
   }
 
   private static List<Revision> sparesIn(TestCluster<Site> cluster) {
