@@ -87,6 +87,7 @@ public final class Conversion {
   private final class Watcher implements Behavior<Boolean> {
     private final Pages pages;
     private long replacedAt = node.nanoTime();
+    private @Nullable Stage announced;
 
     Watcher(Pages pages) {
       this.pages = pages;
@@ -150,6 +151,10 @@ public final class Conversion {
       if (at.stage() == Stage.DONE) {
         self.stop();
       } else if (Reachability.isFirst(node) && Reachability.seesAllKeys(node)) {
+        if (at.stage() != announced) {
+          announced = at.stage();
+          LOG.info("The conversion of memberships is at its stage {}", announced);
+        }
         store(self, pages.doNext(at));
       } else {
         self.sendAfter(isPending ? BETWEEN_LOOKS : BETWEEN_IDLE_LOOKS, true);
