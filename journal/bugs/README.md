@@ -635,7 +635,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S1054](S1054-a-removed-nodes-retention-ends-too-easily.md). A removed node's retention ends too easily
 - [R1055](R1055-a-process-that-fills-the-heap-never-ends.md). A process that fills the heap never ends
 - [N1056](N1056-a-late-watcher-is-not-warned-of-an-end.md). A watcher that comes late is not warned of an end
-- [W1040](W1040-an-imported-stay-with-no-post-gets-a-gap.md). An imported stay in a room with no post gets a gap (*open*)
+- [W1040](W1040-an-imported-stay-with-no-post-gets-a-gap.md). An imported stay in a room with no post gets a gap
 - [C1060](C1060-a-kotlin-default-list-drops-old-messages.md). A Kotlin default of `listOf(a, b)` makes old messages unreadable
 - [W1061](W1061-a-patient-client-posts-twice.md). The JavaScript client posts twice if it outwaits the room's keys
 - [D1062](D1062-spring-closes-the-node-under-awaited-jobs.md). Spring closes the node under jobs that it waits for

@@ -6,14 +6,14 @@
 
 **Cause.** It is what [W813](W813-a-gap-comes-before-an-imported-members-left.md) left. An import's join has no position, so the stay's two ends do not show that it was empty. `Remainders` reads the history, finds nothing, and takes that for posts that have expired.
 
-**Fix.** **Open.** None of these was built.
+**Fix.** The last of these was built, as `History.expired`. A durable topic knows where its first epoch began.
 
 | Option | What stands against it |
 | --- | --- |
 | Tell no gap | A client whose posts have all expired would get only `left` |
 | Read the offset as a time, and tell no gap if that is within the retention | It rests on clocks, and mends only young rooms |
-| Have `history` say whether anything has expired | It would be right, and changes the API and the wire |
+| Have `history` say whether anything has expired | It is right, and changes the API and the wire |
 
-**Test.** `UnseenMembershipsTest#anImportedStayInARoomThatNeverHadAPostHasNoGap`, marked.
+**Test.** `MissedStaysTest#anImportedStayInARoomThatNeverHadAPostHasNoGap` failed before, and the next test keeps the gap for posts that have expired.
 
-**Cost.** A durable run of the benchmark can fail on such a gap.
+**Cost.** A client without a cursor is told nothing of such a stay, so its session reads two empty pages at each sign-in. The gap remains with `--keep-posts 0` and after a restore, where a room cannot rule out that it had posts. An import that a removal has ended gets its gap without a read.

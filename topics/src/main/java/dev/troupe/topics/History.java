@@ -10,8 +10,11 @@ import java.util.List;
  * @param more whether older ones can be had, by asking for those before the first of these
  * @param lost whether messages are missing between these and the position that was asked for, as
  *     after a restore from copies of different ages
+ * @param expired whether older ones may have been asked for that are not retained. It is false with
+ *     {@code more}. A topic in memory does not know where it began, and so mostly says yes
  */
-public record History<E>(List<Event.Published<E>> messages, boolean more, boolean lost) {
+public record History<E>(
+    List<Event.Published<E>> messages, boolean more, boolean lost, boolean expired) {
   /** The most messages that a page may be asked for. */
   public static final int MAX_MESSAGES = 1000;
 
@@ -23,8 +26,8 @@ public record History<E>(List<Event.Published<E>> messages, boolean more, boolea
     messages = List.copyOf(messages);
   }
 
-  /** A page that no hole follows. */
+  /** A page with nothing missing before or after it. */
   public History(List<Event.Published<E>> messages, boolean more) {
-    this(messages, more, false);
+    this(messages, more, false, false);
   }
 }

@@ -65,6 +65,9 @@ final class Arrears {
   /** Whether the client may have missed stays that the record lacks, and has yet to be told. */
   private boolean hasForgotten;
 
+  /** Whether the client has come back without a cursor. */
+  private boolean goesByMaps;
+
   /** For a client that has been told all of this record, and whose reader has the open rooms. */
   Arrears(Recipient client, Stays record, long signedInAt) {
     this.client = client;
@@ -83,6 +86,7 @@ final class Arrears {
               arrears.hasForgotten = debt.hasForgotten();
             },
             () -> arrears.beginNow.addAll(record.open().keySet()));
+    arrears.goesByMaps = brought.filter(it -> it.cursor() == null).isPresent();
     record.open().keySet().forEach(arrears::hold);
     return arrears;
   }
@@ -213,6 +217,23 @@ final class Arrears {
     }
     places.put(need.room(), post.position());
     client.onEvent(post);
+  }
+
+  /** The start of an import does not show whether it has had any post, so its room must say. */
+  void onLastPage(Need need, boolean mayHaveLostAny) throws Exception {
+    if (mayHaveLostAny || hasEpoch(after(need.room(), need.after()))) {
+      skipRest(need);
+    } else if (goesByMaps && need.ended() <= signedInAt && !isFollowed(need)) {
+      owed.remove(need.ended()); // It would have no position to show that it has been told.
+      places.remove(need.room());
+    } else {
+      places.put(need.room(), Objects.requireNonNull(need.until()));
+    }
+  }
+
+  private boolean isFollowed(Need need) {
+    return record.open().containsKey(need.room())
+        || owed.values().stream().filter(it -> it.room().equals(need.room())).count() > 1;
   }
 
   /** No further post of that stay can be had. */

@@ -49,6 +49,9 @@ final class Remainders {
     /** How far the next page is to go. History has the newest first, so all of that must fit. */
     long reach = POSTS_A_PAGE;
 
+    /** Until a page says otherwise, each post of the stay is still kept. */
+    boolean hasLostAny;
+
     Rest(Need need, long now) {
       this.need = need;
       movedAt = now;
@@ -141,6 +144,7 @@ final class Remainders {
   private void onPage(
       Rest rest, Need need, History<Post> page, long asked, long through, Position until)
       throws Exception {
+    rest.hasLostAny |= page.expired() || page.lost();
     if (page.more()) {
       rest.reach = Math.max(1, asked / 2);
     } else if (page.messages().isEmpty() && through < until.offset()) {
@@ -156,7 +160,7 @@ final class Remainders {
       rest.reach = POSTS_A_PAGE;
       rest.emptyThrough = through;
       if (through == until.offset()) {
-        arrears.skipRest(need);
+        arrears.onLastPage(need, rest.hasLostAny || !chat.keepsPosts());
       }
     }
     rest.movedAt = chat.nanoTime();

@@ -48,7 +48,7 @@ final class Scrollback {
   static CompletableFuture<History<Post>> lostIfWithheld(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     return cause instanceof HistoryWithheldException
-        ? CompletableFuture.completedFuture(new History<>(List.of(), false, true))
+        ? CompletableFuture.completedFuture(new History<>(List.of(), false, true, true))
         : CompletableFuture.failedFuture(failure);
   }
 

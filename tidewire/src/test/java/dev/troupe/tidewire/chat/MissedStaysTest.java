@@ -5,17 +5,18 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Stay;
 import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -174,13 +175,34 @@ class MissedStaysTest {
     assertThat(returnUntilLeft()).isEqualTo(all);
   }
 
+  /** W1040. */
   @Test
-  @KnownBug("W1040")
   void anImportedStayInARoomThatNeverHadAPostHasNoGap() {
     chat.enroll("ada", ROOM).join();
     leave();
 
-    assertThat(returnUntilLeft()).isEmpty();
+    laptop.signIn(chat);
+    laptop.insist(List.of(ROOM), Request.Leave::new); // Its answer waits for all that is owed.
+
+    assertThat(heardInTheRoom()).isEmpty();
+  }
+
+  @Test
+  void butOneWhosePostsHaveAllExpiredHasOne() {
+    try (var brief = new Household(Duration.ofSeconds(1), UnaryOperator.identity())) {
+      var tablet = new Person(brief.chat, "ada", laptop.left);
+      brief.close(tablet);
+      Position last = brief.post("expired");
+      brief.writeUnheard(new Effect.In(ROOM, Stay.LONG_AGO), new Effect.Out(ROOM, last, false));
+      await()
+          .atMost(PATIENCE.multipliedBy(2))
+          .until(() -> brief.chat.history(ROOM, null, 1, null).join().messages().isEmpty());
+
+      tablet.signIn(brief.chat);
+      tablet.next(Notice.Left.class);
+
+      assertThat(tablet.takeHeard()).containsExactly("Gap");
+    }
   }
 
   /** W872. */

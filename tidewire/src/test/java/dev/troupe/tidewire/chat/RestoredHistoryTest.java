@@ -44,7 +44,7 @@ class RestoredHistoryTest {
     assertThat(newest.messages()).map(it -> it.message().text()).containsExactly("after");
     assertThat(newest.more()).isTrue();
     assertThat(chat.history("hall", newest.messages().getFirst().position(), 9, joinedAt).join())
-        .isEqualTo(new History<>(List.of(), false, true));
+        .isEqualTo(new History<>(List.of(), false, true, true));
   }
 
   @AfterEach

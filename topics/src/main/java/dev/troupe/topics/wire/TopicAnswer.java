@@ -23,10 +23,10 @@ public sealed interface TopicAnswer {
   record Messages(List<Bytes> newestFirst) implements TopicAnswer {}
 
   /**
-   * Consecutive messages with their positions, whether there are older ones, and whether a hole
-   * follows them. None and {@code more} means that those are withheld.
+   * Consecutive messages with their positions, and the flags of a {@link
+   * dev.troupe.topics.History}. None and {@code more} means that those are withheld.
    */
-  record Earlier(List<Position> positions, List<Bytes> messages, boolean more, boolean lost)
+  record Earlier(List<Position> positions, List<Bytes> messages, boolean more, boolean lost, boolean expired)
       implements TopicAnswer {
     public int bytes() {
       return messages.stream().mapToInt(Bytes::length).sum();
