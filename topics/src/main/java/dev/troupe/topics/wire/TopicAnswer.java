@@ -26,7 +26,8 @@ public sealed interface TopicAnswer {
    * Consecutive messages with their positions, and the flags of a {@link
    * dev.troupe.topics.History}. None and {@code more} means that those are withheld.
    */
-  record Earlier(List<Position> positions, List<Bytes> messages, boolean more, boolean lost, boolean expired)
+  record Earlier(
+      List<Position> positions, List<Bytes> messages, boolean more, boolean lost, boolean expired)
       implements TopicAnswer {
     public int bytes() {
       return messages.stream().mapToInt(Bytes::length).sum();
