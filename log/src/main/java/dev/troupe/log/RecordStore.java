@@ -50,8 +50,9 @@ public interface RecordStore<S> {
   CompletableFuture<RecordPromise<S>> promise(String id);
 
   /**
-   * The ids of a shard that have a record, in no particular order. An id whose commit was not
-   * acknowledged may be listed or not.
+   * The ids of a shard that have a record, in no particular order. It may also list one whose
+   * commit has failed, or whose record was deleted; read it to be sure. An id whose deletion has
+   * failed may be left out.
    */
   CompletableFuture<List<String>> ids(int shard);
 }

@@ -121,6 +121,7 @@ class FuturesOfAClosingNodeTest {
         node.name("name", String.class),
         kind,
         kind.get("id"),
+        node.recordStore("records", String.class, ""),
         node.cluster(),
         state,
         state.set("set", String.class),
