@@ -28,6 +28,8 @@ The users with notes go first, since only a user's first conversion counts, and 
 
 Real folders of formats 2, 3, 6, 7 and 8 were converted on four nodes, with one node late and all killed twice on the way. Each had 300 users, and was left by a kill in the middle of changes.
 
+`Backfill` at first ran in new clusters too, and listed the rooms eight at a time. Each page of keys costs every node a pass over all its keys, and in a loaded run of four nodes such passes took 11% of the CPU. A cluster that has begun empty now skips it, a page has 2,000 lists, and it slows down while its node is behind.
+
 **What cannot be converted.** Format 7 kept nothing of a stay that ended by a removal; see [W1221](bugs/W1221-an-upgrade-hides-a-removed-stay.md). With removals assumed only between known stays, 4 of 300 pairs of user and room missed posts without a gap. One of them had a known stay before the removed one, so one is now assumed after the last too. In the next run 5 pairs had no trace at all, and their clients were told `stays_forgotten`. The price was 168 gaps that stood for no post. From format 8 there were none of either.
 
 ## Preloading

@@ -12,17 +12,19 @@ import dev.troupe.state.SharedSet;
 import dev.troupe.tidewire.membership.Fanout;
 import dev.troupe.tidewire.membership.Memberships;
 import dev.troupe.tidewire.membership.Reachability;
+import dev.troupe.tidewire.stays.Stays;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
  * Brings all {@link MemberLists} into line with the users' records, once for each name that the
  * cluster has. Earlier formats may have left them wrong, and a restore brings a list and its users
- * back at different ages. Each node runs this until it has been done, and the first by name does
- * it.
+ * back at different ages. A new cluster needs none of it. Each node runs this until it has been done, and the first by name does it.
  */
 final class Backfill implements Behavior<Boolean> {
   /** It holds the name of the cluster in which this was last done. */
@@ -36,6 +38,12 @@ final class Backfill implements Behavior<Boolean> {
   private static final int ROOMS_AT_ONCE = 4;
   private static final int MEMBERS_AT_ONCE = 32;
   private static final int MEMBERS_A_PAGE = 1000;
+
+  /** Each page costs every node a pass over all its keys. */
+  private static final int LISTS_A_PAGE = 2000;
+
+  private static final Executor AFTER_A_PAUSE =
+      CompletableFuture.delayedExecutor(BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS);
 
   private final Node node;
   private final Chat chat;
@@ -62,12 +70,19 @@ final class Backfill implements Behavior<Boolean> {
 
   @Override
   public void onMessage(Context<Boolean> self, Boolean look) {
-    then(
-        self, chat.conversion().whenUsable().thenCompose(_ -> doneIn.read()), it -> goOn(self, it));
+    then(self, isDone(), isDone -> goOn(self, isDone));
   }
 
-  private void goOn(Context<Boolean> self, Set<String> doneNames) {
-    if (doneNames.equals(Set.of(node.clusterName()))) {
+  private CompletableFuture<Boolean> isDone() {
+    return doneIn
+        .read()
+        .thenCombine(
+            chat.conversion().isClusterNew(),
+            (names, isNew) -> names.isEmpty() ? isNew : names.equals(Set.of(node.clusterName())));
+  }
+
+  private void goOn(Context<Boolean> self, boolean isDone) {
+    if (isDone) {
       chat.memberLists().backfilled().complete(null);
       self.stop();
     } else if (!Reachability.isFirst(node) || !seesAllKeys()) {
@@ -77,7 +92,7 @@ final class Backfill implements Behavior<Boolean> {
     } else {
       then(
           self,
-          node.state().keys(Memberships.MEMBERS_OF, after, PARTS_AT_ONCE),
+          node.state().keys(Memberships.MEMBERS_OF, after, LISTS_A_PAGE),
           lists -> searchLists(self, lists));
     }
   }
@@ -100,8 +115,7 @@ final class Backfill implements Behavior<Boolean> {
   }
 
   private CompletableFuture<Void> enter(String user) {
-    return memberships
-        .read(user)
+    return recordOf(user)
         .thenCompose(
             stays ->
                 Fanout.forEach(
@@ -151,7 +165,14 @@ final class Backfill implements Behavior<Boolean> {
 
   private CompletableFuture<Boolean> dropIfAStranger(String room, String user) {
     return relistUnless(
-        memberships.read(user).thenApply(stays -> stays.open().containsKey(room)), room, user);
+        recordOf(user).thenApply(stays -> stays.open().containsKey(room)), room, user);
+  }
+
+  /** While this node is behind, each of the few reads under way follows a pause. */
+  private CompletableFuture<Stays> recordOf(String user) {
+    return chat.isBehind()
+        ? completedFuture(user).thenComposeAsync(memberships::read, AFTER_A_PAUSE)
+        : memberships.read(user);
   }
 
   /** The clerk decides, and so also where the read fails. */

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
@@ -31,7 +32,7 @@ public final class Conversion {
 
   private static final Logger LOG = LoggerFactory.getLogger(Conversion.class);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
-  private static final Duration BETWEEN_IDLE_LOOKS = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_IDLE_LOOKS = Duration.ofMillis(250);
   private static final long LONGEST_WAIT = Duration.ofSeconds(3).toNanos();
 
   private final Node node;
@@ -62,6 +63,22 @@ public final class Conversion {
    */
   public CompletableFuture<Void> whenUsable() {
     return converted;
+  }
+
+  /**
+   * Completes with whether this cluster has begun empty under its present name, so that clerks have
+   * written all its memberships. It fails until that is known, and the conversion has ended.
+   */
+  public CompletableFuture<Boolean> isClusterNew() {
+    return progress
+        .read()
+        .thenApply(
+            all -> {
+              if (all.stream().noneMatch(it -> it.stage() == Stage.DONE)) {
+                throw new IllegalStateException("The conversion has not ended");
+              }
+              return all.equals(Set.of(Progress.ofANewCluster(node.clusterName())));
+            });
   }
 
   /** Whether this node has found memberships that are yet to be converted. */
@@ -134,7 +151,7 @@ public final class Conversion {
             }
             open();
             if (seesAll && Reachability.isFirst(node)) {
-              store(self, completedFuture(new Progress(Stage.DONE, "")));
+              store(self, completedFuture(Progress.ofANewCluster(node.clusterName())));
             } else {
               self.sendAfter(BETWEEN_IDLE_LOOKS, true);
             }

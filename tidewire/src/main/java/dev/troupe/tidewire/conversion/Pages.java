@@ -19,7 +19,9 @@ import java.util.stream.IntStream;
 
 /** Does the conversion's work, one page of users at a time. */
 final class Pages {
-  private static final int USERS_A_PAGE = 1000;
+  /** Each page costs every node a pass over all its keys. */
+  private static final int USERS_A_PAGE = 10_000;
+
   private static final int SHARDS_A_PAGE = 32;
   private static final int USERS_AT_ONCE = 256;
 

@@ -7,7 +7,7 @@ import java.util.Comparator;
  * How far the conversion has come. It is stored after each page.
  *
  * @param after in a stage that goes by keys, the last that is done. In one that goes by shards, how
- *     many are
+ *     many are. Once all is done, it is empty unless there was nothing to convert
  */
 @TypeName("tidewire.ConversionProgress")
 record Progress(Stage stage, String after) {
@@ -26,6 +26,11 @@ record Progress(Stage stage, String after) {
     DROP_JOINS,
     DROP_SPANS,
     DONE
+  }
+
+  /** That of a cluster which has begun without earlier memberships. */
+  static Progress ofANewCluster(String name) {
+    return new Progress(Stage.DONE, "new: " + name);
   }
 
   boolean areAllConverted() {

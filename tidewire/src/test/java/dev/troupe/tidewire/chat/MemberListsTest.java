@@ -4,6 +4,7 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.log.RecordStore;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.Kind;
@@ -74,10 +75,6 @@ class MemberListsTest {
   @Test
   void afterARestoreTheFirstCompleteListFitsTheUsersRooms() {
     node.state()
-        .register("members-match-records-in", String.class)
-        .set("before the restore")
-        .join();
-    node.state()
         .set("members/hall", String.class)
         .addAll(IntStream.range(0, 100).mapToObj(it -> "gone " + it).toList())
         .join();
@@ -118,6 +115,28 @@ class MemberListsTest {
   }
 
   @Test
+  void aNewClusterMakesNoSuchPass() {
+    var listings = new AtomicInteger();
+    Detour.Change counted =
+        list -> {
+          listings.incrementAndGet();
+          return list.call();
+        };
+    var chat =
+        new Chat(
+            Detour.of(
+                Node.class,
+                node,
+                "recordStore",
+                store -> Detour.of(RecordStore.class, store.call(), "ids", counted)),
+            RestartLimit.DEFAULT);
+    chat.enroll("ada", "hall").join();
+
+    assertThat(membersOf(chat, "hall")).containsExactly("ada");
+    assertThat(listings).hasValue(0);
+  }
+
+  @Test
   void theListsHaveADeploymentsChangesOnceTheyAreDone() {
     var chat = new Chat(node, RestartLimit.DEFAULT);
     chat.whenMembersAreListed().join();
@@ -136,6 +155,10 @@ class MemberListsTest {
   private Node withRestoredRooms(List<String> rooms) {
     Stays stays =
         Stays.NONE.after(rooms.stream().map(room -> new Effect.In(room, Stay.LONG_AGO)).toList());
+    node.state()
+        .register("members-match-records-in", String.class)
+        .set("before the restore")
+        .join();
     node.recordStore("stays", Stays.class, Stays.NONE).promise("ada").join().commit(stays).join();
     return node;
   }
