@@ -1,5 +1,6 @@
 package dev.troupe.topics.admission;
 
+import dev.troupe.topics.submit.RetryAfter;
 import java.time.Duration;
 
 /**
@@ -185,7 +186,7 @@ public final class AdmissionWindow {
 
   /** See {@link RetryAfter}. */
   public Duration retryAfter() {
-    return retryAfter.atLeast(0);
+    return retryAfter.get();
   }
 
   private void resizeWindows(long now) {

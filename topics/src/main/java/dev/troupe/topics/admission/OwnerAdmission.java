@@ -1,5 +1,7 @@
 package dev.troupe.topics.admission;
 
+import dev.troupe.topics.submit.RetryAdvice;
+import dev.troupe.topics.submit.RetryAfter;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.topics.Receipt;
 import java.time.Duration;
@@ -25,23 +27,20 @@ public final class OwnerAdmission {
   private static final long LATE = Duration.ofMillis(600).toNanos();
   private static final long IN_TIME = Duration.ofMillis(200).toNanos();
   private static final double DOUBLES_EVERY = Duration.ofMillis(100).toNanos();
-  private static final double IN_FLIGHT_FOR = Duration.ofMillis(500).toNanos();
+  private static final Duration IN_FLIGHT_FOR = Duration.ofMillis(500);
   private static final double RATE_OVER = Duration.ofSeconds(2).toNanos();
   private static final long PERIOD = Duration.ofMillis(100).toNanos();
 
   private final AtomicLong inFlight = new AtomicLong();
   private final BriefLock lock = new BriefLock();
-  private final RetryAfter retryAfter = new RetryAfter();
+  private final RetryAdvice retries;
 
   private long periodBegan;
   private long storedInPeriod;
   private long quickestInPeriod = Long.MAX_VALUE;
 
   /** Bytes in a nanosecond. */
-  private double rate;
-
-  private long askedAt;
-  private volatile long refusedAt;
+  private volatile double rate;
 
   /** The longest that the quickest commit of a period has lately taken, and when that last held. */
   private volatile long ownWait;
@@ -50,8 +49,7 @@ public final class OwnerAdmission {
 
   public OwnerAdmission(long now) {
     periodBegan = now;
-    askedAt = now;
-    refusedAt = now - RetryAfter.QUIET;
+    retries = new RetryAdvice(now);
     ownWaitAt = now;
   }
 
@@ -88,27 +86,15 @@ public final class OwnerAdmission {
   public Receipt.@Nullable Overloaded refusal(long replicasWait, long now) {
     long own = ownWait(now);
     long wait = Math.max(own, replicasWait);
-    if (wait < IN_TIME && now - refusedAt >= RetryAfter.QUIET) {
+    if (wait < IN_TIME || inFlight.get() <= window(wait)) {
+      retries.onAdmitted(now);
       return null;
     }
-    lock.lock();
-    try {
-      long step = Math.clamp(now - askedAt, 0, RetryAfter.LONGEST_STEP);
-      askedAt = now;
-      if (wait < IN_TIME || inFlight.get() <= window(wait)) {
-        retryAfter.onAdmitted(step);
-        return null;
-      }
-      if (now - refusedAt >= RetryAfter.QUIET) {
-        retryAfter.reset();
-      }
-      refusedAt = now;
-      ownWaitAt = own >= replicasWait ? now : ownWaitAt;
-      retryAfter.onRefused(step);
-      return new Receipt.Overloaded(retryAfter.atLeast((long) IN_FLIGHT_FOR).toMillis());
-    } finally {
-      lock.unlock();
+    if (own >= replicasWait) {
+      ownWaitAt = now;
     }
+    long millis = Math.max(retries.onRefused(now).toMillis(), IN_FLIGHT_FOR.toMillis());
+    return new Receipt.Overloaded(millis);
   }
 
   private long ownWait(long now) {
@@ -116,13 +102,13 @@ public final class OwnerAdmission {
   }
 
   private double window(long wait) {
-    double narrowest = Math.max(LEAST_BYTES, rate * IN_FLIGHT_FOR);
+    double narrowest = Math.max(LEAST_BYTES, rate * IN_FLIGHT_FOR.toNanos());
     return wait >= LATE ? narrowest : narrowest * Math.pow(2, (LATE - wait) / DOUBLES_EVERY);
   }
 
   private void endPeriod(long now) {
     long length = now - periodBegan;
-    rate += (storedInPeriod - rate * length) / Math.max(RATE_OVER, length);
+    rate = rate + (storedInPeriod - rate * length) / Math.max(RATE_OVER, length);
     if (quickestInPeriod >= ownWait(now)) {
       ownWait = quickestInPeriod;
       ownWaitAt = now;

@@ -1,5 +1,6 @@
 package dev.troupe.topics.admission;
 
+import dev.troupe.topics.submit.RetryAfter;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;

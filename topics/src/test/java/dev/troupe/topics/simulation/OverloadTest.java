@@ -58,6 +58,23 @@ class OverloadTest {
     assertRecoversAndHasPublishedOnlyTheAccepted();
   }
 
+  /** T1283. */
+  @Test
+  void retriesArePutOffFurtherTheLongerAnyLimitRefuses() {
+    Network.Damage stall = stallTheWayTo(2, 3);
+    submitLargePostsOneByOne();
+
+    var receipts = new ArrayList<Receipt>();
+    for (int i = 0; i < 300; i++) {
+      receipts.addAll(submitAtOnce(1, "small"));
+      cluster.simulation().runFor(ofMillis(2));
+    }
+
+    assertThat(((Receipt.Overloaded) receipts.getLast()).retryAfterMillis()).isGreaterThan(500);
+    stall.heal();
+    assertRecoversAndHasPublishedOnlyTheAccepted();
+  }
+
   @Test
   void oneNodeOfThreeThatCannotKeepUpHoldsUpNoPublisher() {
     Network.Damage stall = stallTheWayTo(2);

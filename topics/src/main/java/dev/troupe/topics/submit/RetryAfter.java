@@ -1,4 +1,4 @@
-package dev.troupe.topics.admission;
+package dev.troupe.topics.submit;
 
 import dev.troupe.topics.Receipt;
 import java.time.Duration;
@@ -9,15 +9,15 @@ import java.time.Duration;
  *
  * <p>Its user guards it. A <i>step</i> is the nanoseconds since the request before.
  */
-final class RetryAfter {
+public final class RetryAfter {
   /** The shortest wait that a refusal asks for. */
-  static final Duration SOONEST = Duration.ofMillis(new Receipt.Overloaded().retryAfterMillis());
+  public static final Duration SOONEST = Duration.ofMillis(new Receipt.Overloaded().retryAfterMillis());
 
   /** No more of the time between two requests counts, so a pause or a lull proves nothing. */
-  static final long LONGEST_STEP = Duration.ofMillis(5).toNanos();
+  public static final long LONGEST_STEP = Duration.ofMillis(5).toNanos();
 
   /** An overload is over after so long without a refusal. */
-  static final long QUIET = Duration.ofSeconds(1).toNanos();
+  public static final long QUIET = Duration.ofSeconds(1).toNanos();
 
   private static final long LATEST = Duration.ofSeconds(30).toNanos();
 
@@ -26,20 +26,19 @@ final class RetryAfter {
 
   private long nanos;
 
-  void onRefused(long step) {
+  public void onRefused(long step) {
     nanos = Math.min(LATEST, nanos + step);
   }
 
-  void onAdmitted(long step) {
+  public void onAdmitted(long step) {
     nanos = Math.max(0, nanos - step / ADMITTED_FOR_EACH_REFUSED);
   }
 
-  void reset() {
+  public void reset() {
     nanos = 0;
   }
 
-  /** But no sooner than so many nanoseconds. */
-  Duration atLeast(long wait) {
-    return Duration.ofNanos(Math.clamp(Math.max(wait, nanos), SOONEST.toNanos(), LATEST));
+  public Duration get() {
+    return Duration.ofNanos(Math.max(SOONEST.toNanos(), nanos));
   }
 }
