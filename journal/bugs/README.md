@@ -682,3 +682,5 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T1281](T1281-no-check-sees-the-store-fall-behind.md). No check sees the store fall behind
 - [S1282](S1282-a-slow-home-holds-up-reads-from-others.md). One slow home holds up the reads from all others, and has them asked again
 - [D1266](D1266-reads-of-a-group-that-is-down-hold-up-all.md). Reads of a group that is down hold up all others
+- [T1283](T1283-retries-outnumber-posts.md). After a death, retries outnumber the posts eight to one
+- [N1284](N1284-slow-look-ups-ask-every-replica.md). Slow look-ups ask every replica, and a crowd retries as often as one

@@ -1,8 +1,8 @@
 package dev.troupe.log.blocks;
 
+import dev.troupe.cluster.protocol.HedgeBudget;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
-import dev.troupe.log.time.HedgeBudget;
 import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.time.Silences;
 import dev.troupe.log.wire.LogMessage;

@@ -31,7 +31,8 @@ class QuorumReadTest {
   private static final NodeId QUICK = new NodeId("quick", 1);
 
   private final ManualHost host = new ManualHost();
-  private final Questions questions = new Questions(host, new dev.troupe.log.time.HedgeBudget());
+  private final Questions questions =
+      new Questions(host, new dev.troupe.cluster.protocol.HedgeBudget());
   private int results;
 
   @Test

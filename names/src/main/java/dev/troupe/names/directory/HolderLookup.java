@@ -2,6 +2,7 @@ package dev.troupe.names.directory;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.troupe.cluster.protocol.HedgeBudget;
 import dev.troupe.names.lock.LockHolder;
 import dev.troupe.names.lock.ReachableReplicas;
 import dev.troupe.names.rpc.NamesRpc;
@@ -87,8 +88,8 @@ final class HolderLookup {
   }
 
   /** Asks one more replica if none has named a holder yet, since one may just have died. */
-  void hedge() {
-    if (!done && named.isEmpty()) {
+  void hedge(HedgeBudget budget) {
+    if (!done && named.isEmpty() && budget.trySpend()) {
       askUpTo(Integer.bitCount(asked) + 1, replicas.responsive());
     }
   }
@@ -103,6 +104,10 @@ final class HolderLookup {
     if (outstanding == 0) {
       rpc.soon(this::review);
     }
+  }
+
+  boolean isNarrow() {
+    return !wide && !done;
   }
 
   boolean isDone() {

@@ -32,6 +32,8 @@ public final class NamesRpc {
 
   private static final long FIRST_RETRY = Duration.ofMillis(4).toNanos();
   private static final long SLOWEST_RETRY = Duration.ofMillis(200).toNanos();
+  private static final long SLOWEST_IN_A_CROWD = Duration.ofSeconds(1).toNanos();
+  private static final long PAUSE_FOR_EACH_RETRY = Duration.ofNanos(100_000).toNanos();
 
   private final Host<NamesMessage> host;
   private final TaskQueue taskQueue;
@@ -40,6 +42,9 @@ public final class NamesRpc {
   private final long origin;
   private final Map<NodeId, Conversations> conversations = new LinkedHashMap<>();
   private volatile @Nullable View view;
+
+  /** How many tasks are in their pause after a failure. */
+  private int retries;
 
   public NamesRpc(Host<NamesMessage> host, Respondent respondent) {
     this.host = host;
@@ -87,10 +92,20 @@ public final class NamesRpc {
     taskQueue.add(live, task);
   }
 
-  /** Runs a task after a random pause that grows with the failures, so that rivals fall apart. */
+  /**
+   * Runs a task after a random pause that grows with the failures, so that rivals fall apart. It
+   * grows further while a crowd is waiting, whose tries would keep their answers late.
+   */
   public void retry(int failures, Runnable task) {
-    long longest = Math.min(SLOWEST_RETRY, FIRST_RETRY << Math.min(failures, 16));
-    afterAbout(random().nextLong(longest / 4, longest), task);
+    long slowest = Math.clamp(retries * PAUSE_FOR_EACH_RETRY, SLOWEST_RETRY, SLOWEST_IN_A_CROWD);
+    long longest = Math.min(slowest, FIRST_RETRY << Math.min(failures, 16));
+    retries++;
+    afterAbout(
+        random().nextLong(longest / 4, longest),
+        () -> {
+          retries--;
+          task.run();
+        });
   }
 
   /** Whether this start has been admitted to the cluster. Until then it has no view. */

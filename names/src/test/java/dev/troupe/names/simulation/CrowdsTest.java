@@ -61,6 +61,7 @@ class CrowdsTest implements Scenario {
   private final List<String> bequeathed = new ArrayList<>();
   private int summonses;
   private int finds;
+  private int namesAsked;
   private int won;
   private int late;
   private int lateThoughSent;
@@ -219,6 +220,48 @@ class CrowdsTest implements Scenario {
     assertThat(finds).isLessThan(LAMPS / 20);
   }
 
+  /** N1284. */
+  @Test
+  void lookUpsThatAreAllSlowAskFewMoreReplicas() {
+    startLampsWithNextOwners();
+    simulation.network().delay(simulation.machine(NEXT_OWNER), ofMillis(200));
+    var found = new ArrayList<LookupResult>();
+    namesAsked = 0;
+
+    on(
+        NEXT_OWNER,
+        asker ->
+            IntStream.range(0, LAMPS)
+                .forEach(id -> asker.directory.guess("lamp/" + id, true, found::add)));
+
+    simulation.runUntil(ofSeconds(3), () -> found.size() == LAMPS);
+    assertThat(namesAsked).isLessThan(LAMPS * 3 / 2);
+  }
+
+  /** N1284. */
+  @Test
+  void aCrowdThatKeepsFailingTriesLessOftenThanOneAlone() {
+    assertThat(triesOfEachInASecond(1)).isGreaterThan(5);
+    assertThat(triesOfEachInASecond(20_000)).isLessThan(2);
+  }
+
+  private double triesOfEachInASecond(int crowd) {
+    var tries = new AtomicInteger();
+    long until = simulation.now() + ofSeconds(6).toNanos();
+    on(HOST, host -> IntStream.range(0, crowd).forEach(_ -> failUntil(host, until, 0, tries)));
+    simulation.runFor(ofSeconds(3));
+    tries.set(0);
+    simulation.runFor(ofSeconds(3));
+    return tries.get() / 3.0 / crowd;
+  }
+
+  private void failUntil(NamesProtocol node, long until, int failures, AtomicInteger tries) {
+    if (simulation.now() < until) {
+      tries.incrementAndGet();
+      node.rpc.retry(failures, () -> failUntil(node, until, failures + 1, tries));
+    }
+  }
+
   /** All run on the host. The others offer to, and have leases, since each holds one name. */
   private void startLampsWithNextOwners() {
     for (int node = 0; node <= NEXT_OWNER; node++) {
@@ -281,8 +324,9 @@ class CrowdsTest implements Scenario {
       onSummoned(revive.names());
     } else if (note instanceof NamesMessage.Asked(_, NamesQuestion.Bequest bequest)) {
       bequeathed.addAll(bequest.revive().names());
-    } else if (note instanceof NamesMessage.Asked(_, NamesQuestion.Find _)) {
+    } else if (note instanceof NamesMessage.Asked(_, NamesQuestion.Find find)) {
       finds++;
+      namesAsked += find.names().size();
     } else if (note instanceof NamesMessage.Asked(_, NamesQuestion.Petition petition)) {
       LockOperations.read(petition.operations(), (_, _, _, name) -> claimed.add(name.toString()));
     }

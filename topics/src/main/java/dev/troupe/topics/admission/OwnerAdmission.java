@@ -1,9 +1,9 @@
 package dev.troupe.topics.admission;
 
-import dev.troupe.topics.submit.RetryAdvice;
-import dev.troupe.topics.submit.RetryAfter;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.topics.Receipt;
+import dev.troupe.topics.submit.RetryAdvice;
+import dev.troupe.topics.submit.RetryAfter;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;

@@ -11,7 +11,8 @@ import java.time.Duration;
  */
 public final class RetryAfter {
   /** The shortest wait that a refusal asks for. */
-  public static final Duration SOONEST = Duration.ofMillis(new Receipt.Overloaded().retryAfterMillis());
+  public static final Duration SOONEST =
+      Duration.ofMillis(new Receipt.Overloaded().retryAfterMillis());
 
   /** No more of the time between two requests counts, so a pause or a lull proves nothing. */
   public static final long LONGEST_STEP = Duration.ofMillis(5).toNanos();

@@ -68,6 +68,11 @@ public final class OwnerSearches {
     open.decrementAndGet();
   }
 
+  /** How many relays are attaching. */
+  public int openCount() {
+    return open.get();
+  }
+
   /** See {@link dev.troupe.topics.TopicKind#expect}. */
   public Subscription expect(Pid<?> process) {
     var expectation = new Expectation(process);

@@ -1,10 +1,10 @@
 package dev.troupe.topics.admission;
 
-import dev.troupe.topics.submit.RetryAfter;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.topics.submit.RetryAfter;
 import java.time.Duration;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

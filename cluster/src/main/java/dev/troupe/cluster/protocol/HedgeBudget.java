@@ -1,4 +1,4 @@
-package dev.troupe.log.time;
+package dev.troupe.cluster.protocol;
 
 /**
  * What one node may send to a further seat because the first is late. When all seats are behind,
