@@ -34,3 +34,43 @@ A seat that owes 4,096 replies is asked no further question. Each queue of the s
 The time is measured, so a cold disk counts too. While commits come, merges and repairs together take at most half of the thread's time. With none for 100 ms, as after a restart of all nodes, they take all of it.
 
 No job overtakes an earlier commit. A merge's answer must have every commit that was let in under the former roster, which the single queue had ensured by accident of its order.
+
+## What each change gained
+
+The simulated figures are from `SteadyStoriesTest`, each test of which has one cause. For them the simulator's disk takes time for each byte or row, and the store's clock shows that time.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The hedges' budget: requests for each commit, when all five seats are behind | 4.9 | Under 3.4 |
+| Probes: requests for 2,000 commits in 2 s, while two of three seats decline | 50,000 | Under 7,000 |
+| Copies for a late third seat: comparisons after it has hung for 0.8 or 4 s | 66 | None |
+| The store's shares: the slowest commit while an empty seat merges | 1.18 s | Under 0.2 s |
+| No deadline while seats answer: entities that a burst of saves costs their names | Over half | None |
+| The merges' window: reads that fail on a slow link | 57 of 120 | None |
+
+The cache was measured with `SeatCommits`, changed to 200,000 names at 40,000 commits a second, on a heap of 17 GiB. The three ran in turn, twice, on two cores of a busy machine. The second row also has RocksDB's new settings.
+
+| | The store's thread, µs a commit | All threads | Reopening, s |
+| --- | --- | --- | --- |
+| One limit of 256 MiB | 10.5, 10.9 | 17.5, 16.6 | 5.2, 5.9 |
+| Idle names stay, with a journal of 256 MiB | 9.2, 8.5 | 15.0, 13.0 | 5.3, 4.9 |
+| The same with a journal of 1 GiB | 6.8, 6.6 | 10.6, 10.3 | 14.1, 13.7 |
+
+The longer journal lost, since it adds 9 s to every restart. What remains of the cost is that each name's rows are written once for each length of the journal.
+
+Each of these runs on real nodes was made once, with the sign-ins' searches switched off.
+
+| Run | Code | Outcome |
+| --- | --- | --- |
+| The gate's `four`, on 32 quiet cores | All but the lines of reads and the merges' window | It passed, with a p99 of 54 ms, nothing refused and 4.3 cores a node. Batches were 1 ms old |
+| Four nodes of 4 cores, with 66,667 rooms and 8,800 posts a second each | `b09d7e51` | It passed, so that size does not show the collapse |
+| `empty-return-hard` at four fifths, on 16 cores | As `four` | No collapse. All were live 19.5 s after the death, and the return cost no second a p99 over 250 ms. **It failed its audit:** the last signal came after 5.08 s, on saturated cores |
+| Six nodes of 2 cores that were 87% busy in calm, and one death | All | No collapse. All were live after 18 s. **It failed its audit** on late signals and slow sign-ins. The repair raised the p99 to 2.5 s for 15 s, and had not ended after 35 s: five sixths of all groups took a step, and the merges got about a twentieth of a core |
+
+## Wrong guesses, and what was left
+
+- **A fixed 500 ms for a stalled seat** brought the storm back, with 4.8 requests a commit. A seat that is far behind answers in large batches, and is silent between them. So that time follows the usual one too.
+- **Merged names were first cached, and dropped once written.** Until then they still pushed out the idle names of commits. Writing them straight to their rows also spares the journal.
+- **One budget for the retries of declined requests** was not built. Shards that stay down would use it up, and starve those that have come back.
+- **A pause between the store's batches** was measured and not built, since it helps in calm and no collapse. With 0, 1 and 2 ms, swapped every 5 s on three nodes, the store's threads took 0.57, 0.43 and 0.35 cores, and the protocol's 0.24, 0.21 and 0.20. It must not slow an entity that saves in sequence.
+- A share is a share of the thread's time on the clock. On a node without idle cores, background work therefore gets little, and the repair takes longer.
