@@ -8,6 +8,6 @@
 
 **Fix.** `Context.setUrgent` gives a process the next stint of a worker, and the leases' process uses it.
 
-**Test.** `UrgentProcessTest`. Its control shows the old wait behind a crowd.
+**Test.** `LeasesUnderLoadTest`, whose lease lapses without the flag, and `UrgentProcessTest`.
 
 **Cost.** One flag in each process, within its padding, and one more look at a queue in each stint.
