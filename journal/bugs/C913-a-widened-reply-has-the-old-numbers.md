@@ -1,4 +1,4 @@
-# C913. A widened reply arrives with numbers of the old width
+# C913. A widened reply arrives with numbers of the old width (partly open)
 
 **Found by** a model's test of applications' types on three real nodes.
 
@@ -15,6 +15,10 @@ Any other pid has the mark, which is now a hash of the names of all types within
 So the sender refuses such a message for any name, and for an entity's pid on another node, since that may come from a look-up. A field of a generic type whose pids take a type argument now has a mark of those arguments.
 
 Stored values, topics, groups and factories are declared with a `Class`. A program that wants typed elements there needs an unchecked cast, and the compiler says so. They stay as they are.
+
+**What is open.** A pid that is itself the whole message to a name or an entity has no field, and so no mark. If it takes a collection, and two versions differ in its elements, the reply has the sender's.
+The first form of the rule refused such pids too. That broke eight of the project's own tests, which send a bare pid that takes no collection, as many programs will. Refusing only the generic reply would fail on another node alone, and in the receiver.
+`BareCollectionsTest#norDoesACallerWhoseRequestIsItsBarePid` is marked.
 
 **Test.** `BareCollectionsTest` has the calls and the refusals, and `TypeArgumentsTest` the marks. The marked `aHolderNeverGetsElementsOfAnotherType` now also demands the refusal.
 

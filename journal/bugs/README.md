@@ -593,7 +593,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [C910](C910-a-salting-constructor-passes-the-read-back.md). A value that reads differently each time is stored
 - [S911](S911-homes-never-agree-on-unequal-readings.md). An agreed read always fails if two readings of a value are not equal
 - [S912](S912-equals-hides-a-change.md). A subscriber misses a change that `equals` overlooks
-- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width
+- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width (*open*)
 - [C1360](C1360-a-sorted-map-loses-its-comparator.md). A sorted map within a Kotlin class loses its comparator
 - [S920](S920-a-fence-takes-the-other-value-of-a-place.md). An entity's fence takes the other value of a shared place
 - [C921](C921-an-added-value-class-makes-a-record-unreadable.md). An added value class makes a Java record's values unreadable

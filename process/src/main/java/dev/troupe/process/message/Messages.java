@@ -1,6 +1,7 @@
 package dev.troupe.process.message;
 
 import dev.troupe.process.InvalidMessageException;
+import dev.troupe.process.Recipient;
 import java.util.Collection;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ public final class Messages {
       new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-          return type.getTypeParameters().length > 0
+          return (type.getTypeParameters().length > 0 && !Recipient.class.isAssignableFrom(type))
               || Collection.class.isAssignableFrom(type)
               || Map.class.isAssignableFrom(type);
         }
@@ -32,7 +33,8 @@ public final class Messages {
 
   /**
    * Refuses a message whose type has arguments, as a collection's has. A name or an entity is known
-   * to other nodes without them, so another version would get elements of the wrong type.
+   * to other nodes without them, so another version would get elements of the wrong type. A pid may
+   * pass, since few take such messages.
    */
   public static void requireNoTypeArguments(Object message, Object recipient) {
     Class<?> type = Traced.unwrap(message).getClass();

@@ -276,7 +276,7 @@ class UnfoundHolderTest {
 
     cluster.simulation().runFor(ofMillis(3500));
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
-    assertThat(bystander.heard).containsExactly(Reason.NORMAL);
+    assertThat(bystander.heard).containsExactly(Reason.SENDS_DROPPED);
 
     cluster.simulation().runFor(ofSeconds(10));
     assertThat(holder.heard).hasSize(1);
@@ -296,7 +296,7 @@ class UnfoundHolderTest {
 
   @ParameterizedTest
   @EnumSource
-  void aBystanderWhoseMessageWaitsBehindThemGetsThatAndTheTrueReason(Tie tie) {
+  void aBystanderWhoseMessageWaitsBehindThemGetsThatAndTheNewsOfTheDrop(Tie tie) {
     var _ =
         cluster.<Object>spawn(
             0,
@@ -310,7 +310,7 @@ class UnfoundHolderTest {
 
     cluster.simulation().runFor(ofMillis(1000 + 3700));
 
-    assertThat(bystander.heard).containsExactly("aside", Reason.NORMAL);
+    assertThat(bystander.heard).containsExactly("aside", Reason.SENDS_DROPPED);
     assertThat(holder.heard).isEmpty();
   }
 
