@@ -67,7 +67,11 @@ public final class Memberships {
     var office = new NodesOffice();
     clerks =
         node.keepWithNotes(
-            "stays-clerk", Note.class, Note.NONE, note -> new Clerk(office, note), options.withRevival());
+            "stays-clerk",
+            Note.class,
+            Note.NONE,
+            note -> new Clerk(office, note),
+            options.withRevival());
   }
 
   /** See {@link Leases#start}. */
