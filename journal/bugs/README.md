@@ -593,7 +593,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [C910](C910-a-salting-constructor-passes-the-read-back.md). A value that reads differently each time is stored
 - [S911](S911-homes-never-agree-on-unequal-readings.md). An agreed read always fails if two readings of a value are not equal
 - [S912](S912-equals-hides-a-change.md). A subscriber misses a change that `equals` overlooks
-- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width
+- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width (*open*)
 - [C1360](C1360-a-sorted-map-loses-its-comparator.md). A sorted map within a Kotlin class loses its comparator
 - [S920](S920-a-fence-takes-the-other-value-of-a-place.md). An entity's fence takes the other value of a shared place
 - [C921](C921-an-added-value-class-makes-a-record-unreadable.md). An added value class makes a Java record's values unreadable
@@ -687,3 +687,5 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S1282](S1282-a-slow-home-holds-up-reads-from-others.md). One slow home holds up the reads from all others, and has them asked again
 - [W1200](W1200-a-change-is-never-answered.md). A join or a leave is never answered
 - [D1266](D1266-reads-of-a-group-that-is-down-hold-up-all.md). Reads of a group that is down hold up all others
+- [T1283](T1283-retries-outnumber-posts.md). After a death, retries outnumber the posts eight to one
+- [N1284](N1284-slow-look-ups-ask-every-replica.md). Slow look-ups ask every replica, and a crowd retries as often as one
