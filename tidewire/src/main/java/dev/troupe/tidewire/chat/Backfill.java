@@ -24,7 +24,8 @@ import java.util.stream.IntStream;
 /**
  * Brings all {@link MemberLists} into line with the users' records, once for each name that the
  * cluster has. Earlier formats may have left them wrong, and a restore brings a list and its users
- * back at different ages. A new cluster needs none of it. Each node runs this until it has been done, and the first by name does it.
+ * back at different ages. A new cluster needs none of it. Each node runs this until it has been
+ * done, and the first by name does it.
  */
 final class Backfill implements Behavior<Boolean> {
   /** It holds the name of the cluster in which this was last done. */
