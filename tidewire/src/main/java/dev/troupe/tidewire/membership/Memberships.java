@@ -8,7 +8,6 @@ import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.node.Node;
 import dev.troupe.state.SharedSet;
-import dev.troupe.state.State;
 import dev.troupe.tidewire.lease.Leases;
 import dev.troupe.tidewire.stays.Intent;
 import dev.troupe.tidewire.stays.Revision;
@@ -37,7 +36,7 @@ public final class Memberships {
   public static final String STAYS_OF = RECORDS + "/";
 
   /** Few enough for a crowd to fill their batches. Their notes are stored, so this is fixed. */
-  private static final int CLERKS = 64;
+  static final int CLERKS = 64;
 
   private static final Duration TO_SETTLE = Duration.ofSeconds(4);
   private static final Duration TO_REPAIR = Duration.ofSeconds(10);
@@ -77,7 +76,7 @@ public final class Memberships {
   /** See {@link Leases#start}. */
   public void start() {
     leases.start();
-    node.spawn(new Spares(this));
+    node.spawn(new Spares(node, this));
   }
 
   /**
@@ -177,15 +176,6 @@ public final class Memberships {
     return clerk(user).ask(reply -> new ClerkMessage.DropSpares(user, reply), TO_REPAIR);
   }
 
-  State state() {
-    return node.state();
-  }
-
-  /** Whether all members are in reach, and none has an earlier name. */
-  boolean isFirstOfAllNodes() {
-    return Reachability.isFirst(node) && Reachability.absentFrom(node).isEmpty();
-  }
-
   private boolean isUsable() {
     return whenUsable.get().state() == Future.State.SUCCESS;
   }
@@ -195,7 +185,11 @@ public final class Memberships {
   }
 
   private Kept<ClerkMessage> clerk(String user) {
-    return clerks.get(Integer.toString(records.shardOf(user) % CLERKS));
+    return clerks.get(Integer.toString(clerkNumber(user)));
+  }
+
+  private int clerkNumber(String user) {
+    return records.shardOf(user) % CLERKS;
   }
 
   private final class NodesOffice implements Office {
@@ -216,7 +210,7 @@ public final class Memberships {
 
     @Override
     public SharedSet<Revision> sparesOf(String user) {
-      return node.state().set(Spares.PREFIX + user, Revision.class);
+      return Spares.of(node.state(), clerkNumber(user)).at(user);
     }
 
     @Override

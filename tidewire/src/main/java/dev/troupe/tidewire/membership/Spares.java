@@ -1,8 +1,13 @@
 package dev.troupe.tidewire.membership;
 
+import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.state.Kind;
 import dev.troupe.state.Page;
+import dev.troupe.state.SharedMap;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
 import dev.troupe.tidewire.stays.Revision;
 import dev.troupe.tidewire.stays.Stays;
 import java.time.Duration;
@@ -18,17 +23,26 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>This process has them dropped once the record is on three disks again.
  */
-final class Spares implements Behavior<String> {
-  /** Makes a user's name the key of its spare revisions. */
-  static final String PREFIX = "spare-stays/";
-
+final class Spares implements Behavior<Boolean> {
+  private static final String PREFIX = "spare-stays/";
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(30);
   private static final int USERS_AT_ONCE = 64;
+  private static final int USERS_A_PAGE = 1000;
 
+  private final Node node;
   private final Memberships memberships;
 
-  Spares(Memberships memberships) {
+  /** The clerk whose users' turn it is. */
+  private int clerk;
+
+  Spares(Node node, Memberships memberships) {
+    this.node = node;
     this.memberships = memberships;
+  }
+
+  /** Those of one clerk's users share a key, so that a sweep need not search all keys. */
+  static SharedMap<String, SharedSet<Revision>, Set<Revision>> of(State state, int clerk) {
+    return state.map(PREFIX + clerk, String.class, Kind.set(Revision.class));
   }
 
   /** The record with the changes that it has lost. */
@@ -44,39 +58,38 @@ final class Spares implements Behavior<String> {
   }
 
   @Override
-  public void onStart(Context<String> self) {
+  public void onStart(Context<Boolean> self) {
     sweepLater(self);
   }
 
   @Override
-  public void onMessage(Context<String> self, String lastKey) {
-    if (memberships.isFirstOfAllNodes()) {
+  public void onMessage(Context<Boolean> self, Boolean due) {
+    if (clerk < Memberships.CLERKS
+        && Reachability.isFirst(node)
+        && Reachability.absentFrom(node).isEmpty()) {
+      var spares = of(node.state(), clerk++);
       self.onComplete(
-          memberships.state().keys(PREFIX, lastKey, USERS_AT_ONCE),
-          page -> sweep(self, page),
-          _ -> sweepLater(self));
+          spares.keys(USERS_A_PAGE).thenCompose(first -> drop(spares, first)),
+          _ -> self.pid().send(true),
+          _ -> self.pid().send(true));
     } else {
       sweepLater(self);
     }
   }
 
-  private void sweep(Context<String> self, Page<String> keys) {
-    self.onComplete(
-        CompletableFuture.allOf(
-            keys.items().stream()
-                .map(key -> memberships.dropSpares(key.substring(PREFIX.length())))
-                .toArray(CompletableFuture<?>[]::new)),
-        _ -> {
-          if (keys.more() && !keys.items().isEmpty()) {
-            self.pid().send(keys.items().getLast());
-          } else {
-            sweepLater(self);
-          }
-        },
-        _ -> sweepLater(self));
+  private CompletableFuture<Void> drop(SharedMap<String, ?, ?> spares, Page<String> users) {
+    return Fanout.forEach(users.items(), USERS_AT_ONCE, memberships::dropSpares)
+        .thenCompose(
+            _ ->
+                users.more() && !users.items().isEmpty()
+                    ? spares
+                        .keys(users.items().getLast(), USERS_A_PAGE)
+                        .thenCompose(next -> drop(spares, next))
+                    : CompletableFuture.completedFuture(null));
   }
 
-  private static void sweepLater(Context<String> self) {
-    self.sendAfter(BETWEEN_SWEEPS, "");
+  private void sweepLater(Context<Boolean> self) {
+    clerk = 0;
+    self.sendAfter(BETWEEN_SWEEPS, true);
   }
 }

@@ -8,6 +8,7 @@ import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.node.Node;
 import dev.troupe.simulator.TestCluster;
 import dev.troupe.simulator.TestPlan;
+import dev.troupe.state.Kind;
 import dev.troupe.tidewire.lease.Lease;
 import dev.troupe.tidewire.membership.Memberships;
 import dev.troupe.tidewire.stays.Effect;
@@ -189,11 +190,11 @@ class SimulatedMembershipsTest {
         cluster.run(0, site -> assertThat(story.change(site, user, "hall", isIn)).isTrue());
       }
     }
-    assertThat(sparesIn(cluster)).isNotEmpty();
+    assertThat(usersWithSpares(cluster)).isNotEmpty();
 
     cluster.restart(3);
     cluster.advance(ofSeconds(70));
-    assertThat(sparesIn(cluster)).isEmpty();
+    assertThat(usersWithSpares(cluster)).isEmpty();
     cluster.run(3, story::checkAtRest);
   }
 
@@ -224,13 +225,14 @@ class SimulatedMembershipsTest {
     assertThat(absent.known).containsEntry("ada", 1000L * thousands);
   }
 
-  private static List<Revision> sparesIn(TestCluster<Site> cluster) {
-    var spares = new ArrayList<Revision>();
+  private static List<String> usersWithSpares(TestCluster<Site> cluster) {
+    var users = new ArrayList<String>();
     for (String user : USERS) {
-      var set = cluster.node(0).state().set("spare-stays/" + user, Revision.class);
-      spares.addAll(cluster.await(set.readAgreed()).value());
+      String key = "spare-stays/" + cluster.application(0).memberships.clerkOf(user).id();
+      var spares = cluster.node(0).state().map(key, String.class, Kind.set(Revision.class));
+      users.addAll(cluster.await(spares.readAgreed()).value().keySet());
     }
-    return spares;
+    return users;
   }
 
   private static TestPlan<Site> plan(int nodes) {
