@@ -28,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class Site implements AutoCloseable {
   private static final JsonMapper JSON = JsonMapper.shared();
   private static final Pattern LOOPBACK = Pattern.compile("(127\\.0\\.0\\.1|localhost)(:\\d+)?");
-  private static final Pattern FILE = Pattern.compile("/(?:client/)?[a-z]+\\.(html|css|js|svg)");
+  private static final Pattern FILE = Pattern.compile("/(?:client/)?[a-z-]+\\.(html|css|js|svg)");
   private static final Map<String, String> TYPES =
       Map.of(
           "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
