@@ -8,7 +8,7 @@ A record is the head of a log that nobody holds, so seats, merges, sweeps and ba
 
 | Question | Options | Choice |
 | --- | --- | --- |
-| When is a read sure? | The design took equal heads at a majority for committed, whatever was promised. Its model has no merges. But a merge can copy a failed commit to a seat that has already promised the next writer, who has seen the older head and will replace it | A seat counts only if it has promised nothing above its head. So a read is unsettled during a pass, and after an abandoned promise until the next one |
+| When is a read sure? | The design took equal heads at a majority for committed, whatever was promised. Its model has no merges. But a merge can copy a failed commit to a seat that has already promised the next writer, who has seen the older head and will replace it | A seat counts only if it has promised nothing above its head. So a read is unsettled during a pass, and after an abandoned promise until the next one. Forty random seeds miss the design's rule, and `RecordStoreStoriesTest` has the story that catches it |
 | What settles a read? | The reader could commit what it finds. It would then fence off the clerk, and a crowd of readers would write | It says `Unsettled`, and the application asks its writer |
 | Where does a commit go? | To three seats of five, as a post does. After a zone's loss most majorities would then differ, and each sign-in would cost a pass | To all. Of 200 reads after the loss of one zone in three, all were settled and none wrote |
 | The third disk in a group of three | To wait for it stalls every change while a node is away. A stand-in within the log would have to be known to every merge | It waits unless that seat is late, and then says that it has two copies. The clerk finds the third |
@@ -26,7 +26,7 @@ The figures of the last row are arithmetic, and 512 was not tuned.
 
 The users with notes go first, since only a user's first conversion counts, and its notes overrule its keys. The first draft missed that a user whose only leave is only noted converts to an empty record, which is none, so that its keys would have brought the room back. It now gets a mark. The old notes are read through `RecordStore` too, so no entity starts.
 
-Real folders of formats 2, 3, 6, 7 and 8 were converted on four nodes, with one node late and all killed twice on the way. Each had 300 users, and was left by a kill in the middle of changes.
+Real folders of formats 2, 3, 6, 7 and 8 were converted on four nodes, with one node late. Each had 300 users or more, and was left by a kill in the middle of changes. For formats 3 and 8, all nodes were killed again while users were converted, and while their keys were deleted. Kills by the clock, in the other runs, came while the pass still waited for the replicas to agree, which takes up to 15 s after a start.
 
 `Backfill` at first ran in new clusters too, and listed the rooms eight at a time. Each page of keys costs every node a pass over all its keys, and in a loaded run of four nodes such passes took 11% of the CPU. A cluster that has begun empty now skips it, a page has 2,000 lists, and it slows down while its node is behind.
 

@@ -122,6 +122,25 @@ class RecordStoreStoriesTest {
   }
 
   @Test
+  void aFailedCommitThatAMergeHasSpreadIsNotRead() {
+    start(3);
+    write(0, "ada", "old");
+    RecordPromise<String> first = cluster.await(store(0).promise("ada"));
+    var cut = simulation.network().isolate(cluster.machine(0));
+    assertFailsWith(first.commit("failed"), TimeoutException.class);
+    RecordPromise<String> second = cluster.await(store(1).promise("ada"));
+    cut.heal();
+    simulation.runFor(ofSeconds(20));
+    assertThat(stored().stream().map(entries -> entries.getFirst().head()).distinct()).hasSize(1);
+
+    assertThat(cluster.await(store(2).read("ada"))).isInstanceOf(RecordRead.Unsettled.class);
+
+    cluster.await(second.commit(second.value()));
+    simulation.runFor(ofMillis(100));
+    assertThat(valueOf(store(2).read("ada"))).isEqualTo("old");
+  }
+
+  @Test
   void aGroupOfThreeCommitsOnThreeDisksAndSaysIfItHasOnlyTwo() {
     start(3);
     assertThat(IDS.stream().map(id -> write(0, id, id))).allMatch(RecordCommit::hasThreeCopies);
