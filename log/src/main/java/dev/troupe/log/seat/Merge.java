@@ -126,7 +126,7 @@ final class Merge {
       // A seat that is alone must find damage before it votes, too.
       deleteSweptAbove(Bytes.EMPTY);
     } else {
-      copyAbove(Bytes.EMPTY);
+      beginWithASource();
     }
   }
 
@@ -165,14 +165,18 @@ final class Merge {
     merges.onChosen(this);
   }
 
-  private void copyAbove(Bytes after) {
+  private void beginWithASource() {
     merges.onDisk(
         this,
         entries -> {
           raise(entries, new Floor(sweep, Ballot.NONE));
-          return MergePage.ofDigests(entries, shard, after);
+          return Range.above(entries, shard, Bytes.EMPTY);
         },
-        known -> merges.comparePage(this, sources.element(), after, known, this::onCompared));
+        this::compare);
+  }
+
+  private void compare(Range range) {
+    merges.comparePage(this, sources.element(), range.after(), range.known(), this::onCompared);
   }
 
   private void onCompared(Compared answer) {
@@ -185,11 +189,11 @@ final class Merge {
           if (answer.through().isEmpty()) {
             raise(entries, theirs);
           }
-          return answer.through();
+          return answer.through().map(last -> Range.above(entries, shard, last));
         },
-        through -> {
-          if (through.isPresent()) {
-            copyAbove(through.get());
+        next -> {
+          if (next.isPresent()) {
+            compare(next.get());
           } else {
             sources.remove();
             floor = null;
@@ -216,5 +220,12 @@ final class Merge {
 
   private void raise(Entries entries, Floor to) {
     entries.setFloor(shard, entries.floor(shard).max(to));
+  }
+
+  /** What this disk has of the next names. */
+  private record Range(Bytes after, MergePage<EntryDigest> known) {
+    static Range above(Entries entries, int shard, Bytes after) {
+      return new Range(after, MergePage.ofDigests(entries, shard, after));
+    }
   }
 }

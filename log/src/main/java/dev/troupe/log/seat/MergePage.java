@@ -21,8 +21,10 @@ import java.util.function.Consumer;
  * @param through the last name that was looked at, or none if the shard has no more
  */
 record MergePage<T>(List<T> items, Optional<Bytes> through) {
-  private static final int MOST_ENTRIES = 128;
-  static final int MOST_BYTES = 64 << 10;
+  /** A shard may have 20,000, and its pages follow each other. One takes the store about 2 ms. */
+  private static final int MOST_ENTRIES = 512;
+
+  static final int MOST_BYTES = 256 << 10;
 
   /** What this disk has above a name. */
   static MergePage<EntryDigest> ofDigests(Entries entries, int shard, Bytes after) {

@@ -130,6 +130,24 @@ class SteadyStoriesTest extends RecordsStories {
     assertThat(LogDisk.of(cluster.machine(2)).entries()).hasSize(logs.size());
   }
 
+  /** A node of a large cluster is the heir of few seats, so their pages follow each other. */
+  @Test
+  void aLargeShardIsMergedInFewRoundTrips() {
+    cluster = new SimulatedCluster(simulation, 1, ofMinutes(10), this::declare);
+    start(3);
+    List<HeldLog> logs = openMany(5_000);
+    cluster.machine(2).crash();
+    cluster.machine(2).emptyDisk();
+    countMessages();
+
+    cluster.machine(2).start();
+    simulation.runUntil(ofSeconds(60), () -> comparisons > 0);
+    awaitCalm(logs);
+
+    assertThat(LogDisk.of(cluster.machine(2)).entries()).hasSize(logs.size());
+    assertThat(comparisons).as("of three seats with two sources each").isLessThan(100);
+  }
+
   /** D1265. */
   @Test
   void theKeysOfOpeningsWaitForSeatsThatAreBehind() {
