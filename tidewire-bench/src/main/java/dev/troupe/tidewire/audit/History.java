@@ -41,6 +41,8 @@ final class History {
           .thenComparingInt(it -> it.seat().device())
           .thenComparingLong(Stretch::to)
           .thenComparingLong(Stretch::from)
+          .thenComparingLong(Stretch::after)
+          .thenComparingLong(Stretch::last)
           .thenComparing(Stretch::toString);
   private static final Comparator<Change> BY_REQUEST =
       Comparator.comparingLong(Change::asked)
