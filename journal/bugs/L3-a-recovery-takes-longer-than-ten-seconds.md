@@ -19,7 +19,7 @@ Only less work for each client shortens the recovery. By reading the relay's par
 
 **Test.** `WaitingInLineTest` in `topics` makes 30,000 subscriptions over a slow network. None is suspended, with no fault or after a death; both tests were expected to fail until their fixes. They are suspended if only their own node misses a member that has a lease, and not if it has none. `#norIsItForAForwarder` is marked, and shows the false signal that is left. The slow recovery has no test but the workloads.
 
-**What is left of the signal to plain subscribers.** That a missed member has no lease is believed for 3 s from the question, since a cut must be told within 5 s. If the crowd holds the answers up for longer, all who stand in line are suspended. With 90,000 subscriptions and a missed member without a lease, that showed at seeds 1 and 3 of four at `3cbd999b`, 15 s into the line. At seed 1 an answer had taken 3.2 s. A case that demanded a suspension in that set-up had passed only for this reason. At `a40490f3e` it showed at seed 7 of sixteen. The test has seed 1, so a change that shifts the run can bring it back.
+**The signal to plain subscribers.** That a missed member has no lease is believed for 3 s from the question, since a cut must be told within 5 s. If the crowd holds the answers up for longer, all who stand in line are suspended. With 90,000 subscriptions and a missed member without a lease, that showed at seeds 1 and 3 of four at `3cbd999b`, 15 s into the line. At seed 1 an answer had taken 3.2 s. A case that demanded a suspension in that set-up had passed only for this reason. At `a40490f3e` it showed at seed 7 of sixteen. The test has seed 1, and an unrelated change that shifted the run brought it back. The question and its answer now travel with the leases, on the urgent lane.
 
 **What failed on the way.** A forwarder's readers may still be live from an earlier forwarder, and must be told when they fall behind. To spare only the others needs a new kind of update. Moving late look-ups to the line of live work would put the whole crowd there.
 

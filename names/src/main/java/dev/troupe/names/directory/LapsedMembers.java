@@ -3,12 +3,13 @@ package dev.troupe.names.directory;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.names.lock.LockHolder;
 import dev.troupe.names.rpc.NamesRpc;
-import dev.troupe.names.wire.NamesAnswer;
-import dev.troupe.names.wire.NamesQuestion;
+import dev.troupe.names.wire.NamesMessage;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -24,8 +25,14 @@ public final class LapsedMembers {
 
   private record Verdict(List<NodeId> lapsed, long until) {}
 
+  private record Poll(Set<NodeId> awaited, Verdict ifAllAgree) {}
+
   private final NamesRpc rpc;
   private final LockHolder holder;
+
+  /** By the time of their questions. */
+  private final Map<Long, Poll> polls = new HashMap<>();
+
   private volatile Verdict verdict = new Verdict(List.of(), 0);
   private long nextPoll;
 
@@ -46,10 +53,19 @@ public final class LapsedMembers {
       return;
     }
     nextPoll = now + BETWEEN_POLLS;
+    polls.keySet().removeIf(sentAt -> now - sentAt >= ANSWERS_LAST);
     List<NodeId> members = rpc.view().members().values().stream().map(Member::id).toList();
     List<NodeId> missed = members.stream().filter(node -> !rpc.isUp(node)).toList();
     if (!missed.isEmpty() && reachesEveryGroup()) {
-      poll(members.stream().filter(rpc::isUp).toList(), new Verdict(missed, now + ANSWERS_LAST));
+      poll(members.stream().filter(rpc::isUp).toList(), missed, now);
+    }
+  }
+
+  public void onAllLapsed(NodeId from, NamesMessage.AllLapsed answer) {
+    if (polls.get(answer.sentAt()) instanceof Poll poll
+        && poll.awaited().remove(from)
+        && poll.awaited().isEmpty()) {
+      verdict = poll.ifAllAgree();
     }
   }
 
@@ -58,18 +74,9 @@ public final class LapsedMembers {
         .allMatch(shard -> holder.replicasOf(shard).haveResponsiveMajority());
   }
 
-  private void poll(List<NodeId> peers, Verdict ifAllAgree) {
-    Set<NodeId> awaited = new HashSet<>(peers);
-    for (NodeId peer : peers) {
-      rpc.askIfRoom(
-          peer,
-          true,
-          new NamesQuestion.HasLease(ifAllAgree.lapsed()),
-          answer -> {
-            if (answer == NamesAnswer.Plain.NO && awaited.remove(peer) && awaited.isEmpty()) {
-              verdict = ifAllAgree;
-            }
-          });
-    }
+  /** A crowd of look-ups must not hold it up, or all that crowd is told that it is cut off. */
+  private void poll(List<NodeId> peers, List<NodeId> missed, long now) {
+    polls.put(now, new Poll(new HashSet<>(peers), new Verdict(missed, now + ANSWERS_LAST)));
+    peers.forEach(peer -> rpc.sendUrgently(peer, new NamesMessage.LapsePoll(missed, now)));
   }
 }

@@ -129,6 +129,12 @@ public final class LockReplica {
     }
   }
 
+  public void onLapsePoll(NodeId from, NamesMessage.LapsePoll poll) {
+    if (isServing() && longestLease(poll.nodes(), rpc.now()) == Plain.NO) {
+      rpc.sendUrgently(from, new NamesMessage.AllLapsed(poll.sentAt()));
+    }
+  }
+
   public NamesAnswer answer(NodeId from, NamesQuestion.ToReplica question) {
     long now = rpc.now();
     if (!isServing()) {

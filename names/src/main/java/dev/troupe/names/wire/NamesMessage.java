@@ -1,8 +1,12 @@
 package dev.troupe.names.wire;
 
+import dev.troupe.process.NodeId;
 import java.util.List;
 
-/** A frame of the protocol. Leases travel alone on the urgent lane; all else travels in batches. */
+/**
+ * A frame of the protocol. Leases and polls about them travel alone on the urgent lane; all else
+ * travels in batches.
+ */
 public sealed interface NamesMessage {
   /** Opens or extends a lease. {@code sentAt} is by the holder's clock, and only echoed. */
   record Renew(long lease, long sentAt) implements NamesMessage {}
@@ -12,6 +16,12 @@ public sealed interface NamesMessage {
 
   /** The lease has run out, and its grants are void. */
   record Expired(long lease) implements NamesMessage {}
+
+  /** Have the leases of all these nodes run out? {@code sentAt} is only echoed. */
+  record LapsePoll(List<NodeId> nodes, long sentAt) implements NamesMessage {}
+
+  /** They have. Otherwise the poll gets no answer. */
+  record AllLapsed(long sentAt) implements NamesMessage {}
 
   /**
    * Questions and answers, in order. A stream has a {@code live} conversation and one for recovery,
