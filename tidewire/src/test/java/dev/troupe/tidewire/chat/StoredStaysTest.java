@@ -49,7 +49,7 @@ class StoredStaysTest {
 
   /** So no leave is ever refused for the size of its record. */
   @ParameterizedTest
-  @ValueSource(ints = {52, Chat.MAX_NAME_LENGTH})
+  @ValueSource(ints = {10, Chat.MAX_NAME_LENGTH})
   void theLargestRecordFits(int length) {
     var far = new Position(Long.MIN_VALUE, Long.MAX_VALUE - 1);
     Stays none = Stays.NONE;
@@ -65,7 +65,7 @@ class StoredStaysTest {
     while (!draft.lacksRoomFor(new Effect.In(name(5000 + rooms, length), far))) {
       draft.apply(new Effect.In(name(5000 + rooms++, length), far));
     }
-    assertThat(rooms).isEqualTo(length > 52 ? 8192 : Stays.MAX_OPEN);
+    assertThat(rooms).isEqualTo(Math.min(Stays.MAX_OPEN, Stays.MAX_NAME_BYTES / (4 * length)));
     RecordStore<Stays> records = node.recordStore("largest", Stays.class, Stays.NONE);
 
     assertThat(records.promise("ada").join().commit(draft.toStays())).succeedsWithin(PATIENCE);
