@@ -17,13 +17,15 @@ A client without a cursor is served by its two maps (`Bookmark`). It is offered 
 - A stay that was forgotten while a session still owed it got `left` with no gap, if the client had no position in that room.
 - A client without a cursor got the gap of an imported stay without an end at every sign-in.
 
+Checks from outside found three more, all in what clients of the earlier protocol expect. A position of no epoch got no gap. `rejoined` was told to a client that already stood at that join. And a session that was merely behind told `rejoined`, where the benchmark's audit expects a plain `left` in calm.
+
 ## How a session gets the record
 
 | Option | What stands against it |
 | --- | --- |
 | Send each version to each session | A session that its client holds up would keep thousands of them, of up to 500 KB each |
 | Send each change, and let each session apply it | Each session has a copy of its own, and every missed change needs a second way |
-| **Keep the latest copy beside the forwarder, and send only the news that there is one** | A session that is behind sees a leave and the next join together, and tells `left` with `rejoined` |
+| **Keep the latest copy beside the forwarder, and send only the news that there is one** | A session that is behind sees a leave and the next join together |
 
 All sessions of a user share one object, and one that owes nothing keeps no state of its own for any of this. None of the options was measured.
 

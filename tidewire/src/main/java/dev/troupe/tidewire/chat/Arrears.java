@@ -60,6 +60,9 @@ final class Arrears {
   /** Rooms of a new client's sign-in that have not been live. No post of that stay is owed. */
   private final Set<String> beginNow = new HashSet<>();
 
+  /** The owed ends after which the user had joined again by the last {@code signed_in}. */
+  private Set<Long> rejoined = Set.of();
+
   private Stays record;
 
   /** Whether the client may have missed stays that the record lacks, and has yet to be told. */
@@ -147,8 +150,14 @@ final class Arrears {
     return places.isEmpty() && !hasForgotten;
   }
 
+  /** Makes the notice of a sign-in, which may be one after an interruption. */
+  Notice.SignedIn signIn() {
+    rejoined = owed.isEmpty() ? Set.of() : nextStarts(new HashMap<>()).keySet();
+    return new Notice.SignedIn(List.copyOf(record.open().keySet()), cursor());
+  }
+
   /** Null if none can say what is owed. The client then still has what it came with. */
-  @Nullable Cursor cursor() {
+  private @Nullable Cursor cursor() {
     long through = through();
     List<Long> later =
         record.ended().stream()
@@ -163,15 +172,7 @@ final class Arrears {
   /** Tells the client all that needs no read, and returns what the rest waits for, oldest first. */
   List<Need> settle() throws Exception {
     var starts = new HashMap<String, Position>();
-    var nextStarts = new HashMap<Long, Position>();
-    places.keySet().stream()
-        .filter(record.open()::containsKey)
-        .forEach(room -> starts.put(room, Objects.requireNonNull(record.open().get(room)).from()));
-    for (EndedStay stay : owed.reversed().values()) {
-      if (starts.put(stay.room(), stay.from()) instanceof Position next) {
-        nextStarts.put(stay.ended(), next);
-      }
-    }
+    Map<Long, Position> nextStarts = nextStarts(starts);
     tellWhatIsForgotten(starts);
     var needs = new ArrayList<Need>();
     var waiting = new HashSet<String>();
@@ -252,6 +253,24 @@ final class Arrears {
     places.put(need.room(), new Position(epoch, 1));
   }
 
+  /**
+   * By each owed end, where its room's next stay begins, if there is one.
+   *
+   * @param starts is given the start of each room's first stay that is owed or open
+   */
+  private Map<Long, Position> nextStarts(Map<String, Position> starts) {
+    var nextStarts = new HashMap<Long, Position>();
+    places.keySet().stream()
+        .filter(record.open()::containsKey)
+        .forEach(room -> starts.put(room, Objects.requireNonNull(record.open().get(room)).from()));
+    for (EndedStay stay : owed.reversed().values()) {
+      if (starts.put(stay.room(), stay.from()) instanceof Position next) {
+        nextStarts.put(stay.ended(), next);
+      }
+    }
+    return nextStarts;
+  }
+
   /** Returns whether the stay's end has been told. */
   private boolean finish(EndedStay stay, @Nullable Position nextStart, List<Need> needs)
       throws Exception {
@@ -279,17 +298,16 @@ final class Arrears {
     }
     owed.remove(stay.ended());
     beginNow.remove(room);
-    if (nextStart != null && hasEpoch(nextStart)) {
+    if (nextStart == null) {
+      places.remove(room);
+    } else if (hasEpoch(nextStart)) {
       places.put(room, nextStart);
-      // An old leave is no news to a client that stands at the next join.
-      if (stay.ended() > signedInAt || !nextStart.equals(end)) {
-        client.onNotice(new Notice.Rejoined(room, nextStart, cursor()));
-      }
-    } else {
-      if (nextStart == null) {
-        places.remove(room);
-      }
+    }
+    if (nextStart == null || !hasEpoch(nextStart) || !rejoined.contains(stay.ended())) {
       client.onNotice(new Notice.Left(room, cursor()));
+    } else if (stay.ended() > signedInAt || !nextStart.equals(end)) {
+      // An old leave is no news to a client that stands at the next join.
+      client.onNotice(new Notice.Rejoined(room, nextStart, cursor()));
     }
     return true;
   }

@@ -57,6 +57,9 @@ final class RecordCopy {
   /** Whether somebody waits to hear that the copy is good. */
   private boolean isAwaited;
 
+  /** Since the last read. A lease may outlast the news of a cut, and is then no sign of a heal. */
+  private boolean wasCutOff;
+
   private boolean isInUse;
   private @Nullable CompletableFuture<Forwarders.Copy> read;
   private @Nullable Timer retry;
@@ -98,7 +101,7 @@ final class RecordCopy {
     endRead();
     listener.onUnknown(self, Reason.NO_CONNECTION);
     isAwaited = true;
-    wantedAfter = chat.nanoTime();
+    wasCutOff = true;
     review();
   }
 
@@ -135,7 +138,7 @@ final class RecordCopy {
       Stays after = heard.applyTo(latest);
       copy = after;
       boolean isWhole = heard.isAllIn(after, readAt);
-      isGood = isWhole && lease.covers(readAt);
+      isGood = isWhole && lease.covers(readAt) && !wasCutOff;
       boolean isAnswer = isGood && isHeld && isAwaited;
       if (isAnswer) {
         isAwaited = readAt - wantedAfter < 0;
@@ -178,6 +181,7 @@ final class RecordCopy {
   private void onRead(Stays found, long began) {
     read = null;
     failures = 0;
+    wasCutOff = false;
     readAt = began;
     isAwaited = true;
     boolean isNews = copy == null || found.era() != copy.era() || found.version() > copy.version();

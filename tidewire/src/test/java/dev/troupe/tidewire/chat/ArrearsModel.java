@@ -241,7 +241,7 @@ final class ArrearsModel implements Arrears.Recipient {
         positions.put(room, at(room(room).head));
       }
     }
-    keep(new Notice.SignedIn(List.of(), fresh.cursor()));
+    keep(fresh.signIn());
     proceed(fresh);
   }
 
@@ -392,7 +392,7 @@ final class ArrearsModel implements Arrears.Recipient {
       long owed = ended.stream().filter(it -> it.ended > began).count();
       assertThat(++room(name).lefts).as("left comes once").isLessThanOrEqualTo((int) owed);
     }
-    if (nextStart == Long.MAX_VALUE && !copy.open().containsKey(name)) {
+    if (!Objects.requireNonNull(arrears).holds(name)) {
       assertThat(ended)
           .as("left comes after every post of the stay, or a gap")
           .allMatch(it -> lacks(it).isEmpty());

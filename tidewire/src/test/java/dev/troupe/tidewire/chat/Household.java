@@ -58,8 +58,9 @@ final class Household implements AutoCloseable {
   }
 
   void close(Person person) {
+    CompletableFuture<?> down = node.whenDown(person.session());
     person.send(new Request.Close());
-    node.whenDown(person.session()).join();
+    down.join();
   }
 
   /** Changes Ada's record without a clerk, so that no node hears of it. */

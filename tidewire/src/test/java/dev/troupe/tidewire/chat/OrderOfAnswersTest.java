@@ -55,7 +55,7 @@ class OrderOfAnswersTest {
       // Only if the backlog outlasts the join's 3 s may that be told first, as unconfirmed.
       assertThat(phone.notices.peek()).isNotInstanceOf(Notice.Done.class);
       assertThat(phone.notices)
-          .anyMatch(it -> it instanceof Notice.Left || it instanceof Notice.Rejoined);
+          .anyMatch(it -> it instanceof Notice.Left left && left.room().equals("attic"));
       assertThat(phone.notices).hasAtLeastOneElementOfType(Notice.Answer.class);
       if (!phone.notices.contains(new Notice.Done(2))) { // W871. It may have had no effect.
         assertThat(Duration.ofNanos(System.nanoTime() - sentAt))

@@ -63,7 +63,12 @@ final class Person implements Client {
   }
 
   void signIn(Chat chat) {
-    chat.open(this).join();
+    Pid<SessionMessage> last = session;
+    // A session that has just ended passes for running until its supervisor has heard of that.
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (chat.open(this).join().equals(last) && System.nanoTime() - deadline < 0) {
+      Thread.yield();
+    }
     next(Notice.SignedIn.class);
     returning = true;
   }

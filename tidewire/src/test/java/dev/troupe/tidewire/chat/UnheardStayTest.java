@@ -102,17 +102,31 @@ class UnheardStayTest {
   }
 
   @Test
-  void aSessionThatLearnsOfALeaveTogetherWithTheNextJoinKeepsItsPosition() {
+  void aSessionThatLearnsOfALeaveAndTheNextJoinAfterACutKeepsItsPosition() {
     laptop.insist(List.of(ROOM), Request.Join::new);
     Position last = home.post("first");
     laptop.hearUpTo("first");
 
     home.writeUnheard(new Effect.Out(ROOM, last, false), new Effect.In(ROOM, last));
-    Lapses.beginAnew(chat.leases(), "ada");
+    chat.forwarders().start("ada").send(new ForwarderMessage.CutOff());
     home.post("second");
 
     assertThat(laptop.hearUpTo("second")).filteredOn(it -> !it.equals("Suspended")).hasSize(1);
-    assertThat(((Notice.Rejoined) laptop.next(Notice.class)).position()).isEqualTo(last);
+    assertThat(laptop.next(Notice.Rejoined.class).position()).isEqualTo(last);
+  }
+
+  @Test
+  void oneThatWasNotInterruptedTellsThemApart() {
+    laptop.insist(List.of(ROOM), Request.Join::new);
+    Position last = home.post("first");
+    laptop.hearUpTo("first");
+
+    home.writeUnheard(new Effect.Out(ROOM, last, false), new Effect.In(ROOM, last));
+    hear(null);
+    assertThat(laptop.next(Notice.class)).isInstanceOf(Notice.Left.class);
+    home.post("second");
+
+    assertThat(laptop.hearUpTo("second")).containsOnlyOnce("second").doesNotContain("first", "Gap");
   }
 
   private void assertThatItIsToldAfter(Runnable interruption) {
