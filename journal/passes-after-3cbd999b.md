@@ -44,7 +44,6 @@ The passes at `1d249065` tried D1053, S1054, S1022, R1055, N1052, N1056, S1034, 
 ## Leads that are not traced
 
 - Of 300 saves of 1 MB at once on saturated cores, up to 272 ended with `NAME_LOST`. A restart with that data and one empty disk was not ready after 90 s.
-- Two reruns of the cases of restores passed, but one printed 13 torn values, and the other a `complete` list that lacked three members for up to a minute.
 - After two wiped disks under load, `status` was well although they were not handed over. Two restarts then left agreed reads unsure, as in S414.
 - `RollingRestartTest`'s workload still has failed posts on four cores, as at `3cbd999b`: nodes shed load for over 10 s.
 - The benchmark's `Crowd.onDismissed` throws if a starved node sends its clients away unplanned.
@@ -76,6 +75,16 @@ The passes at `1d249065` tried D1053, S1054, S1022, R1055, N1052, N1056, S1034, 
 | A throwing `onPublished` got rooms given up | The hook ran in the room. With posts on disk it no longer does ([W1322](bugs/W1322-onpublished-misses-a-dying-rooms-posts.md)). With posts in memory a throw restarts the room, as one of `mayPost` does |
 | A new client that replays old posts gets a gap with `invalid_position` | By reading, the JavaScript client makes that gap itself, as the fix of [W785](bugs/W785-a-new-client-tells-old-posts.md) means it to. The run's record is gone |
 | Over 55 large handlers that call each other can time out | By reading, that is the limit that [T680](bugs/T680-large-handlers-wait-for-each-other.md) left and the manual states: beyond 16 MiB, one goes on each second. The calls fail, and nothing is lost. It was not run |
+
+## Leads about state and disks that were traced later
+
+| Lead | What it was |
+| --- | --- |
+| 13 torn values after a restore | `restore-loses-history` showed 13 again at `b09d7e51`. No value was torn. A head came from a later copy than the blocks below it, so a history had the offsets 1 to 77 and then 83. The missing messages were made during the backup, which promises none of them. But `history` passed over the hole in silence, and that is mended with [T897](bugs/T897-a-limit-from-a-lost-epoch-withholds-a-replay.md) |
+| A `complete` list that lacked three members after a restore | A wrong answer. `restore-splits-members` showed 12 at `b09d7e51`, and none a minute later. Those that it printed had joined during the snapshots. By reading, `Backfill` found its users by their keys in shared state, and so missed one whose join only a note had. It now goes through the users' records. One run with those gave an incomplete list and then a complete one, and both were right |
+| An entity's writes of records stop after a restart beside two dead nodes | A limit, [D1300](bugs/D1300-a-restart-beside-two-dead-nodes-waits.md) |
+| On thirty machines, 384,330 and 185,426 watchers of presence were wrong | The audit compares with the sessions that the workload intends, and 5.1 and 1.9 million of those had never signed in. A tenth of the users are watched. The two counts go together from node to node, with a correlation of 0.88, and all 38 examples see too few sessions, none too many. So that explains them, but could hide a few true errors |
+| There too, 29 and 36 probes never reached a subscriber | **Not traced.** Both examples were written after the collapse, from which neither run recovered. The ledgers are gone, so this stays with [L763](bugs/L763-thirty-machines-counted-losses.md) |
 
 ## Changed checks
 

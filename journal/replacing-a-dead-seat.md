@@ -50,10 +50,12 @@ Heads are not cheap: those of 570,000 rooms took up to 25 s. Begun after 63 s, t
 | `vacancy-of-three`, up to the leaver's drop | 2,136,794 | Holds |
 | `vacancy-and-a-disk` | 1,293,072 | Holds |
 | Five seats up to the leaver's drop | 125 million | Did not finish in 12 GB, and is not among the cases |
+| Five seats and two lost disks | | Ended unfinished at 12 GB, likewise |
 | `leaver-asked`, `merge-from-leaver`, `leaver-excused` | | Each mistake is caught |
 
 `ViewHistory` checks places and seats apart, and demands a settled majority for every step, as before.
 
-About 1,100 fresh seeds were clean, before the earlier start was added: `logs`, `records`, `saved`, `shrinking`, `membership`, `names`, `stack`, `state`, `siege` and `zones`. The report counts the views with a vacancy, of which they had over 2,000.
+About 1,100 fresh seeds were clean, before the earlier start was added: `logs`, `records`, `saved`, `shrinking`, `membership`, `names`, `stack`, `state`, `siege` and `zones`. The report counts the views with a vacancy, of which they had over 2,000. Another 200 were clean afterwards, also of `record-store`, `durable-topics`, `node`, `horizon` and `notes`.
+But 150 seeds of `logs` did not catch a merge that counts the leaver, which needs a leaver that is back and a lost disk. `LostZoneStoriesTest#aLeaverThatIsBackDoesNotCountTowardsAMerge` does.
 
 Twelve real nodes with 6,000 durable rooms lost one node, and a zone 64 s later. Nothing was lost or missed, no post failed, and all clients were live 5.4 s after the zone. Thirty nodes on 16 cores were overloaded before any fault, and showed nothing. **How long the heirs take to merge at the density of `thirty.json` was not measured.** So that they do not wait, the seats that vote already merge only four shards at a time during a vacancy; that gain was not measured either.

@@ -5,19 +5,23 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.membership.Membership;
+import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
 import dev.troupe.log.Saved;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Kept;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.process.Behavior;
+import dev.troupe.state.disk.MemoryStorage.Condition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -117,6 +121,50 @@ class LostZoneStoriesTest {
     assertThat(view(cluster).groups().stream().map(group -> Set.copyOf(group.homes())))
         .isEqualTo(before.groups().stream().map(group -> Set.copyOf(group.homes())).toList());
     countAll(cluster, 1);
+  }
+
+  /** The leaver and the two spares answer, but only the homes have the last save. */
+  @Test
+  void aLeaverThatIsBackDoesNotCountTowardsAMerge() {
+    SimulatedCluster cluster = start(1, ofMinutes(1));
+    Simulation simulation = cluster.simulation();
+    copyForEver(cluster);
+    var cut = simulation.network().isolate(cluster.machine(8));
+    simulation.runFor(ofSeconds(55));
+    cut.heal();
+    simulation.runFor(ofSeconds(10));
+    String id = idOfAVacancy(cluster);
+    Group group = view(cluster).group(view(cluster).shardOf("counter/" + id));
+    List<Machine> homes = group.homes().stream().map(simulation::machine).toList();
+    Kept<Integer> counter = cluster.node(8).kept("counter", id);
+    counter.send(7);
+    simulation.runFor(ofSeconds(1));
+    cluster.await(counter.stop());
+
+    cut = simulation.network().isolate(homes.get(1), homes.get(2));
+    simulation.runFor(ofSeconds(10));
+    homes.getFirst().kill();
+    LogDisk.of(homes.getFirst()).become(Condition.DAMAGED);
+    homes.getFirst().start();
+    simulation.runFor(ofSeconds(15));
+    found.clear();
+    var _ = counter.sendTracked(7);
+    simulation.runFor(ofSeconds(5));
+    cut.heal();
+    simulation.runFor(ofSeconds(20));
+    var _ = counter.sendTracked(7);
+    simulation.runFor(ofSeconds(5));
+
+    assertThat(found).isNotEmpty().containsOnly(7);
+  }
+
+  private static String idOfAVacancy(SimulatedCluster cluster) {
+    View view = view(cluster);
+    return IntStream.range(0, 1_000)
+        .mapToObj(number -> "v" + number)
+        .filter(id -> view.group(view.shardOf("counter/" + id)).vacancy().isPresent())
+        .findFirst()
+        .orElseThrow();
   }
 
   /** D1300. It may be back on an old disk, and the other two copies of a commit are away. */
