@@ -16,7 +16,7 @@ Dense nodes with durable posts collapsed with no fault. In each loop below, bein
 | A merge for a vote or a step | A start, or a change of the group | 128 shards at a time, and 0.5 to 4 MiB of pages. A failed one begins again after 25 to 800 ms |
 | A sweep | Each hour, for each shard | As a merge for a third copy. One that fails is not repeated |
 | A repair | A home lacks blocks, or a spare has some | 512 names at a time, and 0.5 to 4 MiB of transfers. One that fails waits 500 ms. It passes over a seat only after 2 s of silence |
-| A read's hedge | A seat is 250 ms late | `HedgeBudget`, unless the seat has answered nothing for that long |
+| A read's hedge | A seat is 250 ms late | A `HedgeBudget` that only reads earn, unless the seat has answered nothing for that long |
 | A read's next try | No seat had the records | 128 of them at a time, each after 100 ms and for 5 s. They leave the places of first tries, which are 256 for pages and 1,024 for keys |
 | Opening a store that has failed | Each second | Jobs fail at once meanwhile |
 
@@ -27,11 +27,11 @@ A seat that owes 4,096 replies is asked no further question. Each queue of the s
 | Queue | In each batch | On a full store |
 | --- | --- | --- |
 | Commits | Up to 4 MiB | Half, or more |
-| Reads that somebody waits for | A quarter of the time since the last batch, and at least 1 ms | A quarter |
-| Merges | An eighth, and at least 1 ms | An eighth |
-| Repairs and expiry | The same | An eighth |
+| Reads that somebody waits for | Half of the time since the last batch, or three eighths beside merges | The same |
+| Merges | An eighth | An eighth |
+| Repairs and expiry | An eighth, unless reads wait | The same |
 
-The time is measured, so a cold disk counts too. While commits come, merges and repairs together take at most half of the thread's time. With none for 100 ms, as after a restart of all nodes, they take all of it.
+Each has at least 1 ms of a batch. The time is measured, so a cold disk counts too. While commits come, merges and repairs together take at most half of the thread's time. With none for 100 ms, as after a restart of all nodes, they take all of it.
 
 No job overtakes an earlier commit. A merge's answer must have every commit that was let in under the former roster, which the single queue had ensured by accident of its order.
 
@@ -46,6 +46,7 @@ The simulated figures are from `SteadyStoriesTest`, each test of which has one c
 | Copies for a late third seat: comparisons after it has hung for 0.8 or 4 s | 66 | None |
 | The store's shares: the slowest commit while an empty seat merges | 1.18 s | Under 0.2 s |
 | No deadline while seats answer: entities that a burst of saves costs their names | Over half | None |
+| Pages of 512 heads in place of 128: comparisons after a seat of 5,000 names comes back empty | 166 | Under 100 |
 | The merges' window: reads that fail on a slow link | 57 of 120 | None |
 
 The cache was measured with `SeatCommits`, changed to 200,000 names at 40,000 commits a second, on a heap of 17 GiB. The three ran in turn, twice, on two cores of a busy machine. The second row also has RocksDB's new settings.
@@ -72,5 +73,6 @@ Each of these runs on real nodes was made once, with the sign-ins' searches swit
 - **A fixed 500 ms for a stalled seat** brought the storm back, with 4.8 requests a commit. A seat that is far behind answers in large batches, and is silent between them. So that time follows the usual one too.
 - **Merged names were first cached, and dropped once written.** Until then they still pushed out the idle names of commits. Writing them straight to their rows also spares the journal.
 - **One budget for the retries of declined requests** was not built. Shards that stay down would use it up, and starve those that have come back.
-- **A pause between the store's batches** was measured and not built, since it helps in calm and no collapse. With 0, 1 and 2 ms, swapped every 5 s on three nodes, the store's threads took 0.57, 0.43 and 0.35 cores, and the protocol's 0.24, 0.21 and 0.20. It must not slow an entity that saves in sequence.
+- **One budget for commits and reads** let the commits pay for a hedge of nearly every read. In the gate's `five`, a seat then had 12,000 reads waiting for up to 4.9 s, where all askers' windows together hold 5,600. Reads also had only a quarter of the store then.
+- **A pause between the store's batches** was first left out, since it cures no collapse. But tiny batches kept smaller clusters above their capacity in calm. With 0, 1 and 2 ms, swapped every 5 s on three nodes, the store's threads took 0.57, 0.43 and 0.35 cores, and the protocol's 0.24, 0.21 and 0.20. Each message of commits now earns 0.4 ms, up to 2 ms, so an entity that saves in sequence does not wait.
 - A share is a share of the thread's time on the clock. On a node without idle cores, background work therefore gets little, and the repair takes longer.

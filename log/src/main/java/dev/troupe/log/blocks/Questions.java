@@ -69,6 +69,11 @@ public final class Questions {
     }
   }
 
+  /** See {@link HedgeBudget#spent}. */
+  public long hedges() {
+    return hedges.spent();
+  }
+
   public void onPeerUp(NodeId peer) {
     peers.add(peer);
   }

@@ -257,6 +257,7 @@ public final class Blocks {
     long gone = wholeThrough(slot, chain);
     Block unfiled = chain.newest();
     if (found.isEmpty()
+        && fetch.known().offset() <= slot.top
         && draft.get(LogLayout.strayKey(shard, slot.name, fetch.known())) instanceof byte[] stray) {
       unfiled = LogLayout.block(ByteBuffer.wrap(stray));
     }
@@ -473,10 +474,12 @@ public final class Blocks {
             return goesOn;
           }
         };
-    draft.scan(
-        LogLayout.runKey(slot.shard, slot.name, after + 1),
-        LogLayout.runKey(slot.shard, slot.name, Long.MAX_VALUE),
-        (_, row) -> reader.take(ByteBuffer.wrap(row)));
+    if (!slot.hasRunFrom(after)) {
+      draft.scan(
+          LogLayout.runKey(slot.shard, slot.name, after + 1),
+          LogLayout.runKey(slot.shard, slot.name, Long.MAX_VALUE),
+          (_, row) -> reader.take(ByteBuffer.wrap(row)));
+    }
     reader.take(slot.run.duplicate().flip());
     return found;
   }

@@ -19,9 +19,12 @@ import org.jspecify.annotations.Nullable;
  * earlier. So the answer to a merge has every commit that was let in under an earlier roster.
  *
  * <p>A batch takes the commits, and then a slice of time from each other queue. The slices grow
- * with the time between batches, so on a full store reads get a quarter, merges and repairs an
- * eighth each, and commits the rest. While commits come, merges and repairs together also leave the
- * thread idle for half of the time, since they share the cores and the disk with all live work.
+ * with the time between batches, so on a full store commits get half. Merges get an eighth, and
+ * reads the rest, or repairs an eighth if no read waits. While commits come, merges and repairs
+ * together also leave the thread idle for half of the time, since they share the cores and the disk
+ * with all live work.
+ *
+ * <p>Many small batches cost more than their commits. So a busy store gathers those for a moment.
  */
 final class JobQueues {
   /** The askers' windows keep a queue far shorter, unless their streams end again and again. */
@@ -31,6 +34,11 @@ final class JobQueues {
   private static final long BATCH_BYTES = 4 << 20;
   private static final long SHORTEST_SLICE_NANOS = Duration.ofMillis(1).toNanos();
   private static final long LONGEST_SLICE_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** Each message of commits earns so long a pause, which is less than its round trip. */
+  private static final long GATHERING_NANOS_A_JOB = 400_000;
+
+  private static final long LONGEST_GATHERING_NANOS = Duration.ofMillis(2).toNanos();
   private static final long QUIET_AFTER_NANOS = Duration.ofMillis(100).toNanos();
 
   /** The least that a job is taken to cost, beside {@link Entries#leastNanos}. */
@@ -45,9 +53,12 @@ final class JobQueues {
   /** Merges and repairs have used their share until then. */
   private long pausedUntil;
 
+  /** Commits alone begin no batch before then. */
+  private long gathersUntil;
+
   JobQueues(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
-    pausedUntil = lastBatchAt = nanoTime.getAsLong();
+    gathersUntil = pausedUntil = lastBatchAt = nanoTime.getAsLong();
     lastCommitAt = lastBatchAt - QUIET_AFTER_NANOS;
   }
 
@@ -58,7 +69,7 @@ final class JobQueues {
       Function<Entries, T> work,
       Consumer<T> done,
       Runnable failed) {
-    Queue queue = queues.get(priority.ordinal());
+    Queue queue = queueOf(priority);
     if (queue.jobs.size() >= MOST_JOBS) {
       return false;
     }
@@ -82,13 +93,14 @@ final class JobQueues {
 
   /** Thread-safe. */
   QueueLoad loadOf(JobPriority priority) {
-    Queue queue = queues.get(priority.ordinal());
+    Queue queue = queueOf(priority);
     return QueueLoad.of(queue.depth, queue.oldestSince, nanoTime.getAsLong());
   }
 
   /** How long jobs that no batch would take now have yet to wait. */
   Duration pause() {
-    return Duration.ofNanos(Math.max(0, pausedUntil - nanoTime.getAsLong()));
+    long until = queueOf(JobPriority.COMMIT).jobs.isEmpty() ? pausedUntil : gathersUntil;
+    return Duration.ofNanos(Math.max(0, until - nanoTime.getAsLong()));
   }
 
   /** Null if no job may run now. The jobs stay here until {@link #onRun}. */
@@ -98,15 +110,40 @@ final class JobQueues {
     if (isQuiet || now - pausedUntil > LONGEST_SLICE_NANOS) {
       pausedUntil = isQuiet ? now : now - LONGEST_SLICE_NANOS;
     }
-    List<Slice> slices = new ArrayList<>(queues.size());
+    List<Queue> ready = new ArrayList<>(queues.size());
     for (Queue queue : queues) {
-      if (queue.jobs.peek() instanceof Job<?> oldest
-          && !(queue.isBackground() && now - pausedUntil < 0)) {
-        slices.add(queue.slice(Math.min(now - lastBatchAt, now - oldest.since)));
+      if (!queue.jobs.isEmpty() && !(queue.isBackground() && now - pausedUntil < 0)) {
+        ready.add(queue);
       }
     }
+    if (ready.isEmpty()
+        || (ready.getLast().priority == JobPriority.COMMIT && now - gathersUntil < 0)) {
+      return null;
+    }
+    List<Slice> slices = ready.stream().map(queue -> sliceOf(queue, now)).toList();
     lastBatchAt = now;
-    return slices.isEmpty() ? null : new Offer(slices);
+    int commits = queueOf(JobPriority.COMMIT).jobs.size();
+    gathersUntil = now + Math.min(commits * GATHERING_NANOS_A_JOB, LONGEST_GATHERING_NANOS);
+    return new Offer(slices);
+  }
+
+  private Slice sliceOf(Queue queue, long now) {
+    if (queue.priority == JobPriority.COMMIT) {
+      return new Slice(queue, BATCH_JOBS, Long.MAX_VALUE);
+    }
+    int eighths =
+        switch (queue.priority) {
+          case READ -> queueOf(JobPriority.MERGE).jobs.isEmpty() ? 4 : 3;
+          case REPAIR -> queueOf(JobPriority.READ).jobs.isEmpty() ? 1 : 0;
+          default -> 1;
+        };
+    long waited = Math.min(now - lastBatchAt, now - queue.jobs.element().since);
+    long nanos = Math.clamp(waited / 8 * eighths, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
+    return new Slice(queue, Math.min(nanos / JOB_NANOS, BATCH_JOBS), nanos);
+  }
+
+  private Queue queueOf(JobPriority priority) {
+    return queues.get(priority.ordinal());
   }
 
   /** Takes the jobs that have run off their queues. */
@@ -141,7 +178,7 @@ final class JobQueues {
 
     private Offer(List<Slice> slices) {
       this.slices = slices;
-      Deque<Job<?>> commits = queues.getFirst().jobs;
+      Deque<Job<?>> commits = queueOf(JobPriority.COMMIT).jobs;
       nextCommit =
           commits.size() > BATCH_JOBS
               ? slices.getFirst().jobs.getLast().number + 1
@@ -220,15 +257,6 @@ final class JobQueues {
 
     boolean isBackground() {
       return priority == JobPriority.MERGE || priority == JobPriority.REPAIR;
-    }
-
-    Slice slice(long waitedNanos) {
-      if (priority == JobPriority.COMMIT) {
-        return new Slice(this, BATCH_JOBS, Long.MAX_VALUE);
-      }
-      long share = waitedNanos / (isBackground() ? 8 : 4);
-      long nanos = Math.clamp(share, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
-      return new Slice(this, Math.min(nanos / JOB_NANOS, BATCH_JOBS), nanos);
     }
 
     void publish() {

@@ -108,6 +108,11 @@ final class LogSlot {
     target.bytes = run.position(target.runBytes).array();
   }
 
+  /** Whether the run, which is not in a row yet, has the record after that offset. */
+  boolean hasRunFrom(long after) {
+    return run.position() > 0 && run.getLong(0) <= after && after < runLast;
+  }
+
   /** The block must follow the run, if there is one. */
   void addToRun(Block block) {
     run = LogLayout.put(Buffers.withRoom(run, block.weight()), block);

@@ -59,9 +59,27 @@ class JobQueuesTest {
     }
 
     assertThat(percentOf(JobPriority.COMMIT)).isBetween(48L, 55L);
-    assertThat(percentOf(JobPriority.READ)).isBetween(22L, 26L);
+    assertThat(percentOf(JobPriority.READ)).isBetween(34L, 38L);
     assertThat(percentOf(JobPriority.MERGE)).isBetween(11L, 13L);
-    assertThat(percentOf(JobPriority.REPAIR)).isBetween(11L, 13L);
+    assertThat(done)
+        .as("repairs still go on")
+        .filteredOn(JobPriority.REPAIR::equals)
+        .hasSizeGreaterThan(900);
+  }
+
+  @Test
+  void aBusyStoreGathersCommitsAndOneThatSavesInSequenceDoesNot() {
+    for (int save = 0; save < 100; save++) {
+      add(JobPriority.COMMIT, 1, MILLI / 2);
+      runBatch();
+    }
+    assertThat(now).isEqualTo(50 * MILLI);
+
+    add(JobPriority.COMMIT, 10, 0);
+    runBatch();
+    add(JobPriority.COMMIT, 1, 0);
+    assertThat(queues.nextOffer()).isNull();
+    assertThat(queues.pause()).hasMillis(2);
   }
 
   @Test
