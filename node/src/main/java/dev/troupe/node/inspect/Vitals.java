@@ -10,8 +10,10 @@ import dev.troupe.topics.owner.StuckExport;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +87,10 @@ public record Vitals(
         subject.cluster().reachable().stream().map(Member::name).toList(),
         subject.streams().map(streams -> streams.get().detoured()).orElse(List.of()),
         subject.health().ailment(),
-        membership.waitingFor().or(subject.obstacles()::first).orElse(null),
+        Stream.of(membership.waitingFor(), subject.obstacles().first())
+            .flatMap(Optional::stream)
+            .reduce((own, applications) -> own + ", and for " + applications)
+            .orElse(null),
         state.shardsCatchingUp(),
         new TreeSet<>(subject.state().shardsBehind()),
         new TreeSet<>(subject.state().shardsLagging()),

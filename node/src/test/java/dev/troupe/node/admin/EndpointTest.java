@@ -71,7 +71,7 @@ class EndpointTest {
     var obstacle = new AtomicReference<>(Optional.of("its migration"));
     node.reportWaitingFor(obstacle::get);
     assertThat(send("GET", "ready", "").statusCode()).isEqualTo(503);
-    assertThat(send("GET", "api/status", ADMIN).body()).contains("is waiting for its migration");
+    assertThat(send("GET", "api/status", ADMIN).body()).contains("for its migration");
 
     obstacle.set(Optional.empty());
     assertThat(send("GET", "ready", "").statusCode()).isEqualTo(200);
