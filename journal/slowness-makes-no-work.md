@@ -16,6 +16,16 @@ The searches for past memberships were off, or gone. **Each row is one run,** wi
 
 The rows have several changes each, so only the simulator's figures below say what one gained by itself.
 
+At full size, on 32 quiet cores with a profiler, and once each:
+
+| Workload | Result |
+| --- | --- |
+| `four-in-a-surge` | The audit passed. It accepted 128,800 posts a second, **89.7%** of its best 5 s, and was calm **6 s** later. The targets are 90% and 5 s. The store was the limit, on 6.2 of 8 cores |
+| `four-with-one-starved` | The audit passed. No stream ended, all were live at once, and 404 posts failed |
+| `bad-evening`, `faults-in-a-surge`, `quiet-rooms` | The audits passed, with durable posts |
+| `dense-death` | The audit passed, but it carried only 83%, and refused posts for 25 s |
+| `five` | **The audit failed,** on slow sign-ins and unconfirmed posts over 10 s after the death. Reads of history waited 4.9 s in the store |
+
 ## Leases go first
 
 The chat's lease waited behind the workers' queue, and [its lapse kept that queue long](bugs/O1280-a-lapsed-lease-keeps-itself-lapsed.md). The names' leases and the pings already had threads and a lane of their own, and none of those ran out by itself: names were lost to slow commits.
@@ -84,7 +94,8 @@ So fewer checks went than we had meant. In `SlowStoreTest`'s first form the disk
 | A change is tried again | 20 ms, doubling to 0.5 s |
 | The rest of a membership is read again | 50 ms, doubling to 2 s |
 | A session seeks its forwarder | 4 ms, doubling to 300 ms |
-| Sign-ins | 2,048 at a time |
+| Sign-ins | 2,048 at a time, of which half stop counting every 250 ms |
+| Presence is written again | After a second, with 16,384 in flight |
 | Forwarders wait for a lease | They are woken, 1,024 at a time |
 | A change is spread | Every 100 ms for 4 s |
 | Leases are renewed | Twice a second for each node, or ten times while one has lapsed |
@@ -94,5 +105,6 @@ So fewer checks went than we had meant. In `SlowStoreTest`'s first form the disk
 
 - **A node that lacks cores does not rest.** It refuses its part of the posts, and catches up when they return. Resting would add a crowd of sign-ins and moves to nodes that are 70% busy, and could strike any starved test. `queue_wait_seconds` tells the operator.
 - **Retries outlast a surge by up to their 10 s,** unless the advised wait has grown beyond that.
+- **On full cores a recovery gets too little.** `dense-death` on three cores a node **failed its audit**: the displaced clients took 32 s to sign in, and it carried 91%. Recovery is sure of half of one worker in three, and its turns got 0.13 cores, while the door took the posts for usual and let them fill the rest. A share on all workers once a recovery has lasted some seconds should help, and was not tried.
 - A post that waits for a room without an owner is still sent after its ticket has ended.
 - O4, W855, S413 and R11 stay open.

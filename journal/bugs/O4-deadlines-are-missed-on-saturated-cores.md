@@ -7,6 +7,8 @@
 **Overload by posts is no longer part of it**: see [L15](L15-overload-collapses-the-chat.md) and [T41](T41-a-live-reader-is-told-late.md). What is left needs no posts at all, only too few cores for a start or a recovery.
 `bin/verify faults --nodes 5 --seed 81521` has since passed on 8 cores, with the chat held to 5 s instead of 10. No other seed was run.
 
+A node that was short of cores no longer [stays behind](O1280-a-lapsed-lease-keeps-itself-lapsed.md) once they are back.
+
 **How it showed.** At `fd9fed19`, with the cores about 80% busy or more, streams ended with no fault, `register` took over 5 s, lost processes came back late, writes were refused or late, and subscribers fell behind.
 
 **What is left.** [Six runs](../checking-the-fixes-from-outside.md) with the cores 29% to 57% busy showed none of that. Both runs on saturated cores failed. Neither lost data or gave a wrong answer.
