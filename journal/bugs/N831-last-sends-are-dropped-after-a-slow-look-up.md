@@ -10,6 +10,6 @@
 
 **What lost.** Burying the sender at 3.5 s and letting its outbox go on for 10 s delivers more. But its watchers would get `NORMAL` for a message that can still be dropped, and a reply behind that message must leave before the `Down`, and so would overtake it.
 
-**Test.** `UnfoundHolderTest#anEndIsNormalOnlyIfTheLastWordsHaveLeft` replaces the marked `lastWordsOutlastASlowLookUp`. Six tests of such drops expected `NORMAL`, and now demand the new reason at the same times.
+**Test.** `UnfoundHolderTest#anEndIsNormalOnlyIfTheLastWordsHaveLeft` replaces the marked `lastWordsOutlastASlowLookUp`. Eight tests of such drops expected `NORMAL`, and now demand the new reason at the same times.
 
 **Cost.** A process that is linked to such a sender dies unless it traps exits, and a transient child is restarted. A sender that nobody watches still loses the message unseen, as it does by pid.

@@ -120,13 +120,13 @@ class SenderOutboxTest {
     waiting.forEach(ByName::find);
     testbed.settle();
 
-    assertThat(down).isCompletedWithValue(Reason.NORMAL);
+    assertThat(down).isCompletedWithValue(Reason.SENDS_DROPPED);
     assertThat(drops).containsExactly(Reason.NO_CONNECTION);
     assertThat(first.heard).containsExactly(2);
   }
 
   @Test
-  void aHolderOnTheSendersNodeIsToldOfTheDropAndABystanderOfTheTrueReason() {
+  void aHolderOnTheSendersNodeIsToldOfTheDropAndABystanderOfTheEnd() {
     Receiver bystander = receivers.getLast();
     var _ =
         run(
@@ -138,7 +138,7 @@ class SenderOutboxTest {
     testbed.advance(ProcessTiming.AFTER_THE_END);
 
     assertThat(first.heard).containsExactly(Reason.NO_CONNECTION);
-    assertThat(bystander.heard).containsExactly(Reason.NORMAL);
+    assertThat(bystander.heard).containsExactly(Reason.SENDS_DROPPED);
   }
 
   /** N750. */
