@@ -55,7 +55,9 @@ public final class Draft {
 
   /** Whether it would alter a membership that has been touched after its base. */
   public boolean isStale(Intent intent) {
-    long base = intent.base().era() == era ? intent.base().number() : 0;
+    // A base that this record has never had is as old as any.
+    Version given = intent.base();
+    long base = given.era() == era && given.number() <= version ? given.number() : 0;
     return alters(intent.effect()) && touched(intent.effect().room()).number() > base;
   }
 
