@@ -23,7 +23,7 @@ Every program, backend and client so far sends none.
 
 The entity blocks for up to half a second, so that a program that never retries `Overloaded` still works on a short topic. Longer would hold up the room's other posts.
 
-One run had three real nodes on two cores, and a room of 136,090 posts of 100 bytes, all through the API with keys and no positions. None was refused, also when the index was first made. After a kill of all nodes, the retry of the oldest key was recognised in 393 ms at its first try, and a new key was accepted 29 ms later. Nothing larger was measured, nor many such rooms in a recovery.
+One run had three real nodes on two cores, and a room of 136,090 posts of 100 bytes, all through the API with keys and no positions. None was refused, also when the index was first made. After a kill of all nodes, the retry of the oldest key was recognised in 393 ms at its first try, and a new key was accepted 29 ms later. In a second run, 1,000 rooms had 78 posts each. After a kill of all nodes, a retry of each room's oldest key took 2.7 s in all, against 3.2 s for the round without keys just before, and none was refused or published twice. Nothing larger was measured.
 
 Indexes share an eighth of the heap, and the idlest goes first. One that does not fit alone answers `TOO_LATE`, and so asks for a position after all. By reckoning, a full room of 1 GiB has 8 million keys, and needs a heap of 1.5 GiB. Fingerprints of 4 bytes would take a quarter of that, but need a second read to confirm each hit.
 
