@@ -17,7 +17,7 @@ A client without a cursor is served by its two maps (`Bookmark`). It is offered 
 - A stay that was forgotten while a session still owed it got `left` with no gap, if the client had no position in that room.
 - A client without a cursor got the gap of an imported stay without an end at every sign-in.
 
-Checks from outside found three more, all in what clients of the earlier protocol expect. A position of no epoch got no gap. `rejoined` was told to a client that already stood at that join. And a session that was merely behind told `rejoined`, where the benchmark's audit expects a plain `left` in calm.
+Checks from outside found three more, all in what clients of the earlier protocol expect. A position of no epoch got no gap. `rejoined` was told to a client that already stood at that join or had no position, at first at every sign-in and then after an interruption. And a session that was merely behind told `rejoined`, where the benchmark's audit expects a plain `left` in calm.
 
 ## How a session gets the record
 

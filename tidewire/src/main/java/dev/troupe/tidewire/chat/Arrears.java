@@ -298,16 +298,19 @@ final class Arrears {
     }
     owed.remove(stay.ended());
     beginNow.remove(room);
-    if (nextStart == null) {
-      places.remove(room);
-    } else if (hasEpoch(nextStart)) {
-      places.put(room, nextStart);
-    }
-    if (nextStart == null || !hasEpoch(nextStart) || !rejoined.contains(stay.ended())) {
+    if (nextStart != null && hasEpoch(nextStart) && rejoined.contains(stay.ended())) {
+      // An old leave is news only to a client that has a position before the next join.
+      if (hasEpoch(placeOf(room)) && !nextStart.equals(placeOf(room))) {
+        places.put(room, nextStart);
+        client.onNotice(new Notice.Rejoined(room, nextStart, cursor()));
+      }
+    } else {
+      if (nextStart == null) {
+        places.remove(room);
+      } else if (hasEpoch(nextStart)) {
+        places.put(room, nextStart);
+      }
       client.onNotice(new Notice.Left(room, cursor()));
-    } else if (stay.ended() > signedInAt || !nextStart.equals(end)) {
-      // An old leave is no news to a client that stands at the next join.
-      client.onNotice(new Notice.Rejoined(room, nextStart, cursor()));
     }
     return true;
   }

@@ -109,10 +109,29 @@ class UnheardStayTest {
 
     home.writeUnheard(new Effect.Out(ROOM, last, false), new Effect.In(ROOM, last));
     chat.forwarders().start("ada").send(new ForwarderMessage.CutOff());
+    laptop.next(Notice.SignedIn.class);
     home.post("second");
 
     assertThat(laptop.hearUpTo("second")).filteredOn(it -> !it.equals("Suspended")).hasSize(1);
-    assertThat(laptop.next(Notice.Rejoined.class).position()).isEqualTo(last);
+    assertThat(laptop.notices).noneMatch(UnheardStayTest::isALeave);
+  }
+
+  @Test
+  void norIsOneWithoutAPositionToldOfAnEmptyStayThen() {
+    Position first = home.post("secret");
+    home.writeUnheard(
+        new Effect.In(ROOM, first),
+        new Effect.Out(ROOM, first, false),
+        new Effect.In(ROOM, home.post("secret")));
+    chat.forwarders().start("ada").send(new ForwarderMessage.CutOff());
+    home.post("next");
+
+    assertThat(laptop.hearUpTo("next")).containsExactly("next");
+    assertThat(laptop.notices).noneMatch(UnheardStayTest::isALeave);
+  }
+
+  private static boolean isALeave(Notice notice) {
+    return notice instanceof Notice.Left || notice instanceof Notice.Rejoined;
   }
 
   @Test
