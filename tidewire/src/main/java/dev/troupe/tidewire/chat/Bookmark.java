@@ -11,6 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +30,7 @@ record Bookmark(
    */
   private static final int ROOMS_BY_LEFT = 600;
 
-  /** Stands for a position of no epoch, which needs a gap like any that is not genuine. */
+  /** Stands for a position that is not genuine. It gets a gap, and then all that is owed. */
   private static final Position OF_NO_ROOM = new Position(-1, 0);
 
   /**
@@ -51,7 +54,12 @@ record Bookmark(
   Debt against(Stays record) {
     Cursor told = cursor != null ? cursor : new Cursor(record.era(), 0, List.of());
     var places = new HashMap<>(positions);
-    places.replaceAll((_, at) -> Arrears.hasEpoch(at) ? at : OF_NO_ROOM);
+    Map<String, List<EndedStay>> byRoom = newestFirstByRoom(record);
+    places.replaceAll(
+        (room, at) ->
+            mayBeGenuine(at, byRoom.getOrDefault(room, List.of()), record.open().get(room))
+                ? at
+                : OF_NO_ROOM);
     if (told.era() != record.era()
         || told.through() > record.version()
         || told.later().stream().anyMatch(end -> end > record.version())) {
@@ -60,11 +68,11 @@ record Bookmark(
     boolean hasForgotten = told.through() < record.forgotten();
     var owed = new ArrayList<EndedStay>();
     int rooms = 0;
-    for (var room : newestFirstByRoom(record).entrySet()) {
+    for (var room : byRoom.entrySet()) {
       List<EndedStay> stays = room.getValue();
       Position openFrom = record.open().get(room.getKey()) instanceof Stay it ? it.from() : null;
       List<EndedStay> missed =
-          missedOf(stays, openFrom, record.forgotten() > 0).stream()
+          missedOf(stays, openFrom, places.get(room.getKey()), record.forgotten() > 0).stream()
               .filter(it -> it.ended() > told.through() && !told.later().contains(it.ended()))
               .toList();
       if (++rooms > ROOMS_BY_LEFT && left != null && !positions.containsKey(room.getKey())) {
@@ -82,6 +90,24 @@ record Bookmark(
     return new Debt(owed, places, hasForgotten);
   }
 
+  /** It is not if it has no epoch, or lies between two known positions of one other epoch. */
+  private static boolean mayBeGenuine(Position at, List<EndedStay> ended, @Nullable Stay open) {
+    List<Position> others =
+        Stream.concat(
+                ended.stream().flatMap(it -> Stream.of(it.from(), it.until())),
+                Stream.ofNullable(open).map(Stay::from))
+            .filter(it -> it != null && it.epoch() != at.epoch())
+            .toList();
+    Set<Long> before =
+        others.stream()
+            .filter(it -> it.offset() <= at.offset())
+            .map(Position::epoch)
+            .collect(Collectors.toSet());
+    return Arrears.hasEpoch(at)
+        && others.stream()
+            .noneMatch(it -> it.offset() > at.offset() && before.contains(it.epoch()));
+  }
+
   private static Map<String, List<EndedStay>> newestFirstByRoom(Stays record) {
     var byRoom = new LinkedHashMap<String, List<EndedStay>>();
     for (EndedStay stay : record.ended().reversed()) {
@@ -92,9 +118,12 @@ record Bookmark(
 
   /** Those of one room's stays, newest first, that the two maps do not show to have been told. */
   private List<EndedStay> missedOf(
-      List<EndedStay> stays, @Nullable Position openFrom, boolean mayBeMore) {
+      List<EndedStay> stays,
+      @Nullable Position openFrom,
+      @Nullable Position at,
+      boolean mayBeMore) {
     String room = stays.getFirst().room();
-    if (positions.get(room) instanceof Position at) {
+    if (at != null) {
       int count = 0;
       for (Position next = openFrom; count < stays.size() && !standsIn(next, at); count++) {
         next = stays.get(count).from();

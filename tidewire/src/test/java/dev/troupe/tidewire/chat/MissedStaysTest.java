@@ -163,6 +163,16 @@ class MissedStaysTest {
     assertThat(laptop.notices).isEmpty();
   }
 
+  @Test
+  void aForgedEpochGetsAGapInTheRealOneAndAllThatIsOwed() {
+    stayWith("first");
+    Position between = home.post("secret");
+    home.post("secret");
+    laptop.positions.put(ROOM, new Position(between.epoch() + 1, between.offset()));
+
+    assertThat(returnAfterANewJoin()).containsExactly("Gap", "first", "next");
+  }
+
   /** W703, W813. */
   @Test
   void thePostsOfAnImportedStayAreReplayed() {
