@@ -668,6 +668,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1221](W1221-an-upgrade-hides-a-removed-stay.md). After an upgrade, a stay that ended by a removal is skipped in silence
 - [W1222](W1222-a-gap-at-a-position-of-no-epoch.md). A gap at a position of no epoch makes a durable room seem to change its epoch
 - [W1223](W1223-the-last-posts-of-a-stay-never-come.md). The last posts of a stay never come while agreed reads are stuck
+- [W1224](W1224-the-pass-over-lists-reads-a-record-for-each-room.md). The pass over the lists of members reads a user's whole record for each of its rooms
 - [N1163](N1163-an-idle-stop-after-a-move-loses-mail.md). A stop for idleness in the callback of the entity's own move loses messages
 - [N1164](N1164-an-old-idle-callback-holds-senders-back.md). An old callback of `onIdle` holds senders back for ever (open)
 - [D1165](D1165-a-long-scheduled-run-hands-a-job-over-late.md). A job that a long `@Scheduled` run hands over at its end loses the node

@@ -15,8 +15,10 @@ import dev.troupe.tidewire.membership.Reachability;
 import dev.troupe.tidewire.stays.Stays;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -43,6 +45,9 @@ final class Backfill implements Behavior<Boolean> {
   /** Each page costs every node a pass over all its keys. */
   private static final int LISTS_A_PAGE = 2000;
 
+  private static final int ROOMS_OF_A_LARGE_RECORD = 100;
+  private static final int MOST_KEPT = 64;
+
   private static final Executor AFTER_A_PAUSE =
       CompletableFuture.delayedExecutor(BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS);
 
@@ -50,6 +55,9 @@ final class Backfill implements Behavior<Boolean> {
   private final Chat chat;
   private final Memberships memberships;
   private final SharedRegister<String> doneIn;
+
+  /** The rooms of users who have many, which one page of lists would else read once for each. */
+  private final Map<String, Set<String>> largeRecords = new ConcurrentHashMap<>();
 
   /** First each shard's users are entered, and then each list is searched for strangers. */
   private int shardsDone;
@@ -130,6 +138,7 @@ final class Backfill implements Behavior<Boolean> {
       lookLater(self);
       return;
     }
+    largeRecords.clear();
     then(
         self,
         Fanout.forEach(lists.items(), PARTS_AT_ONCE, this::dropStrangers),
@@ -165,8 +174,23 @@ final class Backfill implements Behavior<Boolean> {
   }
 
   private CompletableFuture<Boolean> dropIfAStranger(String room, String user) {
-    return relistUnless(
-        recordOf(user).thenApply(stays -> stays.open().containsKey(room)), room, user);
+    return relistUnless(roomsOf(user).thenApply(rooms -> rooms.contains(room)), room, user);
+  }
+
+  /** They may be out of date, since the clerk lists each later change itself. */
+  private CompletableFuture<Set<String>> roomsOf(String user) {
+    if (largeRecords.get(user) instanceof Set<String> rooms) {
+      return completedFuture(rooms);
+    }
+    return recordOf(user)
+        .thenApply(
+            stays -> {
+              Set<String> rooms = stays.open().keySet();
+              if (rooms.size() >= ROOMS_OF_A_LARGE_RECORD && largeRecords.size() < MOST_KEPT) {
+                largeRecords.put(user, rooms);
+              }
+              return rooms;
+            });
   }
 
   /** While this node is behind, each of the few reads under way follows a pause. */
