@@ -59,3 +59,5 @@ About 1,100 fresh seeds were clean, before the earlier start was added: `logs`, 
 But 150 seeds of `logs` did not catch a merge that counts the leaver, which needs a leaver that is back and a lost disk. `LostZoneStoriesTest#aLeaverThatIsBackDoesNotCountTowardsAMerge` does.
 
 Twelve real nodes with 6,000 durable rooms lost one node, and a zone 64 s later. Nothing was lost or missed, no post failed, and all clients were live 5.4 s after the zone. Thirty nodes on 16 cores were overloaded before any fault, and showed nothing. **How long the heirs take to merge at the density of `thirty.json` was not measured.** So that they do not wait, the seats that vote already merge only four shards at a time during a vacancy; that gain was not measured either.
+
+Six real nodes with posts of 200 KB lost a zone while an heir was still copying. Every confirmed write was read from the three that were left. In two more runs the power was cut during the copy, and the cluster waited for the leaver until `down`. There 14 and 3 of 60 histories were not read in time, by 24 readers on two cores; the three were whole when read alone, and the 14 were not tried again.
