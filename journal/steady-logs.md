@@ -68,8 +68,20 @@ Each of these runs on real nodes was made once, with the sign-ins' searches swit
 | `empty-return-hard` at four fifths, on 16 cores | As `four` | No collapse. All were live 19.5 s after the death, and the return cost no second a p99 over 250 ms. **It failed its audit:** the last signal came after 5.08 s, on saturated cores |
 | Six nodes of 2 cores that were 87% busy in calm, and one death | All | No collapse. All were live after 18 s. **It failed its audit** on late signals and slow sign-ins. The repair raised the p99 to 2.5 s for 15 s, and had not ended after 35 s: five sixths of all groups took a step, and the merges got about a twentieth of a core |
 
+The gate's `five`, with memberships in records, **fails its audit** on sign-ins of over 5 s, in each of these single runs. It no longer collapses.
+
+| Code | All live after | Slow sign-ins | The store |
+| --- | --- | --- | --- |
+| Reads with a quarter, and one budget | 18.5 s | 1,432 | 12,000 reads waited, for up to 4.9 s. Batches took 24 to 30 ms |
+| Reads with half and their own budget, and gathering, on a noisy host | 23.6 s | 235,000 | 844 reads waited, for 220 ms. Batches took 41 ms, and 1,000 to 2,000 repairs waited all through calm |
+
+Whether the host or the change made the second run worse is not known.
+
 ## Wrong guesses, and what was left
 
+- **One loop is probably still open.** In a group of five, a round avoids a home that is late, which takes no budget. The spare that stands in then offers the name to three homes, and the late home fetches it. By reading, that costs about ten commits, and so does a hedge, which the budget counts as one. The repairs' share bounds this at half of the thread, but longer batches make more homes late. That would explain the repairs in calm above. Avoiding only a home that is far behind, and charging a hedge its true cost, were not tried.
+- **Reading blocks off the store's thread** was not built. Their scans took a quarter of that thread's CPU after a death.
+- How long an heir takes to merge at the density of `thirty.json` was not measured.
 - **A fixed 500 ms for a stalled seat** brought the storm back, with 4.8 requests a commit. A seat that is far behind answers in large batches, and is silent between them. So that time follows the usual one too.
 - **Merged names were first cached, and dropped once written.** Until then they still pushed out the idle names of commits. Writing them straight to their rows also spares the journal.
 - **One budget for the retries of declined requests** was not built. Shards that stay down would use it up, and starve those that have come back.
