@@ -2,6 +2,7 @@ package dev.troupe.verify.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.process.Reason;
 import dev.troupe.topics.Position;
 import dev.troupe.verify.faults.check.Judgement;
 import dev.troupe.verify.faults.check.Verdict;
@@ -36,6 +37,18 @@ class TopicJudgementTest {
   @Test
   void aSubscriberThatHasHadAllIsFine() {
     assertThat(verdict()).contains("holds");
+  }
+
+  /** T1285. */
+  @Test
+  void onlyASubscriberThatSendsByNameMayStopWithItsSendsDropped() {
+    String reason = Reason.SENDS_DROPPED.toString();
+    record(21_000, B, new Fact.Subscribing(2, "room", "forwarded", "", false, ""));
+    record(22_000, B, new Fact.Unsubscribed(2, reason));
+    assertThat(verdict()).contains("holds");
+
+    record(23_000, B, new Fact.Unsubscribed(1, reason));
+    assertThat(verdict()).contains("a subscriber died");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.troupe.verify.faults.check;
 
 import static dev.troupe.verify.faults.history.RunClock.SECOND;
 
+import dev.troupe.process.Reason;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Retention;
 import dev.troupe.verify.faults.check.Publications.Publication;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * never 5 s behind; and it hears within 5 s that the owner is out of its reach.
  */
 final class SubscriberCheck {
+  /** It stands for {@code NORMAL}: a subscriber stops while a cut hides its forwarder. */
+  private static final String STOPPED_WITH_A_SEND_WAITING = Reason.SENDS_DROPPED.toString();
+
   private static final long WITHIN = 5 * SECOND;
   private static final long RETAINED_FOR = Retention.DEFAULT.age().toSeconds() * SECOND - SECOND;
 
@@ -78,6 +82,7 @@ final class SubscriberCheck {
         case Fact.Unsubscribed(_, String reason) -> {
           verdict.demand(
               reason.equals("NORMAL")
+                  || (reason.equals(STOPPED_WITH_A_SEND_WAITING) && subscription.way().equals("forwarded"))
                   || reason.equals("SHUTDOWN")
                   || life.ended() - entry.time() < WITHIN,
               "a subscriber died",
