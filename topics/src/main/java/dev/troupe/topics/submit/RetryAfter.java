@@ -25,21 +25,32 @@ public final class RetryAfter {
   /** It grows while over one request is refused for so many admitted. */
   private static final int ADMITTED_FOR_EACH_REFUSED = 4;
 
+  /**
+   * An overload that has pushed the wait so far is no hiccup, and its retries will not fit either.
+   * Left at a few seconds, they would take the room of new requests, also after its end.
+   */
+  private static final long LONGEST_OF_A_HICCUP = Duration.ofSeconds(2).toNanos();
+
   private long nanos;
+  private long lasted;
 
   public void onRefused(long step) {
     nanos = Math.min(LATEST, nanos + step);
+    lasted += step;
   }
 
   public void onAdmitted(long step) {
     nanos = Math.max(0, nanos - step / ADMITTED_FOR_EACH_REFUSED);
+    lasted = nanos == 0 ? 0 : lasted + step;
   }
 
   public void reset() {
     nanos = 0;
+    lasted = 0;
   }
 
   public Duration get() {
-    return Duration.ofNanos(Math.max(SOONEST.toNanos(), nanos));
+    long wait = nanos > LONGEST_OF_A_HICCUP ? Math.max(nanos, lasted / 4 * 3) : nanos;
+    return Duration.ofNanos(Math.clamp(wait, SOONEST.toNanos(), LATEST));
   }
 }
