@@ -21,9 +21,10 @@ At full size, on 32 quiet cores with a profiler, and once each:
 | Workload | Result |
 | --- | --- |
 | `four-in-a-surge` | The audit passed. It accepted 128,800 posts a second, **89.7%** of its best 5 s, and was calm **6 s** later. The targets are 90% and 5 s. The store was the limit, on 6.2 of 8 cores |
+| The same without the profiler, once a lasting overload sends retries away | **94.1%.** Setbacks ended 1 s after the surge, and the late retries were gone, but 993,000 posts failed in place of 726,000. The report said calm after **18 s**, since a young collection passed its limit. **The audit failed,** on 25 unconfirmed joins and leaves, which were not traced |
 | `four-with-one-starved` | The audit passed. No stream ended, all were live at once, and 404 posts failed |
 | `bad-evening`, `faults-in-a-surge`, `quiet-rooms` | The audits passed, with durable posts |
-| `dense-death` | The audit passed, but it carried only 83%, and refused posts for 25 s |
+| `dense-death` | The audit passed, but it carried only 83%, and refused posts for 25 s. With retries sent away, and on a noisy host, it carried 81.5% and **failed**, on slow sign-ins and four missed deliveries that were not traced |
 | `five` | **The audit failed,** on slow sign-ins and unconfirmed posts over 10 s after the death. Reads of history waited 4.9 s in the store |
 
 ## Leases go first
@@ -104,7 +105,7 @@ So fewer checks went than we had meant. In `SlowStoreTest`'s first form the disk
 ## What is left
 
 - **A node that lacks cores does not rest.** It refuses its part of the posts, and catches up when they return. Resting would add a crowd of sign-ins and moves to nodes that are 70% busy, and could strike any starved test. `queue_wait_seconds` tells the operator.
-- **Retries outlast a surge by up to their 10 s,** unless the advised wait has grown beyond that.
+- **No report has called a surge over within 5 s.** Once the advised wait passes 2 s it becomes three quarters of the overload so far, so clients give up posts that they would have delivered late. What that costs after a death is not known, since the two runs had unlike hosts.
 - **On full cores a recovery gets too little.** `dense-death` on three cores a node **failed its audit**: the displaced clients took 32 s to sign in, and it carried 91%. Recovery is sure of half of one worker in three, and its turns got 0.13 cores, while the door took the posts for usual and let them fill the rest. A share on all workers once a recovery has lasted some seconds should help, and was not tried.
 - A post that waits for a room without an owner is still sent after its ticket has ended.
 - O4, W855, S413 and R11 stay open.

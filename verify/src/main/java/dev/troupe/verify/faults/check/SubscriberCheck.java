@@ -82,7 +82,8 @@ final class SubscriberCheck {
         case Fact.Unsubscribed(_, String reason) -> {
           verdict.demand(
               reason.equals("NORMAL")
-                  || (reason.equals(STOPPED_WITH_A_SEND_WAITING) && subscription.way().equals("forwarded"))
+                  || (reason.equals(STOPPED_WITH_A_SEND_WAITING)
+                      && subscription.way().equals("forwarded"))
                   || reason.equals("SHUTDOWN")
                   || life.ended() - entry.time() < WITHIN,
               "a subscriber died",
