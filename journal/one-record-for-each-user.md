@@ -32,7 +32,7 @@ A `Clerk` takes each change through a promise, a save of its note, a commit, and
 | One clerk for each of 512 shards | There are 64. At 29,000 joins a second, 512 clerks would each get one join in 18 ms, so no batch would form. That is arithmetic; 512 were not run |
 | A clerk works in batches that wait for all their users | Each user goes at its own pace, and all that reach a step during one turn of the mailbox share its save or its write. A record without a majority would otherwise hold its batch up for 5 s |
 | In a group of three, `done` means two disks | It means three. A commit that has reached only two writes its revisions to shared state as *spares*, where a stand-in takes the third copy. The first pass in a new era replays them, and a sweep drops them. The room's list could not serve: it has no versions, so after a loss nobody could tell whether it or the record is older. The whole record could not either, since it may exceed a write's 1 MiB |
-| A revocation carries a node's whole batch | It carries those revisions of a millisecond whose shards have the same seats. That leaves the modelled protocol of the leases as it was. A grant carries at most 4,096, and does not hold until the lessee has all that are confirmed |
+| A revocation carries a node's whole batch | It carries the revisions whose shards have the same seats, and that have come while the last such batch was under way. Batches of a millisecond [collapsed](bugs/W1201-spreading-feeds-itself.md). That leaves the modelled protocol of the leases as it was. A grant carries at most 4,096, and does not hold until the lessee has all that are confirmed |
 | Clerks run for good | One stops after 5 idle seconds, so in a quiet cluster a death stalls no change |
 | `time` in `signed_in` carries the version | It stays a time of day, and a client without a cursor is served as one that sent no `since` |
 

@@ -42,6 +42,7 @@ class SimulatedMembershipsTest {
     final Memberships memberships;
     final Map<String, Long> known = new HashMap<>();
     final Map<String, Long> readAt = new HashMap<>();
+    int heard;
 
     Site(Node node) {
       this.node = node;
@@ -49,9 +50,15 @@ class SimulatedMembershipsTest {
           new Memberships(
               node,
               KeepAliveOptions.DEFAULT.withoutRebalancing(),
-              revision -> known.merge(revision.user(), revision.version(), Math::max) > 0,
+              this::onHeard,
               () -> CompletableFuture.completedFuture(null));
       memberships.start();
+    }
+
+    private boolean onHeard(Revision revision) {
+      heard++;
+      known.merge(revision.user(), revision.version(), Math::max);
+      return true;
     }
 
     boolean trustsItsCopyOf(String user) {
@@ -223,6 +230,27 @@ class SimulatedMembershipsTest {
 
     assertThat(absent.trustsItsCopyOf("ada")).isEqualTo(keepsThem);
     assertThat(absent.known).containsEntry("ada", 1000L * thousands);
+  }
+
+  /** W1201. The clerks spread again what has taken too long. */
+  @Test
+  void aNodeThatIsLateIsNotSentTheSameRevisionsOverAndOver() {
+    TestCluster<Site> cluster = plan(3).start(1);
+    Site late = cluster.application(2);
+    cluster.advance(ofSeconds(1));
+    List<Revision> news = List.of(new Revision("ada", 0, 1, null));
+
+    cluster.pause(2, ofSeconds(1));
+    var spreads = new ArrayList<CompletableFuture<Boolean>>();
+    for (int repeat = 0; repeat < 50; repeat++) {
+      for (int node = 0; node < 2; node++) {
+        cluster.run(node, site -> spreads.add(site.memberships.leases().spread(news)));
+      }
+      cluster.advance(ofMillis(10));
+    }
+    spreads.forEach(spread -> assertThat(cluster.await(spread)).isTrue());
+
+    assertThat(late.heard).as("times that it has heard of it").isBetween(2, 12);
   }
 
   private static List<String> usersWithSpares(TestCluster<Site> cluster) {

@@ -1,0 +1,18 @@
+# W1201. Spreading revisions feeds itself
+
+**Found by** a model's run of seven nodes of one core, on the new [records](../one-record-for-each-user.md). It was in no release.
+
+**How it showed.** A set-up of 14,000 users took 157 s. Each node sent 2.8 GB, and was still saturated a minute later, with its store idle. The profile was all `Grantor` and `Revocation`.
+
+**Cause,** by reading. Lateness made more work in four ways:
+
+- Each renewal was answered with up to 4,096 revisions that the lessee had not noted, although they were on their way. A lessee whose lease has run out renews ten times a second.
+- A batch that took over 4 s was spread again, and each seat passed it on again.
+- A revocation asked for a recount every 100 ms, whether or not the last was answered.
+- A node began a revocation every millisecond for each set of seats, however many were open. In a large cluster most carried one revision.
+
+**Fix.** A grantor sends revisions again only after twice the lessee's last lag, and then ever more seldom. It drops a revision that it is passing on already. An open recount is repeated once a second. A node has one batch under way for each set of seats (`Batches`), so batches grow as answers slow down.
+
+**Test.** `SimulatedMembershipsTest#aNodeThatIsLateIsNotSentTheSameRevisionsOverAndOver`. The pause before a resend has no test of its own.
+
+**Cost.** Under load a leave waits for one more revocation.
