@@ -44,8 +44,24 @@ With fewer than three nodes in reach a clerk refuses a change at once. It could 
 
 `SimulatedMembershipsTest` runs clerks and leases on the real log, names and shared state, through random faults and a change of the view. Neither simulation found a mistake in the clerk. A test of the largest record did: 10,000 of the longest names took 4.4 MB, and the refused commit would have crashed a clerk that other users share. The names of a user's rooms are now bounded too.
 
+## A crowd of joins
+
+60,000 users join one room on three nodes of two cores (`experiments/crowd-of-joins/large.json`). Each row is one run.
+
+| | The crowd is in after | The set-up takes |
+| --- | --- | --- |
+| `b09d7e51`, durable posts, a quiet machine | 21.0 s | 20.0 s |
+| The first clerks, posts in memory, a busy machine and a profiler | 24.3 s | 38.1 s |
+| Now, durable posts, a quiet machine | 5.4 s | 28.4 s |
+
+The first clerks gained nothing, and their profile was flat. A timer around each step showed why: promises, saves and commits took 6 ms, and the room's list 2 s. Joins left that queue one by one, so they came back one by one, and no batch formed anywhere. A clerk now has one write open for each room, and those who come meanwhile share the next. The same timers showed that each first join read its spares, since a new record has no era. Those two cures and the log's own were not timed apart.
+
+That is 1,850 joins a core and second, where the design had reckoned with 4,800. The first sweep of spares listed keys by prefix, which scans every key of every node and took 11% of a large cluster's CPU while it ran. Spares now lie under 64 fixed keys.
+
 ## What it costs
 
+- The chat's code has not shrunk: its packages have about 9,900 lines against 9,500, of which 700 convert old folders.
+- `preload` is slower, since it takes the path of a join.
 - A change rewrites its record, which is about 500 KB for 10,000 rooms.
 - Each revision reaches every node from each of its shard's seats, so that cost grows with the cluster.
 - A clerk's death stalls the changes of all its users until its lease has run out, where a user's entity used to start beside its caller.

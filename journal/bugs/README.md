@@ -384,7 +384,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S401](S401-an-unsynced-write-outlives-an-earlier-one.md). After a power cut, a seat's unsynced write can outlive an earlier one
 - [S413](S413-hints-never-end-under-load.md). Under steady load some node always has hints (*open*)
 - [S414](S414-lists-of-members-stay-incomplete.md). After a crash of all nodes and a lost disk, no list of members is complete until `down` (*open*)
-- [W351](W351-a-crowd-of-joins-collapses.md). A crowd of joins is slow, since each starts its user (*open*)
+- [W351](W351-a-crowd-of-joins-collapses.md). A crowd of joins is slow, since each starts its user
 - [W352](W352-a-user-could-clear-notes-that-it-needs.md). A user could clear notes that it still needs
 - [W222](W222-memberships-of-format-2-are-not-read.md). The chat does not read its memberships of format 2
 - [W260](W260-ordinary-http-and-json-are-turned-away.md). Ordinary HTTP and JSON are turned away

@@ -13,6 +13,8 @@
 
 **Fix.** A grantor sends revisions again only after twice the lessee's last lag, and then ever more seldom. It drops a revision that it is passing on already. An open recount is repeated once a second. A node has one batch under way for each set of seats (`Batches`), so batches grow as answers slow down.
 
-**Test.** `SimulatedMembershipsTest#aNodeThatIsLateIsNotSentTheSameRevisionsOverAndOver`. The pause before a resend has no test of its own.
+With that the leases fell to about a tenth of the profile, but seven nodes on four cores still did not finish their set-up in 150 s. Thousands of writes of lists ran out of time in shared state and were made again, and so were their joins. A clerk now has at most 32 rooms' new members open. It also refuses a join at once if that user's last write of a list has been open for 2 s, since a repeat costs as much as the first and could only wait.
+
+**Test.** `ClerkTest#aJoinThatIsRepeatedBehindASlowListMakesNoMoreWork`, and `SimulatedMembershipsTest#aNodeThatIsLateIsNotSentTheSameRevisionsOverAndOver`. The pause before a resend has no test of its own.
 
 **Cost.** Under load a leave waits for one more revocation.

@@ -9,6 +9,6 @@
 **Fix**, of the collapse. A node has at most 128 changes for each core with their users, and refuses one as `overloaded` that has waited 1.5 s for its turn. Announcements share four messages a second.
 Then no post failed, and the bystanders' worst second fell from 10.5 to 1.3 s (2.0 before forwarders). **But the joins still took 20.6 s.** With 256 a core, 65 posts failed and a third of the joins did not get in.
 
-**Still open.** Users now stay out of the ledger, and a token takes one round trip, but a large crowd joins half as fast as before: [the attempts and their figures](../cheaper-joins-and-sign-ins.md).
+**Fix,** of the rest. Users [stayed out of the ledger](../cheaper-joins-and-sign-ins.md), which gained little. Now they have no entity: [64 clerks write their records](../one-record-for-each-user.md) in batches. 60,000 joins on three nodes of two cores take 5.4 s instead of 21.0, in one run each.
 
-**Test.** `ChangeQueueTest` and `NotesStoriesTest`. `MemberListsTest#aCrowdJoinsWithoutAStartForEachUser` counts the starts, and is expected to fail.
+**Test.** `MemberListsTest#aCrowdJoinsWithoutAStartForEachUser`, `ClerkTest` and `ChangeQueueTest`.

@@ -36,6 +36,8 @@ final class Account {
   /** By then its sender has given it up, or has sent it again. */
   private static final long LONGEST_WAIT = Duration.ofSeconds(5).toNanos();
 
+  private static final long OVERDUE = Duration.ofSeconds(2).toNanos();
+
   private static final class Waiting {
     final Errand errand;
     final long since;
@@ -108,6 +110,12 @@ final class Account {
 
   int backlog() {
     return waiting.size() + rounds.size();
+  }
+
+  /** Whether every further answer would wait behind a write that has been open for seconds. */
+  boolean isOverdue() {
+    long now = clock.getAsLong();
+    return rounds.stream().anyMatch(it -> it.unwritten > 0 && now - it.committedAt > OVERDUE);
   }
 
   boolean isClosed() {
@@ -186,6 +194,7 @@ final class Account {
     followed = round.stays.version();
     isInDoubt = false;
     isInPass = false;
+    round.committedAt = clock.getAsLong();
     rounds.add(round);
     round.earlyAnswers.forEach(Runnable::run);
   }

@@ -112,7 +112,7 @@ final class Clerk implements Behavior<ClerkMessage> {
 
   private void accept(Errand errand) {
     busyAt = office.nanoTime();
-    if (!hasRoomFor(errand)) {
+    if (!hasRoomFor(errand) || isAJoinThatWouldOnlyWait(errand)) {
       deny(errand, Denied.OVERLOADED);
     } else if (errand instanceof Amend && !office.reachesThreeDisks()) {
       deny(errand, Denied.UNAVAILABLE); // It would take effect, and could not be answered.
@@ -135,6 +135,14 @@ final class Clerk implements Behavior<ClerkMessage> {
     return accounts.get(errand.user()) instanceof Account account
         ? account.backlog() < MAX_BACKLOG * sixths / 6
         : accounts.size() < Note.MAX_USERS * sixths / 6;
+  }
+
+  /** Its sender would give it up and repeat it, and each repeat costs as much as the first. */
+  private boolean isAJoinThatWouldOnlyWait(Errand errand) {
+    return errand instanceof Amend amend
+        && amend.intent().effect() instanceof Effect.In
+        && accounts.get(errand.user()) instanceof Account account
+        && account.isOverdue();
   }
 
   private static void deny(Errand errand, Denied why) {

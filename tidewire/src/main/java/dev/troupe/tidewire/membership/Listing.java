@@ -4,10 +4,11 @@ import dev.troupe.process.Context;
 import dev.troupe.state.WriteOutcome;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * writes keep their order, also across its runs.
  */
 final class Listing {
+  /** A write that waits in shared state runs out of time there, and is then made again. */
+  static final int ROOMS_AT_ONCE = 32;
+
   private record Place(String room, String user) {}
 
   private static final class Entry {
@@ -40,8 +44,11 @@ final class Listing {
   /** Each place's last entry, until that is acknowledged. */
   private final Map<Place, Entry> latest = new HashMap<>();
 
-  /** For each room whose write of new members is open, those who have come since. */
-  private final Map<String, List<Entry>> nextToEnter = new HashMap<>();
+  /** By room, the new members whose write has yet to begin. */
+  private final Map<String, List<Entry>> toEnter = new LinkedHashMap<>();
+
+  /** The rooms whose write of new members is open. */
+  private final Set<String> entering = new HashSet<>();
 
   private final List<Entry> unwritten = new ArrayList<>();
   private final List<Entry> failed = new ArrayList<>();
@@ -59,19 +66,15 @@ final class Listing {
   }
 
   void flush() {
-    var entering = new LinkedHashMap<String, List<Entry>>();
     for (Entry entry : unwritten) {
-      String room = entry.place.room();
-      if (!entry.isMember) {
-        takeOut(entry);
-      } else if (nextToEnter.get(room) instanceof List<Entry> next) {
-        next.add(entry);
+      if (entry.isMember) {
+        toEnter.computeIfAbsent(entry.place.room(), _ -> new ArrayList<>()).add(entry);
       } else {
-        entering.computeIfAbsent(room, _ -> new ArrayList<>()).add(entry);
+        takeOut(entry);
       }
     }
     unwritten.clear();
-    entering.forEach(this::enter);
+    enterMore();
   }
 
   void retry() {
@@ -81,18 +84,30 @@ final class Listing {
   }
 
   /** One list takes only a few thousand writes a second, so a crowd must come in few of them. */
+  private void enterMore() {
+    var rooms = toEnter.entrySet().iterator();
+    while (entering.size() < ROOMS_AT_ONCE && rooms.hasNext()) {
+      var next = rooms.next();
+      if (!entering.contains(next.getKey())) {
+        enter(next.getKey(), next.getValue());
+        rooms.remove();
+      }
+    }
+  }
+
   private void enter(String room, List<Entry> entries) {
     entries.removeIf(this::isOutdated);
     if (entries.isEmpty()) {
       return;
     }
-    nextToEnter.put(room, new ArrayList<>(0));
+    entering.add(room);
     List<String> users = entries.stream().map(it -> it.place.user()).toList();
     self.onComplete(
         office.membersOf(room).addAll(users).outcome(),
         outcome -> {
-          enter(room, Objects.requireNonNull(nextToEnter.remove(room)));
+          entering.remove(room);
           onOutcome(outcome, entries);
+          enterMore();
         });
   }
 

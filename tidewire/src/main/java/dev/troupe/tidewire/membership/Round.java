@@ -26,6 +26,7 @@ final class Round {
   /** Whether the user's {@link Spares} should go, if the commit makes them needless. */
   boolean dropsSpares;
 
+  long committedAt;
   boolean isSpread;
 
   /** The writes of shared state that have yet to be acknowledged. */

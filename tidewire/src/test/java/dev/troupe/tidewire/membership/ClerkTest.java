@@ -69,6 +69,33 @@ class ClerkTest {
     assertThat(ada.listed).isEmpty();
   }
 
+  /** W1201. */
+  @Test
+  void aJoinThatIsRepeatedBehindASlowListMakesNoMoreWork() {
+    world.forEachWrite = Duration.ofSeconds(4);
+    var first = join("ada", "hall");
+    world.run(Duration.ofSeconds(3));
+
+    assertThat(await(join("ada", "hall"))).isEqualTo(Denied.OVERLOADED);
+
+    world.run(Duration.ofSeconds(2));
+    assertThat(first.getNow(null)).isInstanceOf(Done.class);
+    assertThat(world.listWrites).isOne();
+  }
+
+  /** W1201. */
+  @Test
+  void theListsOfManyRoomsAreWrittenAFewAtATime() {
+    world.forEachWrite = A_WHILE;
+    var joins = IntStream.range(0, 100).mapToObj(it -> join("user " + it, "room " + it)).toList();
+
+    world.run(A_MOMENT);
+    assertThat(world.listWrites).isEqualTo(Listing.ROOMS_AT_ONCE);
+
+    world.run(Duration.ofSeconds(5));
+    assertThat(joins).allMatch(it -> it.getNow(null) instanceof Done);
+  }
+
   @Test
   void aJoinDoesNotWaitForItsSpreadButWhatFollowsAnEndDoes() {
     world.takesSpreads = false;
