@@ -129,6 +129,8 @@ class RecordStoreStoriesTest {
     var cut = simulation.network().isolate(cluster.machine(0));
     assertFailsWith(first.commit("failed"), TimeoutException.class);
     RecordPromise<String> second = cluster.await(store(1).promise("ada"));
+    // A merge has one source. This makes it the first node, and the third merges afterwards.
+    cluster.machine(2).hangDisk(ofSeconds(8));
     cut.heal();
     simulation.runFor(ofSeconds(20));
     assertThat(stored().stream().map(entries -> entries.getFirst().head()).distinct()).hasSize(1);
