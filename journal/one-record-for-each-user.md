@@ -32,7 +32,7 @@ A `Clerk` takes each change through a promise, a save of its note, a commit, and
 | One clerk for each of 512 shards | There are 64. At 29,000 joins a second, 512 clerks would each get one join in 18 ms, so no batch would form. That is arithmetic; 512 were not run |
 | A clerk works in batches that wait for all their users | Each user goes at its own pace, and all that reach a step during one turn of the mailbox share its save or its write. A record without a majority would otherwise hold its batch up for 5 s |
 | In a group of three, `done` means two disks | It means three. A commit that has reached only two writes its revisions to shared state as *spares*, where a stand-in takes the third copy. The first pass in a new era replays them, and a sweep drops them. The room's list could not serve: it has no versions, so after a loss nobody could tell whether it or the record is older. The whole record could not either, since it may exceed a write's 1 MiB |
-| A revocation carries a node's whole batch | It carries those revisions of a millisecond whose shards have the same seats. That leaves the modelled protocol of the leases as it was. A grant carries at most 4,096, and does not hold until the lessee has all that are confirmed |
+| A revocation carries a node's whole batch | It carries the revisions whose shards have the same seats, and that have come while the last such batch was under way. Batches of a millisecond [collapsed](bugs/W1201-spreading-feeds-itself.md). That leaves the modelled protocol of the leases as it was. A grant carries at most 4,096, and does not hold until the lessee has all that are confirmed |
 | Clerks run for good | One stops after 5 idle seconds, so in a quiet cluster a death stalls no change |
 | `time` in `signed_in` carries the version | It stays a time of day, and a client without a cursor is served as one that sent no `since` |
 
@@ -44,8 +44,24 @@ With fewer than three nodes in reach a clerk refuses a change at once. It could 
 
 `SimulatedMembershipsTest` runs clerks and leases on the real log, names and shared state, through random faults and a change of the view. Neither simulation found a mistake in the clerk. A test of the largest record did: 10,000 of the longest names took 4.4 MB, and the refused commit would have crashed a clerk that other users share. The names of a user's rooms are now bounded too.
 
+## A crowd of joins
+
+60,000 users join one room on three nodes of two cores (`experiments/crowd-of-joins/large.json`). Each row is one run.
+
+| | The crowd is in after | The set-up takes |
+| --- | --- | --- |
+| `b09d7e51`, durable posts, a quiet machine | 21.0 s | 20.0 s |
+| The first clerks, posts in memory, a busy machine and a profiler | 24.3 s | 38.1 s |
+| Now, durable posts, a quiet machine | 5.4 s | 28.4 s |
+
+The first clerks gained nothing, and their profile was flat. A timer around each step showed why: promises, saves and commits took 6 ms, and the room's list 2 s. Joins left that queue one by one, so they came back one by one, and no batch formed anywhere. A clerk now has one write open for each room, and those who come meanwhile share the next. The same timers showed that each first join read its spares, since a new record has no era. Those two cures and the log's own were not timed apart.
+
+That is 1,850 joins a core and second, where the design had reckoned with 4,800. The first sweep of spares listed keys by prefix, which scans every key of every node and took 11% of a large cluster's CPU while it ran. Spares now lie under 64 fixed keys.
+
 ## What it costs
 
+- The chat's code has not shrunk: its packages have about 9,900 lines against 9,500, of which 700 convert old folders.
+- `preload` is slower, since it takes the path of a join.
 - A change rewrites its record, which is about 500 KB for 10,000 rooms.
 - Each revision reaches every node from each of its shard's seats, so that cost grows with the cluster.
 - A clerk's death stalls the changes of all its users until its lease has run out, where a user's entity used to start beside its caller.
