@@ -1,6 +1,6 @@
 # The gate with durable posts
 
-Every run of [the gate's](../benchmarks/README.md#the-gate) rows while the members' records, the log's budgets and the new admission were built. Each was made once, with a fresh seed, on a quiet virtual machine of 32 cores (an EPYC). Single runs show a collapse or its end, but no small gain.
+Every run of [the gate's](../benchmarks/README.md#the-gate) rows while the members' records, the log's budgets and the new admission were built. Each was made once, the named rows with a fresh seed, on a quiet virtual machine of 32 cores (an EPYC). Single runs show a collapse or its end, but no small gain.
 
 Unless a row says *plain*, each node had a profiler that sampled every 20 ms and an agent that read its queues. Their cost was not measured apart, and it counts towards "above capacity", which begins at cores that are 75% busy. The *wait* is how long all cores together waited for their host.
 
@@ -13,6 +13,7 @@ Unless a row says *plain*, each node had a profiler that sampled every 20 ms and
 | E | `81d1f34f` merged with `86a3e407`: D, budgets for the retries of names, and a window for the sign-ins' reads |
 | F, `9371b75e` | E, no pass over a new cluster's lists, and more of the store for reads |
 | G | F, and a longer `retry_after` in a lasting overload |
+| H, `f8bc3b07` | F, and the fix of W1201 |
 
 ## The runs
 
@@ -27,6 +28,7 @@ Unless a row says *plain*, each node had a profiler that sampled every 20 ms and
 | `five` | C | 2975413 | 131 | 51 | 4.2 | 98% | 26.0 | 65,185 | **Fails:** 268,742 slow sign-ins, 191 changes never answered. Above capacity |
 | `five` | D | 825138 | 2 | 34 | 3.8 | 99% | 18.5 | 17,373 | **Fails:** 1,432 slow sign-ins, 4,616 posts that timed out, 2 `rejoined` |
 | `five` | F | 1124693 | 115 | 87 | 4.2 | 98% | 23.6 | 39,059 | **Fails:** 234,883 slow sign-ins, 12,773 posts set back, 4 unconfirmed changes, 3 `rejoined`, 4 timeouts in the warm-up |
+| `five` | H | 4145769 | 36 | 44 | 3.8 | 99% | 19.3 | 15,009 | **Fails:** 3 slow sign-ins, 4,079 refused posts |
 | `partition` | C | 483423 | 30 | 66 | 3.1 | 74% | 12.2 from the heal | 121,754 | **Fails:** 10,668 changes never answered. Above capacity |
 | `zone` | C | 13536400 | 2 | 44 | 2.5 | 97% | 12.8 | 56 | **Fails:** 215 changes never answered. Above capacity |
 | `dense-death` | D | 1563547 | 6 | 94 | 6.0 | **83%** | 17.6 | 1,386,913 | Passes, but above capacity |
@@ -40,6 +42,7 @@ Unless a row says *plain*, each node had a profiler that sampled every 20 ms and
 | `death`, plain | E | 5254889 | 8 | 18 | 2.2 | 96% | 5.2 | 0 | Passes. The bystanders' worst second is 334 ms |
 | `busy` | E | 2754787 | 0 | 41 | 2.9 | 100% | | 0 | Passes, at 89 µs a post |
 | `everyday`, plain | E | 8489140 | 1 | 15 | 2.0 | 98% | | 0 | Passes |
+| Seven small nodes of one core and three kills, plain | H | 1260 | 0 | 21 | 0.5 | 98% | 18.5 | 0 | Passes, after a set-up of 37 s |
 | A crowd of 60,000 on six cores, plain | F | 4 | 0 | 19 | 1.2 | | | 0 | Passes. All are in after 5.4 s |
 | The same | `b09d7e51` | 4 | 0 | 13 | 1.6 | | | 0 | Passes. All are in after 21.0 s |
 
