@@ -6,10 +6,11 @@
 
 **Cause.** A process's `Down` must follow its messages, and come within 5 s. So its outbox has a flat 3.5 s (`ProcessTiming.AFTER_THE_END`). Only a receiver that watches the sender learns of the drop.
 
-**Fix.** A process whose message is dropped after its end, because the look-up was slow or out of reach, ends with `SENDS_DROPPED` in place of `NORMAL`. Supervisors count that as a loss, not as a crash. An entity still stays stopped.
+**Fix.** A process whose message is dropped after its end, because the look-up was slow or out of reach, ends with `SENDS_DROPPED` in place of `NORMAL`. It has still finished its work, so an entity or a transient child stays stopped. The first form restarted such a child, which by reading would have revived a chat's session whose client had gone.
 
 **What lost.** Burying the sender at 3.5 s and letting its outbox go on for 10 s delivers more. But its watchers would get `NORMAL` for a message that can still be dropped, and a reply behind that message must leave before the `Down`, and so would overtake it.
 
 **Test.** `UnfoundHolderTest#anEndIsNormalOnlyIfTheLastWordsHaveLeft` replaces the marked `lastWordsOutlastASlowLookUp`. Eight tests of such drops expected `NORMAL`, and now demand the new reason at the same times.
+The fault run's `ParcelCheck` accepts it only from a courier whose parcel is lost, and still demands a fault for that loss.
 
-**Cost.** A process that is linked to such a sender dies unless it traps exits, and a transient child is restarted. A sender that nobody watches still loses the message unseen, as it does by pid.
+**Cost.** A process that is linked to such a sender dies unless it traps exits. A sender that nobody watches still loses the message unseen, as it does by pid.

@@ -33,7 +33,7 @@ public sealed interface Reason {
 
   /**
    * Stands for {@link #NORMAL} if the process has finished its work, but one of its last messages
-   * could not reach the holder of a name in time.
+   * could not reach the holder of a name in time. A transient child that ends so is not restarted.
    */
   Reason SENDS_DROPPED = new Failed("it has ended, but its last messages by name were dropped");
 

@@ -38,6 +38,10 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
   private static final VarHandle RUNNER =
       Fields.handle(MethodHandles.lookup(), "runner", int.class);
 
+  /** Unlike the process that it was linked to, this one has not finished its work. */
+  private static final Reason OTHERS_SENDS_DROPPED =
+      new Reason.Failed("the last messages of a linked process were dropped");
+
   /** In place of a worker's number: somebody is sending on this process's behalf. */
   private static final int STAND_IN = -1;
 
@@ -394,7 +398,8 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
       if (byDeathElsewhere) {
         blameAnotherNode();
       }
-      end(attached instanceof Attachment held ? held.deathBy(reason) : reason);
+      Reason own = reason.equals(Reason.SENDS_DROPPED) ? OTHERS_SENDS_DROPPED : reason;
+      end(attached instanceof Attachment held ? held.deathBy(own) : own);
     }
     return false;
   }

@@ -26,7 +26,7 @@ public enum Restart implements Predicate<Reason> {
   public boolean test(Reason reason) {
     return switch (this) {
       case PERMANENT -> true;
-      case TRANSIENT -> !reason.isOrderly();
+      case TRANSIENT -> !reason.isOrderly() && !reason.equals(Reason.SENDS_DROPPED);
       case TEMPORARY -> false;
     };
   }

@@ -16,6 +16,7 @@ import dev.troupe.process.spi.Attachment;
 import dev.troupe.process.spi.Labelled;
 import dev.troupe.process.spi.OutboxEntry;
 import dev.troupe.process.spi.UnstartedProcess;
+import dev.troupe.process.supervision.Restart;
 import dev.troupe.process.testing.Testbed;
 import dev.troupe.process.time.ProcessTiming;
 import java.util.ArrayList;
@@ -123,6 +124,24 @@ class SenderOutboxTest {
     assertThat(down).isCompletedWithValue(Reason.SENDS_DROPPED);
     assertThat(drops).containsExactly(Reason.NO_CONNECTION);
     assertThat(first.heard).containsExactly(2);
+  }
+
+  @Test
+  void ifTransientItStaysDownButAProcessThatDiesOfItsLinkDoesNot() {
+    Pid<Object> linked = engine.spawn((Behavior<Object>) (_, _) -> {});
+    CompletableFuture<Reason> linkedDown = engine.whenDown(linked);
+    CompletableFuture<Reason> down =
+        run(
+            self -> {
+              self.link(linked);
+              new ByName(first, true, 1).send();
+            });
+
+    testbed.advance(ProcessTiming.AFTER_THE_END);
+
+    assertThat(down.resultNow()).isEqualTo(Reason.SENDS_DROPPED);
+    assertThat(Restart.TRANSIENT.test(down.resultNow())).isFalse();
+    assertThat(Restart.TRANSIENT.test(linkedDown.resultNow())).isTrue();
   }
 
   @Test

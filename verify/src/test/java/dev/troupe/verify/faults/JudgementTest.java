@@ -2,6 +2,7 @@ package dev.troupe.verify.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.process.Reason;
 import dev.troupe.verify.faults.check.Judgement;
 import dev.troupe.verify.faults.check.Verdict;
 import dev.troupe.verify.faults.history.Fact;
@@ -163,6 +164,16 @@ class JudgementTest {
     record(21_000, B, new Fact.CourierDown(1, "NO_CONNECTION"));
 
     assertThat(violated()).containsExactly("Parcels");
+  }
+
+  @Test
+  void aCourierMayEndWithItsSendsDroppedOnlyIfItsParcelIsLost() {
+    record(20_000, A, new Fact.CourierEnding(1));
+    record(21_000, B, new Fact.CourierDown(1, Reason.SENDS_DROPPED.toString()));
+    assertThat(violated()).isEmpty();
+
+    record(21_100, B, new Fact.Received(1, 1, 2));
+    assertThat(violated()).contains("Parcels");
   }
 
   private void loseAParcelWhileStarved(String reason) {

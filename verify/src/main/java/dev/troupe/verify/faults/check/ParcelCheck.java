@@ -43,7 +43,7 @@ final class ParcelCheck {
     history.all(Fact.CourierEnding.class).forEach(it -> endings.put(it.fact().courier(), it));
     for (Entry<Fact.CourierDown> down : history.all(Fact.CourierDown.class)) {
       if (endings.get(down.fact().courier()) instanceof Entry<?> ending) {
-        checkReason(ending, down);
+        checkReason(ending, down, handled.contains(List.of(down.fact().courier(), 1L)));
       }
     }
     return verdict;
@@ -79,10 +79,12 @@ final class ParcelCheck {
     return !told.isEmpty() && told.stream().allMatch(moved::equals);
   }
 
-  private void checkReason(Entry<?> ending, Entry<Fact.CourierDown> down) {
+  /** A courier has one parcel. Whether that may be lost is judged with the parcel. */
+  private void checkReason(Entry<?> ending, Entry<Fact.CourierDown> down, boolean wasHandled) {
     verdict.count("ends of couriers");
     verdict.demand(
         down.fact().reason().equals(Reason.NORMAL.toString())
+            || (!wasHandled && down.fact().reason().equals(Reason.SENDS_DROPPED.toString()))
             || circumstances.mayHaveParted(ending.life(), down.life(), down.time()),
         "a bystander was told a false reason for a normal end",
         ending,
