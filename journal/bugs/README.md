@@ -665,7 +665,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1162](W1162-needless-gaps-after-a-zone-is-lost.md). While three nodes are away, a returning client gets a needless gap
 - [W1220](W1220-a-wrong-clock-hides-a-stay.md). One wrong clock hides a stay from a returning client
 - [W1240](W1240-a-tag-from-the-future-always-matches.md). A tag from the future always matches
-- [W1221](W1221-an-upgrade-hides-a-removed-stay.md). After an upgrade, a stay that ended by a removal is skipped in silence
+- [W1221](W1221-an-upgrade-hides-a-removed-stay.md). After an upgrade, a stay that ended by a removal is skipped in silence (*open*)
 - [W1222](W1222-a-gap-at-a-position-of-no-epoch.md). A gap at a position of no epoch makes a durable room seem to change its epoch
 - [W1223](W1223-the-last-posts-of-a-stay-never-come.md). The last posts of a stay never come while agreed reads are stuck
 - [W1224](W1224-the-pass-over-lists-reads-a-record-for-each-room.md). The pass over the lists of members reads a user's whole record for each of its rooms

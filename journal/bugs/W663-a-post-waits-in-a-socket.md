@@ -19,3 +19,5 @@ A frame may also be held up on its way. So each client gets `DatedPings`, and wh
 **Second fix.** [A try is judged by a position, and a stored key lasts as long as its message](../late-retries.md). `SocketWait` is gone. `DatedPings` stays for posts that bring no position.
 
 **Test.** `RetryKeysTest#aDurableKeyLastsAsLongAsItsMessage` published the retry again before. It replaces the marked test, which demanded that a held request be dated. `#aRetryWithAPositionIsRefusedOnceItsMessageAndItsKeyHaveGone` covers what outlasts its message. Two tests of `PostInAPauseTest` demanded a refusal after 3 and 7 s, when the key is surely known. One now demands that the post appears once, and the other is replaced by a test of `too_late`.
+
+**Open.** A retry that brings no position and outlasts its post is published again. That is beyond the promise, and no test marks it.
