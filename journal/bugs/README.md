@@ -692,4 +692,4 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T1283](T1283-retries-outnumber-posts.md). After a death, retries outnumber the posts eight to one
 - [N1284](N1284-slow-look-ups-ask-every-replica.md). Slow look-ups ask every replica, and a crowd retries as often as one
 - [T1285](T1285-a-stop-in-a-cut-passes-for-a-death.md). The fault run takes a subscriber's own stop in a cut for a death
-- [W1201](W1201-spreading-feeds-itself.md). Spreading revisions feeds itself
+- [W1201](W1201-spreading-feeds-itself.md). Spreading revisions feeds itself (*open*)

@@ -1,4 +1,4 @@
-# W1201. Spreading revisions feeds itself
+# W1201. Spreading revisions feeds itself (partly open)
 
 **Found by** a model's run of seven nodes of one core, on the new [records](../one-record-for-each-user.md). It was in no release.
 
@@ -13,8 +13,10 @@
 
 **Fix.** A grantor sends revisions again only after twice the lessee's last lag, and then ever more seldom. It drops a revision that it is passing on already. An open recount is repeated once a second. A node has one batch under way for each set of seats (`Batches`), so batches grow as answers slow down.
 
-With that the leases fell to about a tenth of the profile, but seven nodes on four cores still did not finish their set-up in 150 s. Thousands of writes of lists ran out of time in shared state and were made again, and so were their joins. A clerk now has at most 32 rooms' new members open. It also refuses a join at once if that user's last write of a list has been open for 2 s, since a repeat costs as much as the first and could only wait.
+With that the same workload was set up in 37 s on a quiet machine, and passed its audit. The leases fell to about a tenth of the profile, but seven nodes on four cores still did not finish their set-up in 150 s. Thousands of writes of lists ran out of time in shared state and were made again, and so were their joins. A clerk now has at most 32 rooms' new members open. It also refuses a join at once if that user's last write of a list has been open for 2 s, since a repeat costs as much as the first and could only wait.
 
 **Test.** `ClerkTest#aJoinThatIsRepeatedBehindASlowListMakesNoMoreWork`, and `SimulatedMembershipsTest#aNodeThatIsLateIsNotSentTheSameRevisionsOverAndOver`. The pause before a resend has no test of its own.
+
+**What is open.** Seven nodes that share four cores had still not finished that set-up when they were stopped after two minutes, and their streams kept ending as too slow. `b09d7e51` takes 78 s there. Grants of 512 revisions did no better, and were not kept. Each revision still travels from each of five seats to every node, and a join is answered before it is spread, so nothing slows a `preload` down to the pace of the leases. That is the next thing to try.
 
 **Cost.** Under load a leave waits for one more revocation.
