@@ -167,4 +167,5 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Late retries](late-retries.md).
 - [The end of a membership](the-end-of-a-membership.md).
 - [Promises and checks, settled](promises-and-checks-settled.md).
+- [The checks that changed with the records](checks-changed-with-the-records.md): what is looser now, and what would put it back.
 - [The passes](passes-after-3cbd999b.md): their finds, the changed checks, what the fixes cost, and every last run.

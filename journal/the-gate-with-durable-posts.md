@@ -46,7 +46,7 @@ Unless a row says *plain*, each node had a profiler that sampled every 20 ms and
 | A crowd of 60,000 on six cores, plain | F | 4 | 0 | 19 | 1.2 | | | 0 | Passes. All are in after 5.4 s |
 | The same | `b09d7e51` | 4 | 0 | 13 | 1.6 | | | 0 | Passes. All are in after 21.0 s |
 
-No run that was audited lost or repeated a delivery, or told a gap. No room was read back.
+No run that was audited repeated a delivery or told a gap, and none counted one as lost. One missed four, which are not traced. No room was read back.
 
 ## What limited each
 

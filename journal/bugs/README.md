@@ -477,7 +477,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T660](T660-a-key-goes-with-the-memory.md). A key lasts only as long as memory retains its message
 - [T661](T661-a-clock-step-hides-keys.md). A step of the clock hides keys from the next owner
 - [T662](T662-a-try-outwaits-its-key.md). A try waits in a mailbox until its key is forgotten
-- [W663](W663-a-post-waits-in-a-socket.md). A post waits in a socket until its key is forgotten
+- [W663](W663-a-post-waits-in-a-socket.md). A post waits in a socket until its key is forgotten (*open*)
 - [T664](T664-a-key-is-deleted-with-its-message.md). A key is deleted with its stored message
 - [T665](T665-one-handler-ends-node-after-node.md). One handler that publishes 78 MB ends node after node
 - [T666](T666-publishing-in-bulk-fills-the-heap.md). Publishing in bulk fills the heap
@@ -567,7 +567,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W813](W813-a-gap-comes-before-an-imported-members-left.md). A `new_epoch` gap comes just before an imported member's `left`
 - [W820](W820-a-leave-in-a-later-epoch-gives-a-gap.md). A leave in a later epoch gives a gap in place of that epoch's posts
 - [S830](S830-an-absent-nodes-retention-can-still-be-forgotten.md). An absent node's longer retention can still be forgotten
-- [N831](N831-last-sends-are-dropped-after-a-slow-look-up.md). An ended process's sends by name are dropped after a slow look-up
+- [N831](N831-last-sends-are-dropped-after-a-slow-look-up.md). An ended process's sends by name are dropped after a slow look-up (*open*)
 - [R850](R850-the-rest-of-a-pass-queues-again.md). On a busy node, a fan-out waits out the queue again and again
 - [W851](W851-a-recovery-runs-as-live-work.md). After a pause or a cut, a node's whole recovery runs as live work
 - [W852](W852-a-strangers-post-counts-as-failed.md). The audit counts a stranger's post as failed when its client moves
