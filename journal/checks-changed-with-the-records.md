@@ -31,3 +31,12 @@ A separate model, which wrote none of the changes, read the differences between 
 Judged (a): the audit's order, forks, missing entries and reading from the survivors, apart from the rows above; `ViewHistory`, `ScalingJudge`, `Readers`, `Siege` and the three scenarios that follow the vacancy; `ParcelCheck` and `SubscriberCheck`, which take `SENDS_DROPPED` only where `NORMAL` passed; the other stories of a lost zone; and the tests of S48, D5, T897, C913, C729, entities' ends, late retries and the JavaScript client, which demand a decided new contract as exactly as the old. Ignoring `since`, and the 428, were decided too. No existing workload changed, and the gate's old targets did not. Most stories of `UnseenMembershipsTest`, `StayBetweenListsTest`, `UnseenRemovalTest`, `ChatTest`, `ForwarderTest`, `LateJoinTest` and `LateLeaveTest` live on in those classes or in `MissedStaysTest` and `UnheardStayTest`. Judged (b): the searches, doubted reads and notes of `AbsentHomeTest` and `NotesTest`, and `PruningTest`, `RecentEndsTest` and `RoomListTest`. Those three, `StayBetweenListsTest` and `ClerkTest` were judged mostly by their methods' names. Not read: the bodies of most new tests and of the planted patches, the new workloads, the chart's checks, the checkers outside the repository, and nearly all of the product's code.
 
 The verdicts in `docs/promises.md` were then corrected for N831, W663, W1221 and D610, and the page on the gate for its missed deliveries. No check has been put back yet.
+
+## The last checks
+
+| Run | Result |
+| --- | --- |
+| The outside checker at `c93fd2e4`, seeds 310501 and 310502 | Both pass |
+| The chat's outside checker there, seeds 310504 and 310505 | Both pass |
+| `bin/verify faults --nodes 5 --seed 310507 --seconds 90` there, on 8 cores beside those four | **Fails** `Progress`: from 14.6 to 22.9 s, before any fault, two nodes were given no name and no post came. Nodes were starved for 82% of their time, and the cluster was first whole after 80 s. It is not traced, nor compared with `b09d7e51` |
+| The whole suite at `db77cdbe` | 4,234 pass. `IsolationTest#othersRunWhileAHundredThousandWaitInCalls` ran out of time, and `CrowdOfOffersTest#aCrowdOffersToAProcessOnAnotherNode` lost a name. Both ran while the build shared their cores, which is the likely cause and not a proven one. CI now builds first |

@@ -20,3 +20,5 @@ With that the same workload was set up in 37 s on a quiet machine, and passed it
 **What is open.** Seven nodes that share four cores had still not finished that set-up when they were stopped after two minutes, and their streams kept ending as too slow. `b09d7e51` takes 78 s there. Grants of 512 revisions did no better, and were not kept. Each revision still travels from each of five seats to every node, and a join is answered before it is spread, so nothing slows a `preload` down to the pace of the leases. That is the next thing to try.
 
 **Cost.** Under load a leave waits for one more revocation.
+
+**At thirty nodes.** `zone-in-repair`, with one core a node, did not finish its set-up in 240 s on a quiet machine, where `b09d7e51` takes 38 s. [The gate's page](../the-gate-with-durable-posts.md#the-last-runs) has the queues. Mend this before thirty machines are tried.
