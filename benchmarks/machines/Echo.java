@@ -1,4 +1,7 @@
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -17,7 +20,9 @@ import java.util.concurrent.locks.LockSupport;
  * The network's floor: a full mesh of bare TCP connections, on which each machine sends echoes to
  * random peers, open loop, and answers theirs. Run it on all machines at once:
  *
- * <pre>java Echo.java INDEX HOST:PORT,... ECHOES_PER_SECOND SECONDS</pre>
+ * <pre>java Echo.java INDEX HOST:PORT,... ECHOES_PER_SECOND SECONDS [FILE]</pre>
+ *
+ * <p>FILE gets a line for each echo: when it came back in Unix milliseconds, and its microseconds.
  */
 public final class Echo {
   private static final int BYTES = 200;
@@ -30,14 +35,19 @@ public final class Echo {
   private final List<SocketChannel> peers = new ArrayList<>();
   private final Selector selector = Selector.open();
   private final long[] roundTrips = new long[10_000_000];
+  private final PrintStream each;
   private volatile int count;
   private long from;
   private long until;
 
-  private Echo() throws IOException {}
+  private Echo(PrintStream each) throws IOException {
+    this.each = each;
+  }
 
   public static void main(String[] args) throws Exception {
-    Echo echo = new Echo();
+    var each =
+        args.length > 4 ? new FileOutputStream(args[4], true) : OutputStream.nullOutputStream();
+    Echo echo = new Echo(new PrintStream(each));
     echo.connect(Integer.parseInt(args[0]), args[1].split(","));
     echo.from = System.nanoTime() + WARM_UP;
     echo.until = echo.from + Long.parseLong(args[3]) * SECOND;
@@ -118,6 +128,7 @@ public final class Echo {
         send(channel, out, ANSWER, due);
       } else if (due >= from && due < until) {
         roundTrips[count] = System.nanoTime() - due;
+        each.print(System.currentTimeMillis() + " " + roundTrips[count] / 1000 + "\n");
         count++;
       }
     }

@@ -5,9 +5,9 @@
 
 The options go to `bin/tidewire node`. It needs root, nft and ss, and touches only packets to and from PORT.
 A node that joins later must be told when the others started: give all of them --start.
+It also records what the machine does (watch.py), unless WATCH=off.
 """
 import contextlib
-import datetime
 import json
 import os
 import shutil
@@ -17,6 +17,9 @@ import subprocess
 import sys
 import threading
 import time
+
+from samples import unix_time
+from watch import Watcher
 
 path, index, addresses = sys.argv[1], int(sys.argv[2]), sys.argv[3].split(",")
 with open(path) as file:
@@ -64,10 +67,6 @@ def option(name):
     return words[words.index(name) + 1] if name in words else None
 
 
-def unix_time(text):
-    return float(text) if text.isdigit() else datetime.datetime.fromisoformat(text).timestamp()
-
-
 def sleep_until(second):
     time.sleep(max(0, origin + second - time.time()))
 
@@ -83,7 +82,7 @@ def java_options():
     is_large = workload.get("users_per_node", 66_667) >= 20_000
     fixed = f"-Xms{heap}m -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages" if is_large else ""
     given = os.environ.get("JAVA_OPTS", "")
-    return f"-XX:+ExitOnOutOfMemoryError {'' if '-Xmx' in given else f'-Xmx{heap}m {fixed}'} {given}"
+    return f"-XX:+ExitOnOutOfMemoryError {watcher.java_options() if watcher else ''} {'' if '-Xmx' in given else f'-Xmx{heap}m {fixed}'} {given}"
 
 
 def launch():
@@ -92,7 +91,9 @@ def launch():
     when = [] if start is None or option("--start") else [f"--start={start}"]
     node = subprocess.Popen(
         [*pinning(), command, "node", path, f"--index={index}", f"--addresses={sys.argv[3]}", *options, *when],
-        stdout=subprocess.PIPE, text=True, env={**os.environ, "JAVA_OPTS": java_options()})
+        stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env={**os.environ, "JAVA_OPTS": java_options()})
+    if watcher:
+        watcher.pid = node.pid
     threading.Thread(target=echo, args=(node,), daemon=True).start()
 
 
@@ -100,6 +101,8 @@ def echo(process):
     global start
     for line in process.stdout:
         print(line, end="", flush=True)
+        if watcher:
+            watcher.note(line)
         if line.startswith('{"line":"Ready"'):
             start = json.loads(line)["start"]
 
@@ -176,7 +179,8 @@ def joins_at():
 
 
 options = sys.argv[4:]
-events = [] if any(it.startswith(("--read-back", "--read-rooms")) for it in options) else sorted(workload.get("events", []), key=lambda event: event["at_s"])
+is_reading = any(it.startswith(("--read-back", "--read-rooms")) for it in options)
+events = [] if is_reading else sorted(workload.get("events", []), key=lambda event: event["at_s"])
 faults = {f"troupe{n}": event for n, event in enumerate(events)
           if event["kind"] in ("kill", "partition", "degrade", "pause", "reset", "drain")}
 command = os.path.join(os.path.dirname(__file__), "../../bin/tidewire")
@@ -186,6 +190,7 @@ threading.excepthook = lambda failure: (failures.append(failure), threading.__ex
 signal.signal(signal.SIGTERM, lambda *_: sys.exit("Stopped"))  # So that its cuts are undone.
 if joins_at() is not None and start is None:
     sys.exit("This node joins later, so it needs --start")
+watcher = None if is_reading or os.environ.get("WATCH") == "off" else Watcher(option("--out"), index, addresses, option("--data"))
 try:
     if joins_at() is None:
         launch()
@@ -205,6 +210,8 @@ try:
 finally:
     if node:
         node.terminate()
+    if watcher:
+        watcher.close()
     for name in list(tables):
         nft(f"table ip {name}\ndelete table ip {name}\n")
 stays_dead = any(event["kind"] == "kill" and index in event["nodes"] and "restart_after_s" not in event for event in events)
