@@ -1,4 +1,4 @@
-# C913. A widened reply arrives with numbers of the old width (partly open)
+# C913. A widened reply arrives with numbers of the old width
 
 **Found by** a model's test of applications' types on three real nodes.
 
@@ -16,9 +16,11 @@ So the sender refuses such a message for any name, and for an entity's pid on an
 
 Stored values, topics, groups and factories are declared with a `Class`. A program that wants typed elements there needs an unchecked cast, and the compiler says so. They stay as they are.
 
-**What is open.** A pid that is itself the whole message to a name or an entity has no field, and so no mark. If it takes a collection, and two versions differ in its elements, the reply has the sender's.
+**Bare pids.** A pid that is itself the whole message to a name or an entity has no field, and so no mark. If it takes a collection, and two versions differ in its elements, the reply had the sender's.
 The first form of the rule refused such pids too. That broke eight of the project's own tests, which send a bare pid that takes no collection, as many programs will. Refusing only the generic reply would fail on another node alone, and in the receiver.
-`BareCollectionsTest#norDoesACallerWhoseRequestIsItsBarePid` is marked.
+So a call whose request is its bare pid now fails at a generic reply, in the caller and on any node (`UntypedRecipients`). `BareCollectionsTest#norDoesACallerWhoseRequestIsItsBarePid` was marked, and passes.
+
+**What stays unchecked** is the bare pid of a *process* that itself takes collections. A lambda does not show what it takes, so only refusing every bare pid would find it. The manual has it under the limit that a name's message type is not checked between nodes.
 
 **Test.** `BareCollectionsTest` has the calls and the refusals, and `TypeArgumentsTest` the marks. The marked `aHolderNeverGetsElementsOfAnotherType` now also demands the refusal.
 

@@ -477,7 +477,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T660](T660-a-key-goes-with-the-memory.md). A key lasts only as long as memory retains its message
 - [T661](T661-a-clock-step-hides-keys.md). A step of the clock hides keys from the next owner
 - [T662](T662-a-try-outwaits-its-key.md). A try waits in a mailbox until its key is forgotten
-- [W663](W663-a-post-waits-in-a-socket.md). A post waits in a socket until its key is forgotten (*open*)
+- [W663](W663-a-post-waits-in-a-socket.md). A post waits in a socket until its key is forgotten
 - [T664](T664-a-key-is-deleted-with-its-message.md). A key is deleted with its stored message
 - [T665](T665-one-handler-ends-node-after-node.md). One handler that publishes 78 MB ends node after node
 - [T666](T666-publishing-in-bulk-fills-the-heap.md). Publishing in bulk fills the heap
@@ -593,7 +593,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [C910](C910-a-salting-constructor-passes-the-read-back.md). A value that reads differently each time is stored
 - [S911](S911-homes-never-agree-on-unequal-readings.md). An agreed read always fails if two readings of a value are not equal
 - [S912](S912-equals-hides-a-change.md). A subscriber misses a change that `equals` overlooks
-- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width (*open*)
+- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width
 - [C1360](C1360-a-sorted-map-loses-its-comparator.md). A sorted map within a Kotlin class loses its comparator
 - [S920](S920-a-fence-takes-the-other-value-of-a-place.md). An entity's fence takes the other value of a shared place
 - [C921](C921-an-added-value-class-makes-a-record-unreadable.md). An added value class makes a Java record's values unreadable

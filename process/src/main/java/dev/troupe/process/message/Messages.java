@@ -31,11 +31,7 @@ public final class Messages {
     return KotlinCollections.IS_KOTLIN_IN_USE ? KotlinCollections.freeze(message) : message;
   }
 
-  /**
-   * Refuses a message whose type has arguments, as a collection's has. A name or an entity is known
-   * to other nodes without them, so another version would get elements of the wrong type. A pid may
-   * pass, since few take such messages.
-   */
+  /** Refuses a message whose type has arguments, as a collection's has, unless it is a pid. */
   public static void requireNoTypeArguments(Object message, Object recipient) {
     Class<?> type = Traced.unwrap(message).getClass();
     if (IS_GENERIC.get(type)) {
