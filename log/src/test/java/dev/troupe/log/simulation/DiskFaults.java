@@ -11,6 +11,7 @@ import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.state.disk.MemoryStorage.Condition;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,7 +39,7 @@ public final class DiskFaults {
   private int losses;
   private int mostLost = 2;
   private boolean healed;
-  private boolean hasFalseAlarm;
+  private long excusedThrough;
   private boolean hasHadTwoSeats;
 
   /** For whole nodes that {@link SavingNode} has given logs. */
@@ -106,29 +107,40 @@ public final class DiskFaults {
 
   private void look() {
     simulation.guard(() -> newestView().ifPresent(scaling::check));
-    simulation.guard(() -> newestView().ifPresent(this::checkNoLossIsRecorded));
-    SavingNode.acceptAnyLoss(simulation);
+    simulation.guard(() -> newestView().ifPresent(this::acceptOnlyAnExcusedLoss));
     if (newestView().filter(this::isWhole).isPresent()) {
       lost.clear();
+      if (newest.orElseThrow().logs().unaccepted().isEmpty()) {
+        onSoundDisks.removeIf(DiskFaults::couldNotProveItsFolder);
+      }
     }
   }
 
   /**
    * A group that is down to two seats has lost a disk already, and may have had a post on it. And a
-   * sound folder may be unable to prove itself, which is counted.
+   * sound folder may be unable to prove itself, which is counted, and excuses nothing once the logs
+   * are whole again.
    */
-  private void checkNoLossIsRecorded(View view) {
+  private void acceptOnlyAnExcusedLoss(View view) {
     hasHadTwoSeats |= view.groups().stream().anyMatch(it -> it.places().size() < Group.HOMES);
-    if (hasHadTwoSeats || hasFalseAlarm || view.logs().lostIn().isEmpty()) {
+    if (view.logs().unaccepted().isEmpty()) {
       return;
     }
-    hasFalseAlarm = true;
-    simulation.count("losses on record, as a sound folder could not prove itself");
-    Violation.check(
-        onSoundDisks.stream().anyMatch(it -> it.part(Membership.class).hasOldFolder()),
-        "logs %s are recorded as lost, with only the disks of %s lost",
-        view.logs().lostIn(),
-        lost);
+    long recordedIn = Collections.max(view.logs().lostIn().values());
+    if (!hasHadTwoSeats && recordedIn > excusedThrough) {
+      simulation.count("losses on record, as a sound folder could not prove itself");
+      Violation.check(
+          onSoundDisks.stream().anyMatch(DiskFaults::couldNotProveItsFolder),
+          "logs %s are recorded as lost, with only the disks of %s lost",
+          view.logs().unaccepted(),
+          lost);
+      excusedThrough = recordedIn;
+    }
+    SavingNode.acceptAnyLoss(simulation);
+  }
+
+  private static boolean couldNotProveItsFolder(SimulatedNode node) {
+    return node.part(Membership.class).hasOldFolder();
   }
 
   private boolean isWhole(View view) {

@@ -86,6 +86,27 @@ class LostZoneStoriesTest {
     countAll(cluster, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100, 400, 1_000, 2_500})
+  void aZoneThatIsLostEarlierInTheRepairLeavesNoGroupStuckUnlessItAwaitsItsHeir(int millis) {
+    SimulatedCluster cluster = loseANode(millis, ofSeconds(20));
+    Simulation simulation = cluster.simulation();
+    copyForEver(cluster);
+    awaitRepair(cluster);
+    simulation.runFor(Duration.ofMillis(millis));
+    var cut =
+        simulation.network().isolate(cluster.machine(0), cluster.machine(3), cluster.machine(6));
+    simulation.runFor(ofSeconds(10));
+
+    if (view(cluster).groups().stream().anyMatch(Group::awaitsHeir)) {
+      cut.heal();
+      simulation.runFor(ofSeconds(30));
+    }
+
+    countAll(cluster, 1);
+    assertThat(view(cluster).logs().lostIn()).isEmpty();
+  }
+
   /** The three that are silent may have a commit or a lease among themselves. */
   @Test
   void aGroupThatLosesThreeSeatsBeforeTheFirstIsReplacedWaitsForThem() {
