@@ -4,7 +4,7 @@ A separate model, which wrote none of the changes, read the differences between 
 
 | Check | What is looser | What would put it back |
 | --- | --- | --- |
-| (c) `DiskFaults.look`, in six scenarios | It accepts every recorded loss by itself, also the false alarm of a sound folder. Such an alarm now stops the shard, so these scenarios show progress with an operator that they did not need before | Accept only where `checkNoLossIsRecorded` has excused the loss, and bound how often a seed may need that |
+| (c) `DiskFaults.look`, in six scenarios | It accepts every recorded loss by itself, also the false alarm of a sound folder. Such an alarm now stops the shard, so these scenarios show progress with an operator that they did not need before | **Put back.** Each recorded loss needs an excuse of its own before it is accepted. None of 100 seeds of `logs` and `saved` needed one for a sound folder. No test bounds that share |
 | (P) Recovery | For the same reason a false alarm (D610) now needs `accept-loss`. The row's list of what needs an operator omits it | Name it there, or stop only for a loss that is certain |
 | (P) Sends by name, and (c) `lastWordsOutlastASlowLookUp` | "It outlives its sender" is now called held. The replacement demands that the message is dropped after a look-up of 4.4 s, and that the sender's watchers hear of it. With no watcher it is neither handled, returned nor signalled, and N831 has left the known issues | Write the 3.5 s into the promise and the unwatched sender into its assumptions, or keep the marked test |
 | (d) The benchmark's clients: `OpenPosts`, `Recorder` | Every durable post brings `after`, so no run of the gate makes a room read its older keys, as all existing clients and backends will after a death. A retry brings the present position, not the one before its first try. Figures are not like for like with earlier ones | Have a share of the clients post without `after` and sign in without a cursor |
@@ -18,8 +18,8 @@ A separate model, which wrote none of the changes, read the differences between 
 | (c) `noPostComesAfterTheClientsOwnLeaveIsDone` | It takes any answer, where its forerunner demanded `Done` | Demand `Done` |
 | (c) `Explanations`, for a `degrade` with `cores` | This new fault explains `NAME_LOST` and `NO_CONNECTION`, so the row `starved` cannot fail on "overload costs no name" | Let it explain only timeouts and refusals |
 | (c) `DeliveryAudit.isOverdue` | A missed post no longer also counts as lost if the killed node's ledger shows its delivery or a timely signal. That is declared, and a durable run still fails | Nothing. Quote `missed` beside `lost`: the page on the gate says that no run lost a delivery, and one missed four, untraced |
-| (P) Keys without `after` | In memory, the protocol promised to recognise a retry that arrives within 55 to 60 s. It now promises 20 s and as long again, although the code still has 55 | Restore that sentence |
-| (d) `LostZoneStoriesTest` | The marked test, with a zone that dies as the repair begins, became one that dies 5 s later and one that demands a wait. The wait is right, and the promise says so. Deaths between 0 and 5 s are not tried | Sweep that time, and demand either progress or a wait with no loss |
+| (P) Keys without `after` | In memory, the protocol promised to recognise a retry that arrives within 55 to 60 s. It now promises 20 s and as long again, although the code still has 55 | **Restored** |
+| (d) `LostZoneStoriesTest` | The marked test, with a zone that dies as the repair begins, became one that dies 5 s later and one that demands a wait. The wait is right, and the promise says so. Deaths between 0 and 5 s are not tried | **Put back:** four times from 0.1 to 2.5 s |
 | (d) `MembershipStoriesTest` | A silent node keeps its seats for 44 s, not 59. That follows the design, and the changelog has it | Nothing |
 | (d) `OverloadStoriesTest` | The test of restarts needs disks that hang for 7 s. The old workload stays, and now demands that no entity dies | Nothing |
 | (d) `aFailedCommitThatAMergeHasSpreadIsNotRead` | A hung disk was added to force one order of two answers, so the other order is not run | Run both, and demand in each that the failed value is not read |
