@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.audit;
 
 import dev.troupe.tidewire.ledger.Entry;
+import dev.troupe.tidewire.ledger.Entry.LossOnRecord;
 import dev.troupe.tidewire.ledger.Entry.SlowSignIn;
 import dev.troupe.tidewire.ledger.Entry.Stretch;
 import dev.troupe.tidewire.ledger.LedgerReader;
@@ -111,6 +112,7 @@ public final class Audit {
       new NameAudit(circumstances.skewMicros(), findings).check(history.holds);
       new ProbeAudit(world.workload(), circumstances, findings).check(history.probes);
       history.slowSignIns.forEach(this::check);
+      history.losses.forEach(this::check);
     }
   }
 
@@ -159,6 +161,12 @@ public final class Audit {
         && !explanations.anEventExplainsBacklog(
             signIn.seat(), (signIn.from() + LONGEST_SIGN_IN_MICROS) / 1e6)) {
       findings.violation("No event explains a sign-in of over 5 s", signIn);
+    }
+  }
+
+  private void check(LossOnRecord loss) {
+    if (!explanations.explainsALoss()) {
+      findings.violation("A loss was recorded, though no group had lost three disks", loss);
     }
   }
 

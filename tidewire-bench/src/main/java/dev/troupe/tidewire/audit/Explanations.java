@@ -7,11 +7,16 @@ import dev.troupe.tidewire.ledger.Entry.Stretch;
 import dev.troupe.tidewire.workload.Event;
 import dev.troupe.tidewire.workload.Event.Fault;
 import dev.troupe.tidewire.workload.Impact;
+import dev.troupe.tidewire.workload.Workload;
 import dev.troupe.tidewire.workload.World;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Decides whether an event or overload explains a signal. Times are seconds, as in the workload.
@@ -25,6 +30,8 @@ public final class Explanations {
 
   /** A join or a leave has 3 s, and the ledger of a node that is killed lacks its last moment. */
   private static final double ANSWERED_WITHIN = 4;
+
+  private static final Seat ANY_SEAT = new Seat(0, 0, false);
 
   private final World world;
   private final Circumstances circumstances;
@@ -47,20 +54,40 @@ public final class Explanations {
   /** Whether a node had reason to report another as down. */
   public boolean explainsNodeDown(int observer, int subject, double time) {
     return disruptions.stream()
-        .filter(fault -> !slowsOnlyDisks(fault))
+        .filter(fault -> canCause(fault, Cause.NO_CONNECTION))
         .anyMatch(fault -> isFelt(fault, time) && fault.comesBetween(observer, subject));
   }
 
   /** Whether a mailbox had reason to overflow, whosever it was. */
   public boolean explainsOverflow(double time) {
-    return explainsBacklog(new Seat(0, 0, false), time)
-        || world.workload().events(Event.SlowReceivers.class).stream()
-            .anyMatch(slow -> time >= slow.at() && time < Impact.feltUntil(slow));
+    return explainsOverflow(ANY_SEAT, time) || hasSlowReceivers(time);
+  }
+
+  private boolean explainsOverflow(Seat seat, double time) {
+    return circumstances.aboveCapacity()
+        || anEventExplainsBacklog(seat, time, fault -> !takesOnlyCores(fault));
+  }
+
+  private boolean hasSlowReceivers(double time) {
+    return world.workload().events(Event.SlowReceivers.class).stream()
+        .anyMatch(slow -> time >= slow.at() && time < Impact.feltUntil(slow));
+  }
+
+  /** Whether three disks of one group may be gone in the end. A zone has at most two of them. */
+  boolean explainsALoss() {
+    Workload workload = world.workload();
+    Map<Integer, Long> goneByZone =
+        IntStream.range(0, workload.nodesEver())
+            .filter(node -> !workload.survivors().contains(node))
+            .boxed()
+            .collect(Collectors.groupingBy(node -> node % workload.zones(), Collectors.counting()));
+    long mostInAZone = workload.zones() >= 3 ? 2 : Long.MAX_VALUE;
+    return goneByZone.values().stream().mapToLong(gone -> Math.min(gone, mostInAZone)).sum() > 2;
   }
 
   /** Whether a request had reason to take long, whosever it was and whichever nodes it needed. */
   boolean explainsDelay(double time) {
-    return explainsOverflow(time);
+    return explainsBacklog(ANY_SEAT, time) || hasSlowReceivers(time);
   }
 
   /** Whether a fault that ended a client's node can have come before a request's answer. */
@@ -72,7 +99,8 @@ public final class Explanations {
   /** {@link Cause#NONE} stands for a refusal, or a missing answer, that names no cause. */
   boolean explains(InRoom entry, Seat seat, double time, Cause cause) {
     return switch (cause) {
-      case MAILBOX_OVERFLOW -> explainsBacklog(seat, time);
+      case MAILBOX_OVERFLOW -> explainsOverflow(seat, time);
+      case DISMISSED -> isCutOff(seat.node(), time);
       case PLANNED_CRASH -> isCrashing(time, seat);
       case NO_CONNECTION, NAME_LOST, MOVED -> isDisrupted(entry, seat, time, cause);
       case NONE, NO_PROCESS, TIMEOUT ->
@@ -98,10 +126,16 @@ public final class Explanations {
   }
 
   boolean anEventExplainsBacklog(Seat seat, double time) {
+    return anEventExplainsBacklog(seat, time, _ -> true);
+  }
+
+  private boolean anEventExplainsBacklog(Seat seat, double time, Predicate<Fault> counts) {
     return seat.slow()
         || isLoadAdded(time)
         || isCrashing(time, seat)
-        || world.workload().events(Fault.class).stream().anyMatch(fault -> isFelt(fault, time));
+        || world.workload().events(Fault.class).stream()
+            .filter(counts)
+            .anyMatch(fault -> isFelt(fault, time));
   }
 
   /** Whether the rate is above capacity, or an event adds to it. Slowness itself does not count. */
@@ -217,9 +251,28 @@ public final class Explanations {
         || (fault instanceof Event.Degrade degrade && degrade.harmsLinks());
   }
 
-  /** That explains a request that is late or refused, but no signal. */
-  private static boolean slowsOnlyDisks(Fault fault) {
-    return fault instanceof Event.Degrade degrade && !degrade.harmsLinks() && degrade.cores() == 0;
+  private boolean isCutOff(int node, double time) {
+    return disruptions.stream()
+        .filter(fault -> isCut(fault) && isFelt(fault, time))
+        .anyMatch(
+            fault ->
+                fault instanceof Event.Partition cut
+                    ? cut.sides().stream().anyMatch(side -> side.contains(node))
+                    : fault.nodes().contains(node));
+  }
+
+  /**
+   * A slow disk explains only a request that is late or refused, and too few cores a timeout too.
+   */
+  private static boolean canCause(Fault fault, Cause cause) {
+    return !(fault instanceof Event.Degrade degrade)
+        || degrade.harmsLinks()
+        || cause == Cause.NONE
+        || (cause == Cause.TIMEOUT && degrade.cores() > 0);
+  }
+
+  private static boolean takesOnlyCores(Fault fault) {
+    return fault instanceof Event.Degrade degrade && !degrade.movesClients();
   }
 
   private boolean isCrashing(double time, Seat seat) {
@@ -235,8 +288,7 @@ public final class Explanations {
     Set<Integer> faulty = new HashSet<>();
     for (Fault fault : disruptions) {
       if (fault.at() <= time + skew) {
-        felt |=
-            (cause == Cause.NONE || !slowsOnlyDisks(fault)) && (seat.slow() || isFelt(fault, time));
+        felt |= canCause(fault, cause) && (seat.slow() || isFelt(fault, time));
         anyMayHaveMoved |= fault instanceof Event.Partition || addsNodes(fault);
         faulty.addAll(fault.nodes());
       }

@@ -7,6 +7,7 @@ import dev.troupe.tidewire.ledger.Entry.Hold;
 import dev.troupe.tidewire.ledger.Entry.Jump;
 import dev.troupe.tidewire.ledger.Entry.Late;
 import dev.troupe.tidewire.ledger.Entry.Listing;
+import dev.troupe.tidewire.ledger.Entry.LossOnRecord;
 import dev.troupe.tidewire.ledger.Entry.Post;
 import dev.troupe.tidewire.ledger.Entry.Probe;
 import dev.troupe.tidewire.ledger.Entry.SlowSignIn;
@@ -58,6 +59,7 @@ final class History {
   final List<Stray> strays = new ArrayList<>();
   final List<Hold> holds = new ArrayList<>();
   final List<Probe> probes = new ArrayList<>();
+  final List<LossOnRecord> losses = new ArrayList<>(0);
   final Int2ObjectMap<List<Change>> changesByUser = new Int2ObjectOpenHashMap<>(0);
   private final Long2ObjectMap<List<Stretch>> stretchesByClient = new Long2ObjectOpenHashMap<>(0);
   private final Long2ObjectMap<List<Fork>> forksByClient = new Long2ObjectOpenHashMap<>(0);
@@ -76,6 +78,7 @@ final class History {
       case SlowSignIn signIn -> slowSignIns.add(signIn);
       case Listing listing -> listings.add(listing);
       case Stray stray -> strays.add(stray);
+      case LossOnRecord loss -> losses.add(loss);
       case Hold hold -> holds.add(hold);
       case Probe probe -> probes.add(probe);
       case Change change ->

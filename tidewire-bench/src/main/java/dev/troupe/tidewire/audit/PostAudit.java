@@ -28,6 +28,9 @@ record PostAudit(
     findings.add(Count.ACCEPTED, room.accepted().stream().filter(post -> post.due() >= 0).count());
     for (Post post : room.posts) {
       boolean wentWell = post.answer() == Answer.ACCEPTED && post.setback().first() == Answer.NONE;
+      if (post.answer() == Answer.TOO_LATE) {
+        findings.violation("A post was refused as too late, though rooms keep every key", post);
+      }
       if (!wentWell && isAStrangers(post)) {
         continue;
       }

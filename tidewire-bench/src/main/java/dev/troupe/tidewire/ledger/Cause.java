@@ -24,6 +24,8 @@ public enum Cause {
   NO_PROCESS,
   /** The process was handed to another node, or its node shut down. */
   MOVED,
+  /** The client's node sent it away, though no event had planned that. */
+  DISMISSED,
   TIMEOUT,
   MAILBOX_OVERFLOW,
   /** A crash event made the process throw. */

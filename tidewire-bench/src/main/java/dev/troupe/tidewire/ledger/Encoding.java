@@ -6,6 +6,7 @@ import dev.troupe.tidewire.ledger.Entry.Hold;
 import dev.troupe.tidewire.ledger.Entry.Jump;
 import dev.troupe.tidewire.ledger.Entry.Late;
 import dev.troupe.tidewire.ledger.Entry.Listing;
+import dev.troupe.tidewire.ledger.Entry.LossOnRecord;
 import dev.troupe.tidewire.ledger.Entry.Post;
 import dev.troupe.tidewire.ledger.Entry.Probe;
 import dev.troupe.tidewire.ledger.Entry.Seat;
@@ -75,6 +76,7 @@ final class Encoding {
       case Stray(int room, int user, long at) -> write(out, 'Y', room, user, at);
       case Change(int room, int user, boolean join, long asked, long answered, var answer) ->
           write(out, 'C', room, user, join ? 1 : 0, asked, answered - asked, answer.ordinal());
+      case LossOnRecord(int key, int view) -> write(out, 'X', key, view);
       case Hold(int key, int node, long from, long to) -> write(out, 'H', key, node, from, to);
       case Probe(int key, int node, long at, boolean acknowledged) ->
           write(out, 'B', key, node, at, acknowledged ? 1 : 0);
@@ -95,6 +97,7 @@ final class Encoding {
       case 'M' -> listing(key, who, in);
       case 'Y' -> new Stray(key, who, number(in));
       case 'C' -> change(key, who, in);
+      case 'X' -> new LossOnRecord(key, who);
       case 'H' -> new Hold(key, who, number(in), number(in));
       case 'B' -> new Probe(key, who, number(in), number(in) == 1);
       default -> throw new IOException("No entry begins with the number " + letter);

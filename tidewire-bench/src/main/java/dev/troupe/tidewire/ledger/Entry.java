@@ -17,11 +17,13 @@ public sealed interface Entry {
     UNAVAILABLE,
     UNCONFIRMED,
     /** Nothing, since the session of a join or a leave has ended. It may have taken effect. */
-    CLOSED;
+    CLOSED,
+    /** The room no longer has every key since the position that the post brought. */
+    TOO_LATE;
 
     /** Whether the request certainly had no effect. */
     public boolean isRefusal() {
-      return this == OVERLOADED || this == NOT_IN_ROOM || this == UNAVAILABLE;
+      return this == OVERLOADED || this == NOT_IN_ROOM || this == UNAVAILABLE || this == TOO_LATE;
     }
   }
 
@@ -165,6 +167,9 @@ public sealed interface Entry {
    */
   record Change(int room, int user, boolean join, long asked, long answered, Answer answer)
       implements InRoom {}
+
+  /** The node numbered {@code key} found a loss on record in a view, as the survivors read back. */
+  record LossOnRecord(int key, int view) implements Entry {}
 
   /** A process held the name numbered {@code key} for at least this time. */
   record Hold(int key, int node, long from, long to) implements Entry {}

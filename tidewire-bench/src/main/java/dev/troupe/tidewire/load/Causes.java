@@ -45,7 +45,8 @@ final class Causes {
           switch (refused.why()) {
             case OVERLOADED -> Answer.OVERLOADED;
             case NOT_IN_ROOM -> Answer.NOT_IN_ROOM;
-            case UNAVAILABLE, BAD_NAME, TOO_MANY_ROOMS, FORBIDDEN, TOO_LATE -> Answer.UNAVAILABLE;
+            case TOO_LATE -> Answer.TOO_LATE;
+            case UNAVAILABLE, BAD_NAME, TOO_MANY_ROOMS, FORBIDDEN -> Answer.UNAVAILABLE;
           };
     };
   }

@@ -197,7 +197,7 @@ final class Crowd {
   void onDismissed(Recorder recorder) {
     Departure leaving = departure;
     if (leaving == null) {
-      recorder.ifRecording(() -> recorder.interrupted(Cause.MOVED));
+      recorder.ifRecording(() -> recorder.interrupted(Cause.DISMISSED));
       recorder.close();
       returnWhenWelcome(recorder);
       return;

@@ -76,14 +76,13 @@ final class Departure implements Backup {
   }
 
   void opened(Draft post) {
-    append(
-        Line.POST,
-        post.user(),
-        post.device(),
-        post.tag(),
-        post.room(),
-        post.due(),
-        post.textSeed());
+    int user = post.user();
+    synchronized (exitOf(user).log) {
+      if (post.after() instanceof Position after) {
+        append(Line.AFTER, user, post.device(), after.epoch(), after.offset(), 0, 0);
+      }
+      append(Line.POST, user, post.device(), post.tag(), post.room(), post.due(), post.textSeed());
+    }
   }
 
   /** The ledger comes first: a kill in between makes one more retry, and loses nothing. */

@@ -106,7 +106,9 @@ final class OpenPosts {
   /** Makes a new post. */
   void post(Recorder poster, int room, long due, String text, long textSeed) {
     long tag = stage.witness().stamp(due, poster, room, poster.user(), text);
-    var draft = new Draft(poster.userNumber(), poster.device(), room, due, tag, textSeed);
+    boolean sendsPosition = stage.workload().hasDurablePosts() && !poster.isPlain();
+    Position after = sendsPosition ? poster.positionIn(room) : null;
+    var draft = new Draft(poster.userNumber(), poster.device(), room, due, tag, textSeed, after);
     if (!open(new OpenPost(draft, text, Setback.NONE, poster.node()))) {
       post(poster, room, due + 1, text, textSeed); // The tag is taken.
     }
@@ -250,12 +252,10 @@ final class OpenPosts {
             ? post.text
             : Payloads.text(stage.workload().payloadBytes(), draft.textSeed());
     long madeAt = stage.clock().nanoTimeAt(post.sentAt);
-    // A durable room keeps a key for far longer than a post is tried, so the present position does.
-    Position after = stage.workload().hasDurablePosts() ? client.positionIn(draft.room()) : null;
     return new Attempt(
         link,
         new Request.Say(
-            draft.tag(), Ids.room(draft.room()), text, null, draft.key(), after, madeAt));
+            draft.tag(), Ids.room(draft.room()), text, null, draft.key(), draft.after(), madeAt));
   }
 
   private boolean isRefusedAtTheDoor(OpenPost post) {
@@ -318,7 +318,7 @@ final class OpenPosts {
     }
     delay(post, !answer.isRefusal());
     post.lastAnswer = answer;
-    if (answer == Answer.NOT_IN_ROOM) {
+    if (answer == Answer.NOT_IN_ROOM || answer == Answer.TOO_LATE) {
       conclude(post, null);
     } else {
       retryLater(post, waitMillis);

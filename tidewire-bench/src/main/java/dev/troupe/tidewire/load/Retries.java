@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.load;
 
 import dev.troupe.tidewire.ledger.Entry.Answer;
+import dev.troupe.topics.Position;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ final class Retries {
   /** More than the milliseconds for which a post is tried. */
   private static final int SLOTS = 1 << 14;
 
-  private static final int WIDTH = 6;
+  private static final int WIDTH = 8;
+  private static final long NO_POSITION = -1;
   private static final Answer[] ANSWERS = Answer.values();
 
   private final @Nullable LongArrayList[] slots = new LongArrayList[SLOTS];
@@ -39,6 +41,9 @@ final class Retries {
     rows.add(draft.tag());
     rows.add(draft.textSeed());
     rows.add(pair(retry.backoffMillis(), retry.first().ordinal() << 8 | retry.last().ordinal()));
+    Position after = draft.after();
+    rows.add(after == null ? 0 : after.epoch());
+    rows.add(after == null ? NO_POSITION : after.offset());
     size++;
   }
 
@@ -79,8 +84,16 @@ final class Retries {
       long client = all[at];
       long place = all[at + 1];
       long story = all[at + 5];
+      Position after = all[at + 7] == NO_POSITION ? null : new Position(all[at + 6], all[at + 7]);
       var draft =
-          new Draft(high(client), (int) client, high(place), all[at + 2], all[at + 3], all[at + 4]);
+          new Draft(
+              high(client),
+              (int) client,
+              high(place),
+              all[at + 2],
+              all[at + 3],
+              all[at + 4],
+              after);
       Answer first = ANSWERS[(int) story >> 8];
       each.accept(new Retry(draft, (int) place, high(story), first, ANSWERS[(int) story & 0xff]));
     }

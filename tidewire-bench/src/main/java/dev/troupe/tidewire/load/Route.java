@@ -18,6 +18,8 @@ record Route(int move, int from, int to) {
     SLOT,
     /** It has left a room: the room, and the epoch and offset that it had reached, or zeros. */
     LEFT,
+    /** The post in the next line is made after this epoch and offset. */
+    AFTER,
     /** It has a post that has not got through: tag, room, due time and the seed of the text. */
     POST,
     /** The post with that tag is in the ledger. */

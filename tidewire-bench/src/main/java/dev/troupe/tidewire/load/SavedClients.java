@@ -45,6 +45,7 @@ final class SavedClients {
   private final long faultAt;
   private final Long2ObjectMap<Saved> clients = new Long2ObjectOpenHashMap<>();
   private long offset;
+  private @Nullable Position nextPostsAfter;
   private boolean hasAll;
   private boolean ended;
 
@@ -98,10 +99,14 @@ final class SavedClients {
           saved(client).left.put((int) numbers[0], new Position(numbers[1], numbers[2]));
         }
       }
+      case AFTER -> nextPostsAfter = new Position(numbers[0], numbers[1]);
       case POST -> {
         int user = Popularity.user(client);
         int device = Popularity.device(client);
-        var post = new Draft(user, device, (int) numbers[1], numbers[2], numbers[0], numbers[3]);
+        var post =
+            new Draft(
+                user, device, (int) numbers[1], numbers[2], numbers[0], numbers[3], nextPostsAfter);
+        nextPostsAfter = null;
         saved(client).posts.put(post.tag(), post);
       }
       case CONCLUDED -> saved(client).posts.remove(numbers[0]);

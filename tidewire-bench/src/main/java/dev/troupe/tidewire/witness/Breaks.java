@@ -64,6 +64,13 @@ public final class Breaks {
     note(tally, room, "post %d is not what was posted".formatted(number));
   }
 
+  /** No client of a workload is away for a thousand of its user's leaves. */
+  synchronized void forgotStays(Tally tally) {
+    if (examples.size() < MAX_EXAMPLES) {
+      examples.add("a client of user %d was told stays_forgotten".formatted(tally.userNumber()));
+    }
+  }
+
   private void remember(Hole hole) {
     if (hole.first <= hole.last) {
       if (holes.size() == MAX_HOLES) {

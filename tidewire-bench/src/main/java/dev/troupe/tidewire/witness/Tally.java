@@ -240,6 +240,11 @@ public class Tally {
     }
   }
 
+  /** The client has been told that it has missed more leaves than are remembered. */
+  public final void staysForgotten() {
+    witness.breaks().forgotStays(this);
+  }
+
   /** The run is over. */
   public final synchronized void finish() {
     for (int slot = 0; slot < slots.length; slot += WIDTH) {

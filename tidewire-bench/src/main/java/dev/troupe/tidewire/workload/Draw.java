@@ -15,7 +15,8 @@ public enum Draw {
   MEMBERSHIP_CHURN,
   CRASHES,
   LISTINGS,
-  PAST_ROOM;
+  PAST_ROOM,
+  PLAIN_CLIENTS;
 
   /** A generator that depends only on this source, the seed and {@code id}. */
   public SplittableRandom random(long seed, long id) {

@@ -31,6 +31,7 @@ public record Workload(
     double maxPostsPerRoom,
     double presenceWatchedShare,
     double pastMemberShare,
+    double plainClientShare,
     boolean ignoresRetryAfter,
     boolean hasDurablePosts,
     RestartLimit restartLimit,

@@ -106,6 +106,7 @@ public final class WorkloadFile {
             fields.positive("max_posts_per_room_s", Double.POSITIVE_INFINITY),
             fields.share("presence_watched_share", 0),
             fields.share("past_member_share", 0),
+            fields.share("plain_client_share", 0.25),
             fields.flag("ignore_retry_after"),
             fields.flag("durable_posts"),
             restartLimit(fields.object("restart_limit")),

@@ -94,6 +94,12 @@ public final class World {
     return chance < workload.presenceWatchedShare() ? OptionalInt.of(watched) : OptionalInt.empty();
   }
 
+  /** Whether a client posts without a position, and signs in without a cursor. */
+  public boolean isPlain(int user, int device) {
+    int draw = Draw.PLAIN_CLIENTS.below(1 << 30, workload.seed(), Popularity.session(user, device));
+    return draw < workload.plainClientShare() * (1 << 30);
+  }
+
   /** A room that {@code user} has joined and left before the run, if any. */
   public OptionalInt pastRoom(int user) {
     SplittableRandom random = Draw.PAST_ROOM.random(workload.seed(), user);

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FaultCheckTest {
@@ -85,6 +86,7 @@ class FaultCheckTest {
         "{'at_s': 10, 'kind': 'reset', 'nodes': [0]}",
         "{'at_s': 10, 'kind': 'degrade', 'nodes': [0], 'sync_ms': 450, 'for_s': 9}",
         "{'at_s': 10, 'kind': 'degrade', 'nodes': [2], 'cores': 1, 'for_s': 9}",
+        "{'at_s': 10, 'kind': 'degrade', 'nodes': [0], 'cores': 1, 'for_s': 9}",
         "{'at_s': 10, 'kind': 'pause', 'nodes': [0], 'for_s': 1.5}",
         "{'at_s': 10, 'kind': 'pause', 'nodes': [2], 'for_s': 9}",
         "{'at_s': 14, 'kind': 'pause', 'nodes': [0], 'for_s': 9}",
@@ -98,6 +100,62 @@ class FaultCheckTest {
     story.live();
 
     assertOnlyComplaint(story, "explains the signal NO_CONNECTION");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NAME_LOST", "NO_PROCESS", "MOVED", "DISMISSED", "MAILBOX_OVERFLOW"})
+  void tooFewCoresExplainNoSignalButATimeout(Cause cause) throws IOException {
+    Story story = served("{'at_s': 10, 'kind': 'degrade', 'nodes': [0], 'cores': 1, 'for_s': 9}");
+    story.at(13);
+    story.client.interrupted(cause);
+    story.live();
+
+    assertOnlyComplaint(story, "explains the signal " + cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        CUT + "|\"\"",
+        "{'at_s': 10, 'kind': 'pause', 'nodes': [0], 'for_s': 2}|\"\"",
+        "{'at_s': 10, 'kind': 'pause', 'nodes': [1, 2], 'for_s': 2}|the signal DISMISSED"
+      })
+  void onlyACutOfItsOwnExplainsThatANodeSendsItsClientsAway(String event, String complaint)
+      throws IOException {
+    Story story = served(event);
+    story.at(13);
+    story.client.interrupted(Cause.DISMISSED);
+    story.live();
+
+    assertOnlyComplaint(story, complaint);
+  }
+
+  @Test
+  void noFaultExplainsThatAPostIsTooLate() throws IOException {
+    Story story = served(CUT);
+    story.at(13);
+    story.fail(Answer.TOO_LATE, Cause.NONE);
+
+    assertOnlyComplaint(story, "too late");
+  }
+
+  @Test
+  void noFaultExplainsThatStaysAreForgotten() throws IOException {
+    Story story = served(CUT);
+    story.at(13);
+    story.client.staysForgotten();
+
+    assertOnlyComplaint(story, "stays_forgotten");
+  }
+
+  @Test
+  void twoDeathsExplainNoLossOnRecord() throws IOException {
+    Story story = served("{'at_s': 10, 'kind': 'kill', 'nodes': [1, 2]}");
+    story.ledger.add(new Entry.LossOnRecord(0, 7));
+
+    assertThat(story.verdict(folder).complaints()).anyMatch(it -> it.contains("A loss was"));
   }
 
   @Test

@@ -72,7 +72,7 @@ class ArrivalTest {
     var client = new Recorder(killed, USER, 0);
     killed.add(client, List.of());
     var departure = new Departure(killed.stage(), hosting, 0);
-    departure.opened(new Draft(USER, 0, 0, 900_000, 42, 7));
+    departure.opened(new Draft(USER, 0, 0, 900_000, 42, 7, null));
     if (inTime) {
       departure.enrol(client);
     }
@@ -89,6 +89,21 @@ class ArrivalTest {
         .filteredOn(Entry.Post.class::isInstance)
         .singleElement()
         .matches(it -> it instanceof Entry.Post post && post.setback().inDoubt());
+  }
+
+  @Test
+  void anOpenPostTakesThePositionFromBeforeItsFirstAttemptAlong() throws Exception {
+    clock.set(Instant.now().minusSeconds(5), 0);
+    Stage killed = crowd(1).stage();
+    var departure = new Departure(killed, hosting, 0);
+    var posts =
+        List.of(new Draft(USER, 0, 0, 1, 42, 7, FIVE), new Draft(USER, 0, 0, 2, 43, 7, null));
+    posts.forEach(departure::opened);
+
+    var saved = new SavedClients(new Route(0, 1, 0).file(killed), 0);
+    saved.readOn();
+
+    assertThat(saved.take(USER, 0).orElseThrow().posts.values()).containsExactlyElementsOf(posts);
   }
 
   /** L210. With its first node's position it would get posts again. */
