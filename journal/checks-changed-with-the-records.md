@@ -7,16 +7,16 @@ A separate model, which wrote none of the changes, read the differences between 
 | (c) `DiskFaults.look`, in six scenarios | It accepts every recorded loss by itself, also the false alarm of a sound folder. Such an alarm now stops the shard, so these scenarios show progress with an operator that they did not need before | **Put back.** Each recorded loss needs an excuse of its own before it is accepted. None of 100 seeds of `logs` and `saved` needed one for a sound folder. No test bounds that share |
 | (P) Recovery | For the same reason a false alarm (D610) now needs `accept-loss`. The row's list of what needs an operator omits it | Name it there, or stop only for a loss that is certain |
 | (P) Sends by name, and (c) `lastWordsOutlastASlowLookUp` | "It outlives its sender" is now called held. The replacement demands that the message is dropped after a look-up of 4.4 s, and that the sender's watchers hear of it. With no watcher it is neither handled, returned nor signalled, and N831 has left the known issues | Write the 3.5 s into the promise and the unwatched sender into its assumptions, or keep the marked test |
-| (d) The benchmark's clients: `OpenPosts`, `Recorder` | Every durable post brings `after`, so no run of the gate makes a room read its older keys, as all existing clients and backends will after a death. A retry brings the present position, not the one before its first try. Figures are not like for like with earlier ones | Have a share of the clients post without `after` and sign in without a cursor |
-| (c) `Causes`, `Recorder`, `LoadedNode` | Three new outcomes are not judged. A `too_late` counts as `unavailable`, which a fault or a surge excuses. A needless `stays_forgotten` is ignored. The reading from the survivors accepts a recorded loss and does not report it | Make each a violation, the last while at most two disks of a group are gone |
-| (c) `Crowd.onDismissed` | A node that sent clients away with no drain planned used to throw. That is now the signal `MOVED`, which any fault on that path explains | Give it a cause of its own, which only a cut or a pause of that node explains |
+| (d) The benchmark's clients: `OpenPosts`, `Recorder` | Every durable post brings `after`, so no run of the gate makes a room read its older keys, as all existing clients and backends will after a death. A retry brings the present position, not the one before its first try. Figures are not like for like with earlier ones | **Put back.** A quarter of the clients (`plain_client_share`) post without `after` and sign in without a cursor. A retry brings the position from before its first try, also to another node |
+| (c) `Causes`, `Recorder`, `LoadedNode` | Three new outcomes are not judged. A `too_late` counts as `unavailable`, which a fault or a surge excuses. A needless `stays_forgotten` is ignored. The reading from the survivors accepts a recorded loss and does not report it | **Put back.** Each is a violation, the last unless three disks of a group may be gone |
+| (c) `Crowd.onDismissed` | A node that sent clients away with no drain planned used to throw. That is now the signal `MOVED`, which any fault on that path explains | **Put back.** It is the cause `DISMISSED`, which only a cut or a pause of that node explains |
 | (c) `RemaindersTest`, `DoubtedSpansTest`, `LeftWithoutAHomeTest` | Their client brought only `positions`. `MissedStaysTest` and `ArrearsModel` bring a cursor or `left`. That documented client keeps only a few gateway tests, and none was found with several stays, many pages or a position beyond the end | A third kind of client in both |
 | (c) `aNewRoomBeginsWithAGapIfItsMarkMayHaveGone`, `butNotIfTheClientWasToldOfTheOldestMark` | The protocol still promises 600 rooms to a client with `left`. No test is at that edge (`Bookmark.ROOMS_BY_LEFT`), and `ArrearsModel` allows any gap once a stay is forgotten | Stories with 600 and 601 rooms that had posts |
 | (P) The chat's posts, and Retry keys | The first verdict omits W1221, and the second is a plain "Held" beside W663. The README lists both as lost data or wrong answers. The marked test of W663 is gone, so no test holds what is left of it | Name both in the verdicts, and mark a retry without a position that outlasts its post |
 | (c) `TimingTest#aLogOutwaitsASilentReplicaButNotAHungDisk` | A commit had to outlast a stream's end plus the *latest* hedge. That sum now has the *soonest* stall, and the latest is checked without the stream's end. With the latest it would be 6.3 s against 5 | A story in which a seat falls silent while rounds are slow, and no name is lost |
 | (d) `JoinInACutTest` | The 200,000 writes that slowed the repair are gone, and so is the case with no home on the joining side: the room is now chosen so that its list has one there. The list is still shared state | Bring back the writes, and a room whose list has no home on that side |
 | (c) `noPostComesAfterTheClientsOwnLeaveIsDone` | It takes any answer, where its forerunner demanded `Done` | Demand `Done` |
-| (c) `Explanations`, for a `degrade` with `cores` | This new fault explains `NAME_LOST` and `NO_CONNECTION`, so the row `starved` cannot fail on "overload costs no name" | Let it explain only timeouts and refusals |
+| (c) `Explanations`, for a `degrade` with `cores` | This new fault explains `NAME_LOST` and `NO_CONNECTION`, so the row `starved` cannot fail on "overload costs no name" | **Put back.** It explains only timeouts and refusals, and no overflow or node that is reported down |
 | (c) `DeliveryAudit.isOverdue` | A missed post no longer also counts as lost if the killed node's ledger shows its delivery or a timely signal. That is declared, and a durable run still fails | Nothing. Quote `missed` beside `lost`: the page on the gate says that no run lost a delivery, and one missed four, untraced |
 | (P) Keys without `after` | In memory, the protocol promised to recognise a retry that arrives within 55 to 60 s. It now promises 20 s and as long again, although the code still has 55 | **Restored** |
 | (d) `LostZoneStoriesTest` | The marked test, with a zone that dies as the repair begins, became one that dies 5 s later and one that demands a wait. The wait is right, and the promise says so. Deaths between 0 and 5 s are not tried | **Put back:** four times from 0.1 to 2.5 s |
@@ -30,7 +30,7 @@ A separate model, which wrote none of the changes, read the differences between 
 
 Judged (a): the audit's order, forks, missing entries and reading from the survivors, apart from the rows above; `ViewHistory`, `ScalingJudge`, `Readers`, `Siege` and the three scenarios that follow the vacancy; `ParcelCheck` and `SubscriberCheck`, which take `SENDS_DROPPED` only where `NORMAL` passed; the other stories of a lost zone; and the tests of S48, D5, T897, C913, C729, entities' ends, late retries and the JavaScript client, which demand a decided new contract as exactly as the old. Ignoring `since`, and the 428, were decided too. No existing workload changed, and the gate's old targets did not. Most stories of `UnseenMembershipsTest`, `StayBetweenListsTest`, `UnseenRemovalTest`, `ChatTest`, `ForwarderTest`, `LateJoinTest` and `LateLeaveTest` live on in those classes or in `MissedStaysTest` and `UnheardStayTest`. Judged (b): the searches, doubted reads and notes of `AbsentHomeTest` and `NotesTest`, and `PruningTest`, `RecentEndsTest` and `RoomListTest`. Those three, `StayBetweenListsTest` and `ClerkTest` were judged mostly by their methods' names. Not read: the bodies of most new tests and of the planted patches, the new workloads, the chart's checks, the checkers outside the repository, and nearly all of the product's code.
 
-The verdicts in `docs/promises.md` were then corrected for N831, W663, W1221 and D610, and the page on the gate for its missed deliveries. No check has been put back yet.
+The verdicts in `docs/promises.md` were then corrected for N831, W663, W1221 and D610, and the page on the gate for its missed deliveries. The last column marks the checks that have been put back since.
 
 ## The last checks
 
