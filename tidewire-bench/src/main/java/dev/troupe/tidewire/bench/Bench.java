@@ -208,7 +208,7 @@ public record Bench(
     arguments.addAll(more);
     List<String> options = new ArrayList<>(machine.heapOptions(workload, sockets.isPresent()));
     if (jvmOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.addAll(collectorOptions());
+      options.addAll(collectorOptions(cpusOf(node).split(",").length));
     }
     options.add("-XX:-OmitStackTraceInFastThrow");
     jvmOptions.forEach(option -> options.add(option.replace("{node}", node.name())));
@@ -224,11 +224,15 @@ public record Bench(
   }
 
   /** The same file gives {@code bin/tidewire serve} its options. */
-  private static List<String> collectorOptions() {
+  private static List<String> collectorOptions(int cores) {
     try (InputStream in =
         Objects.requireNonNull(Tidewire.class.getResourceAsStream("collector.options"))) {
       return new String(in.readAllBytes(), StandardCharsets.UTF_8)
           .lines()
+          .takeWhile(
+              line ->
+                  !line.startsWith("# The rest is for")
+                      || cores >= Integer.parseInt(line.split(" ")[5]))
           .filter(line -> !line.startsWith("#"))
           .toList();
     } catch (IOException e) {

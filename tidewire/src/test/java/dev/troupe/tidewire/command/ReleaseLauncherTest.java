@@ -27,4 +27,24 @@ class ReleaseLauncherTest {
     assertThat(run.start().inputReader().readAllAsString())
         .containsPattern(" InitialHeapSize += " + (megabytes << 20));
   }
+
+  @ParameterizedTest
+  @CsvSource({"3, 200", "4, 8"})
+  void onlyALargerNodeAimsAtShortPauses(int cores, int millis, @TempDir Path home)
+      throws IOException {
+    Path launcher = Files.createDirectory(home.resolve("bin")).resolve("tidewire");
+    Files.copy(Path.of("../deploy/launcher"), launcher);
+    Files.copy(
+        Path.of("src/main/resources/dev/troupe/tidewire/command/collector.options"),
+        Files.createDirectory(home.resolve("lib")).resolve("collector.options"));
+    Path nproc = Files.writeString(home.resolve("bin/nproc"), "#!/bin/sh\necho " + cores);
+    assertThat(nproc.toFile().setExecutable(true)).isTrue();
+    var run = new ProcessBuilder("sh", launcher.toString(), "serve").redirectErrorStream(true);
+    run.environment().put("PATH", nproc.getParent() + ":" + System.getenv("PATH"));
+    run.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    run.environment().put("JAVA_OPTS", "-XX:+PrintFlagsFinal");
+
+    assertThat(run.start().inputReader().readAllAsString())
+        .containsPattern(" MaxGCPauseMillis += " + millis + " ");
+  }
 }
