@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,7 @@ final class Forwarders {
   /** Its forwarder is about to end in an orderly way. */
   void forget(String user) {
     byUser.remove(user);
+    chat.leases().drop(user);
   }
 
   /** Null if the user has no forwarder, so that nobody has listened. */
@@ -139,7 +141,7 @@ final class Forwarders {
 
   private Run running(String user, @Nullable Run last) {
     if (last == null) {
-      return spawn(user, List.of(), new Heard(node.nanoTime()));
+      return spawn(user, List.of(), new Heard(node.nanoTime()), chat.leases().hold(user));
     }
     if (node.isAlive(last.pid())) {
       return last;
@@ -147,21 +149,29 @@ final class Forwarders {
     long now = node.nanoTime();
     long period = limit.period().toNanos();
     if (last.crashes().size() > limit.restarts()) {
-      return now - last.crashes().getLast() < period ? last : spawn(user, List.of(), last.heard());
+      return now - last.crashes().getLast() < period ? last : respawn(user, List.of(), last);
     }
     List<Long> crashes =
         Stream.concat(last.crashes().stream().filter(at -> now - at < period), Stream.of(now))
             .toList();
     if (crashes.size() <= limit.restarts()) {
-      return spawn(user, crashes, last.heard());
+      return respawn(user, crashes, last);
     }
     LOG.error(
         "The forwarder of '{}' has crashed too often, and rests for {}", user, limit.period());
     return new Run(last.pid(), crashes, last.heard(), last.copy());
   }
 
-  private Run spawn(String user, List<Long> crashes, Heard heard) {
-    return new Run(node.spawn(new Forwarder(chat, user)), crashes, heard, null);
+  /** The user stays held throughout, since sessions go by the last copy meanwhile. */
+  private Run respawn(String user, List<Long> crashes, Run last) {
+    CompletableFuture<Boolean> isHeld = chat.leases().hold(user);
+    chat.leases().drop(user);
+    return spawn(user, crashes, last.heard(), isHeld);
+  }
+
+  private Run spawn(
+      String user, List<Long> crashes, Heard heard, CompletableFuture<Boolean> isHeld) {
+    return new Run(node.spawn(new Forwarder(chat, user, isHeld)), crashes, heard, null);
   }
 
   /** Keeps the {@link Reach}, and tells the forwarders for which it has changed. */

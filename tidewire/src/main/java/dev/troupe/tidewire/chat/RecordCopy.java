@@ -46,6 +46,9 @@ final class RecordCopy {
   private final String user;
   private final Listener listener;
 
+  /** No read may begin before the user's seats know that this node holds it. */
+  private final CompletableFuture<Boolean> isNamed;
+
   private @Nullable Stays copy;
 
   /** When the last read began that has succeeded. */
@@ -66,7 +69,13 @@ final class RecordCopy {
   private @Nullable Timer deadline;
   private int failures;
 
-  RecordCopy(Context<ForwarderMessage> self, Chat chat, String user, Listener listener) {
+  RecordCopy(
+      Context<ForwarderMessage> self,
+      Chat chat,
+      String user,
+      Listener listener,
+      CompletableFuture<Boolean> isNamed) {
+    this.isNamed = isNamed;
     this.self = self;
     this.chat = chat;
     this.user = user;
@@ -162,7 +171,8 @@ final class RecordCopy {
   }
 
   private void beginRead(WorkClass urgency) {
-    CompletableFuture<Forwarders.Copy> begun = chat.forwarders().reads().read(user, urgency);
+    CompletableFuture<Forwarders.Copy> begun =
+        chat.forwarders().reads().read(user, urgency, isNamed);
     read = begun;
     self.onComplete(
         begun,

@@ -37,12 +37,22 @@ final class RecordReads {
 
   /** Cancelling it ends the read, or gives up its turn. */
   CompletableFuture<Forwarders.Copy> read(String user, WorkClass urgency) {
+    return read(user, urgency, CompletableFuture.completedFuture(true));
+  }
+
+  /** The same, but it joins the line only once {@code first} has completed. */
+  CompletableFuture<Forwarders.Copy> read(
+      String user, WorkClass urgency, CompletableFuture<?> first) {
     var waiter = new Waiter(user, urgency, new CompletableFuture<>());
+    var _ = first.thenRun(() -> enqueue(waiter));
+    return waiter.copy();
+  }
+
+  private void enqueue(Waiter waiter) {
     synchronized (this) {
-      (urgency == WorkClass.RECOVERY ? recovering : live).add(waiter);
+      (waiter.urgency() == WorkClass.RECOVERY ? recovering : live).add(waiter);
     }
     beginMore(0);
-    return waiter.copy();
   }
 
   /** One thread at a time, so that reads which fail at once do not pile up on its stack. */

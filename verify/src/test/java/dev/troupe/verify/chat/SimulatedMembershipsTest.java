@@ -42,6 +42,7 @@ class SimulatedMembershipsTest {
     final Memberships memberships;
     final Map<String, Long> known = new HashMap<>();
     final Map<String, Long> readAt = new HashMap<>();
+    final Map<String, CompletableFuture<Boolean>> held = new HashMap<>();
     int heard;
 
     Site(Node node) {
@@ -59,6 +60,17 @@ class SimulatedMembershipsTest {
       heard++;
       known.merge(revision.user(), revision.version(), Math::max);
       return true;
+    }
+
+    CompletableFuture<Boolean> hold(String user) {
+      return held.computeIfAbsent(user, memberships.leases()::hold);
+    }
+
+    void drop(String user) {
+      if (held.remove(user) != null) {
+        readAt.remove(user);
+        memberships.leases().drop(user);
+      }
     }
 
     boolean trustsItsCopyOf(String user) {
@@ -135,6 +147,10 @@ class SimulatedMembershipsTest {
             .isGreaterThanOrEqualTo(lastEnd.getOrDefault(user, 0L));
         return;
       }
+      CompletableFuture<Boolean> holding = site.hold(user);
+      if (!holding.isDone()) {
+        return;
+      }
       long began = site.node.nanoTime();
       long before = lastDone.getOrDefault(user, 0L);
       Stays stays = cluster.await(site.memberships.read(user).exceptionally(_ -> null));
@@ -143,7 +159,9 @@ class SimulatedMembershipsTest {
             .as("a read has all that was done")
             .isGreaterThanOrEqualTo(before);
         site.known.merge(user, stays.version(), Math::max);
-        site.readAt.merge(user, began, Math::max);
+        if (site.held.get(user) == holding) {
+          site.readAt.merge(user, began, Math::max);
+        }
       }
     }
 
@@ -170,7 +188,8 @@ class SimulatedMembershipsTest {
             cluster -> {
               var story = new Story(cluster);
               try (var _ = cluster.every(ofMillis(100), story::changeAny);
-                  var _ = cluster.every(ofMillis(20), story::look)) {
+                  var _ = cluster.every(ofMillis(20), story::look);
+                  var _ = cluster.every(ofMillis(200), site -> site.drop(story.pick(USERS)))) {
                 cluster.advance(ofSeconds(3));
                 cluster.addNode();
                 cluster.advanceWithFaults(ofSeconds(30));
@@ -213,7 +232,7 @@ class SimulatedMembershipsTest {
     Site present = cluster.application(0);
     Site absent = cluster.application(2);
     Lease lease = absent.memberships.leases().of("ada");
-    cluster.awaitUntil(() -> lease.isHeldAt(absent.node.nanoTime()));
+    cluster.run(2, site -> cluster.await(site.hold("ada")));
     absent.readAt.put("ada", absent.node.nanoTime());
 
     try (var _ = cluster.isolate(2)) {
@@ -237,6 +256,7 @@ class SimulatedMembershipsTest {
   void aNodeThatIsLateIsNotSentTheSameRevisionsOverAndOver() {
     TestCluster<Site> cluster = plan(3).start(1);
     Site late = cluster.application(2);
+    cluster.run(2, site -> cluster.await(site.hold("ada")));
     cluster.advance(ofSeconds(1));
     List<Revision> news = List.of(new Revision("ada", 0, 1, null));
 
@@ -251,6 +271,27 @@ class SimulatedMembershipsTest {
     spreads.forEach(spread -> assertThat(cluster.await(spread)).isTrue());
 
     assertThat(late.heard).as("times that it has heard of it").isBetween(2, 12);
+  }
+
+  /** W1201. */
+  @Test
+  void aNodeThatDoesNotHoldAUserNeitherHearsOfItNorHoldsItsChangesUp() {
+    TestCluster<Site> cluster = plan(7).start(1);
+    cluster.run(1, site -> cluster.await(site.hold("ada")));
+    cluster.run(2, site -> cluster.await(site.hold("ada")));
+    cluster.run(2, site -> site.drop("ada"));
+    cluster.advance(ofSeconds(4));
+    cluster.pause(2, ofSeconds(2));
+
+    List<Revision> news = List.of(new Revision("ada", 0, 1, null));
+    var spread = new ArrayList<CompletableFuture<Boolean>>();
+    cluster.run(0, site -> spread.add(site.memberships.leases().spread(news)));
+    cluster.advance(ofMillis(200));
+    assertThat(spread.getFirst()).isCompletedWithValue(true);
+
+    cluster.advance(ofSeconds(5));
+    assertThat(IntStream.range(0, 7).filter(it -> cluster.application(it).heard > 0))
+        .containsExactly(1);
   }
 
   private static List<String> usersWithSpares(TestCluster<Site> cluster) {
