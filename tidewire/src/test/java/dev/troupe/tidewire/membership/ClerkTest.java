@@ -87,7 +87,7 @@ class ClerkTest {
   @Test
   void theListsOfManyRoomsAreWrittenAFewAtATime() {
     world.forEachWrite = A_WHILE;
-    var joins = IntStream.range(0, 100).mapToObj(it -> join("user " + it, "room " + it)).toList();
+    var joins = IntStream.range(0, 800).mapToObj(it -> join("user " + it, "room " + it)).toList();
 
     world.run(A_MOMENT);
     assertThat(world.listWrites).isEqualTo(Listing.ROOMS_AT_ONCE);
