@@ -46,7 +46,8 @@ class OldFoldersTest {
     "5, 823ce348,",
     "6, 54a85b3e,",
     "7, 3cbd999b,",
-    "8, b09d7e51,"
+    "8, b09d7e51,",
+    "9, 9946d3e8,"
   })
   void everyValueIsReadBackAndCanBeChanged(int format, String commit, @Nullable String writtenBy)
       throws IOException {

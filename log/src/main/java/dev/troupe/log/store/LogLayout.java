@@ -27,10 +27,11 @@ import org.jspecify.annotations.Nullable;
  * 'f' shard                    its {@link Floor}
  * 'h' shard name               a format byte, a {@link LogSlot}'s figures, and its entry
  * 'm' shard                    the view of the group's step since which this store has merged
- * 'p' number                   a format byte and a page of the {@link Journal}
+ * 'p' number                   a format byte and one of the {@link FormerPages}
  * 'r' time shard name          the name's first reminder is due then
  * 's' shard name last author   a stray: a block that may or may not be in the log
  * 'u'                          how many bytes all runs take, and the records in the heads' rows
+ * 'w'                          a format byte, the journal's identity, and where it begins
  * </pre>
  */
 final class LogLayout {
@@ -104,6 +105,10 @@ final class LogLayout {
 
   static byte[] usageKey() {
     return new byte[] {'u'};
+  }
+
+  static byte[] journalKey() {
+    return new byte[] {'w'};
   }
 
   static byte[] pageKey(long number) {

@@ -7,16 +7,20 @@ import dev.troupe.cluster.simulation.SimulatedStore;
 import dev.troupe.cluster.view.Shards;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.ReminderIndex;
+import dev.troupe.log.store.SpiedSegments;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
+import dev.troupe.state.disk.Segments;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
@@ -60,6 +64,19 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
     var _ = super.open();
     written.clear();
     return new Cached();
+  }
+
+  @Override
+  public Segments segments() {
+    return new SpiedSegments(super.segments()) {
+      @Override
+      public void write(int segment, int offset, ByteBuffer sectors) {
+        int bytes = sectors.remaining();
+        super.write(segment, offset, sectors);
+        onRow.run();
+        onWritten.accept(bytes);
+      }
+    };
   }
 
   /** Its reads see what is written. Only a sync puts that on the disk. */
@@ -122,6 +139,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   @Override
   public void crash(RandomGenerator random) {
     if (random.nextBoolean()) {
+      tearSegments(new SplittableRandom(version())::nextBoolean);
       dropUnsynced();
     } else if (condition() == Condition.SOUND) {
       commit(written);

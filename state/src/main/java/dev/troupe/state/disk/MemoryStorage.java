@@ -5,6 +5,7 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A disk for simulations and tests, which can be made to fail. Not thread-safe. */
@@ -25,6 +26,7 @@ public class MemoryStorage implements Storage, Table {
   private final SortedMap<byte[], byte @Nullable []> unsynced =
       new TreeMap<>(Arrays::compareUnsigned);
   private Condition condition = Condition.SOUND;
+  private final MemorySegments segments = new MemorySegments();
   private @Nullable MemoryStorage stale;
   private SetAside lastSetAside = SetAside.NEVER;
   private long version;
@@ -32,6 +34,7 @@ public class MemoryStorage implements Storage, Table {
   /** From now on the disk behaves so. Damage stays until it is set aside. */
   public void become(Condition next) {
     condition = condition == Condition.DAMAGED ? condition : next;
+    segments.condition = condition;
   }
 
   /** How it behaves now. */
@@ -41,25 +44,33 @@ public class MemoryStorage implements Storage, Table {
 
   /** A number that changes whenever what is synced does. */
   public long version() {
-    return version;
+    return version + segments.version();
   }
 
   /** The power fails. */
   public void dropUnsynced() {
     unsynced.clear();
+    segments.cut(() -> false);
+  }
+
+  /** The power fails for the segments. Each sector that is not synced is kept if this says so. */
+  public void tearSegments(BooleanSupplier isKept) {
+    segments.cut(isKept);
   }
 
   /** Takes over what is synced in {@code other}. */
   public void copyFrom(MemoryStorage other) {
     synced.putAll(other.synced);
+    segments.copyFrom(other.segments);
     stale = other.stale;
     lastSetAside = other.lastSetAside;
     version++;
   }
 
-  /** The size of all keys and values. */
+  /** The size of all keys and values, and of what the segments hold. */
   public long bytes() {
-    return synced.entrySet().stream().mapToLong(e -> e.getKey().length + e.getValue().length).sum();
+    return segments.bytes()
+        + synced.entrySet().stream().mapToLong(e -> e.getKey().length + e.getValue().length).sum();
   }
 
   @Override
@@ -73,6 +84,11 @@ public class MemoryStorage implements Storage, Table {
     return this;
   }
 
+  @Override
+  public Segments segments() {
+    return segments;
+  }
+
   /** So little that rows soon have to leave it. */
   @Override
   public long memoryBytes() {
@@ -83,8 +99,9 @@ public class MemoryStorage implements Storage, Table {
   public void setAside() {
     version++;
     synced.clear();
+    segments.discard();
     unsynced.clear();
-    condition = Condition.SOUND;
+    segments.condition = condition = Condition.SOUND;
     lastSetAside = SetAside.AS_DAMAGED;
   }
 

@@ -17,6 +17,9 @@ public interface Storage {
   /** Opens what is there, or an empty table. Whatever was opened before is closed first. */
   Table open();
 
+  /** The segments beside the table that is open. They are closed with it. */
+  Segments segments();
+
   /** Whether it may be opened yet. It does not block. */
   default boolean mayOpen() {
     return true;

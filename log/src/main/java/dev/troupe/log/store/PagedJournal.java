@@ -1,0 +1,251 @@
+package dev.troupe.log.store;
+
+import dev.troupe.log.wire.Buffers;
+import dev.troupe.process.Bytes;
+import dev.troupe.state.disk.Segments;
+import dev.troupe.state.disk.Storage;
+import dev.troupe.state.disk.StorageException;
+import dev.troupe.state.disk.Table;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent changes of all names, numbered in order, in {@link Segments} of their own. Those of
+ * one {@link #commit} are one {@link Page}, and one synced write. A row of the table has the
+ * journal's identity, and the number from which its pages are needed.
+ *
+ * <p><b>Invariant: an opening finds every change that was committed and not dropped, or reports
+ * damage.</b> A page is written only once the one before is synced, so only the last can be torn.
+ * The mark rises only after a sync, so a page below it was not torn. This is what each finding
+ * means:
+ *
+ * <pre>
+ * a whole page below the row's number         stale, from an earlier use of its segment
+ * a page of another identity, or not whole    nothing: it counts as missing
+ * the last page is missing, at the mark       a torn end, which was never confirmed
+ * the last page is missing, below the mark    damage
+ * a page is missing, and a later one is not   damage
+ * two whole pages have one number             damage
+ * the last page is whole, above the mark      it may not be synced, so it is written again
+ * no row, but a segment or a mark             damage
+ * no row, and nothing else                    a new store, or one with {@link FormerPages}
+ * </pre>
+ *
+ * <p>A power cut may set the mark back, so damage to the very last page then passes for a torn end.
+ * No restart trusts its disk that far: a seat merges before it votes.
+ *
+ * <p>One thread adds and commits. The methods block, and throw {@link StorageException}, after
+ * which it must be opened anew.
+ */
+final class PagedJournal {
+  /** Takes the changes that were found on the disk. */
+  interface Replay {
+    void onChange(long number, int shard, Bytes name, Bytes entry);
+  }
+
+  private final Table table;
+  private final Segments files;
+  private final SegmentPool pool;
+  private final long identity;
+  private final long first;
+
+  /** Null once they are deleted, or about to be. */
+  private volatile @Nullable FormerPages former;
+
+  private volatile long droppedBelow;
+  private long keptFrom;
+  private List<Page> found = List.of();
+  private ByteBuffer open = ByteBuffer.allocate(Page.HEADER_BYTES).position(Page.HEADER_BYTES);
+  private long committed;
+  private long next;
+
+  /** {@code table} is what the storage has just opened. */
+  static PagedJournal open(Storage storage, Table table) {
+    return new PagedJournal(storage.segments(), table);
+  }
+
+  PagedJournal(Segments files, Table table) {
+    this.table = table;
+    this.files = files;
+    pool = new SegmentPool(files, this::keepFrom);
+    var old = new FormerPages(table);
+    if (table.get(LogLayout.journalKey()) instanceof byte[] row) {
+      ByteBuffer in = LogLayout.open(row);
+      identity = in.getLong();
+      keptFrom = in.getLong();
+    } else if (!files.list().isEmpty() || files.marked() > 0) {
+      throw damaged("its table does not know of it");
+    } else {
+      identity = files.newIdentity();
+      keepFrom(old.end());
+    }
+    former = old.isEmpty() ? null : old;
+    first = old.isEmpty() ? keptFrom : old.first();
+    next = keptFrom;
+    findPages();
+    committed = next;
+    confirmEnd();
+  }
+
+  private void findPages() {
+    List<Page> pages = new ArrayList<>();
+    Map<Integer, Boolean> isClear = new LinkedHashMap<>();
+    byte[] zeros = new byte[files.segmentBytes()];
+    for (int segment : files.list()) {
+      byte[] bytes = files.read(segment);
+      isClear.put(segment, Arrays.equals(bytes, zeros));
+      pages.addAll(Page.findAll(segment, bytes, identity, files.sectorBytes()));
+    }
+    pages.removeIf(page -> page.end() <= keptFrom);
+    pages.sort(Comparator.comparingLong(Page::first));
+    for (Page page : pages) {
+      if (page.first() != next) {
+        throw damaged("the page with change %d is missing, or is there twice".formatted(next));
+      }
+      pool.onFound(page);
+      next = page.end();
+    }
+    isClear.forEach(pool::onFound);
+    found = pages;
+  }
+
+  /** A page that was never confirmed may have been found, and is relied on from now on. */
+  private void confirmEnd() {
+    long marked = files.marked();
+    if (next < marked) {
+      throw damaged("its synced changes from %d up to %d are lost".formatted(next, marked));
+    }
+    if (next > marked && !found.isEmpty()) {
+      Page last = found.getLast();
+      byte[] bytes = readChecked(last, files.read(last.segment()));
+      var sectors = ByteBuffer.allocate(Page.padded(last.length(), files.sectorBytes()));
+      files.write(
+          last.segment(), last.offset(), sectors.put(bytes, last.offset(), last.length()).clear());
+    }
+    files.mark(next);
+  }
+
+  private byte[] readChecked(Page page, byte[] segment) {
+    if (!page.equals(Page.find(page.segment(), segment, page.offset(), identity))) {
+      throw damaged("the page with change %d has changed".formatted(page.first()));
+    }
+    return segment;
+  }
+
+  private static StorageException damaged(String why) {
+    return new StorageException("the journal of the logs is damaged: " + why, true, null);
+  }
+
+  /** Once, before anything is added or dropped. It may give changes that were dropped. */
+  void replay(Replay replay) {
+    if (former instanceof FormerPages old) {
+      old.replay(replay);
+    }
+    byte[] bytes = {};
+    int segment = -1;
+    for (Page page : found) {
+      bytes = readChecked(page, page.segment() == segment ? bytes : files.read(page.segment()));
+      segment = page.segment();
+      var in = ByteBuffer.wrap(bytes).position(page.offset() + Page.HEADER_BYTES);
+      for (long number = page.first(); number < page.end(); number++) {
+        replay.onChange(number, in.getShort(), LogLayout.bytes(in), LogLayout.bytes(in));
+      }
+    }
+    found = List.of();
+  }
+
+  /** The number of the first change that the opening has found, or of the next if none. */
+  long first() {
+    return first;
+  }
+
+  /** The number of the next change. */
+  long next() {
+    return next;
+  }
+
+  /** What the changes that are not dropped keep on the disk, in whole segments. Thread-safe. */
+  long bytes() {
+    return pool.bytes()
+        + (former instanceof FormerPages old && droppedBelow < old.end() ? old.bytes() : 0);
+  }
+
+  /** What has been added since the last commit. */
+  int openBytes() {
+    return open.position() - Page.HEADER_BYTES;
+  }
+
+  /** Returns the change's number. */
+  long add(int shard, Bytes name, Bytes entry) {
+    LogLayout.put(begin(shard, name, entry.length()), entry);
+    return next++;
+  }
+
+  /** The same for an entry that is part of an array. */
+  long add(int shard, Bytes name, byte[] entry, int from, int length) {
+    begin(shard, name, length).putInt(length).put(entry, from, length);
+    return next++;
+  }
+
+  private ByteBuffer begin(int shard, Bytes name, int entryBytes) {
+    int bytes = Short.BYTES + LogLayout.sizeOf(name) + Integer.BYTES + entryBytes;
+    open = Buffers.withRoom(open, bytes + files.sectorBytes());
+    return LogLayout.put(open.putShort((short) shard), name);
+  }
+
+  /** Returns once what was added is synced, and whether there was anything. */
+  boolean commit() {
+    if (committed == next) {
+      return false;
+    }
+    Page.seal(open, identity, committed, next);
+    int bytes = Page.padded(open.position(), files.sectorBytes());
+    Arrays.fill(open.array(), open.position(), bytes, (byte) 0);
+    SegmentPool.Place place = pool.reserve(bytes, committed, next);
+    files.write(place.segment(), place.offset(), ByteBuffer.wrap(open.array(), 0, bytes));
+    files.mark(next);
+    committed = next;
+    open.position(Page.HEADER_BYTES);
+    return true;
+  }
+
+  /**
+   * The changes below this number are committed, and what has been written to the table makes them
+   * needless. That is synced before any of them is written over. Thread-safe.
+   */
+  void dropBelow(long number) {
+    droppedBelow = number;
+    pool.dropBelow(number);
+  }
+
+  /**
+   * Work that blocks, for another thread, or null. It must be run, and end, before the next is
+   * asked for. Ask at least every few seconds. Thread-safe.
+   */
+  @Nullable Runnable chore(long nanoTime) {
+    if (former instanceof FormerPages old && droppedBelow >= old.end()) {
+      former = null;
+      return () -> {
+        var rows = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
+        old.addDeletionsTo(rows);
+        table.commit(rows);
+      };
+    }
+    return pool.chore(nanoTime);
+  }
+
+  private void keepFrom(long number) {
+    var row = ByteBuffer.allocate(1 + 2 * Long.BYTES).put(LogLayout.FORMAT);
+    var rows = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
+    rows.put(LogLayout.journalKey(), row.putLong(identity).putLong(number).array());
+    table.commit(rows);
+    keptFrom = number;
+  }
+}
