@@ -87,9 +87,9 @@ class ClerkTest {
   @Test
   void theListsOfManyRoomsAreWrittenAFewAtATime() {
     world.forEachWrite = A_WHILE;
-    var joins = IntStream.range(0, 800).mapToObj(it -> join("user " + it, "room " + it)).toList();
+    var joins = IntStream.range(0, 800).mapToObj(it -> join("ada", "room " + it)).toList();
 
-    world.run(A_MOMENT);
+    world.run(A_WHILE.minus(A_MOMENT));
     assertThat(world.listWrites).isEqualTo(Listing.ROOMS_AT_ONCE);
 
     world.run(Duration.ofSeconds(5));
