@@ -55,6 +55,7 @@ final class TestNode {
             Retention.DEFAULT,
             simulation.random()::nextLong,
             () -> simulation.now() / 1_000_000);
+    topics.dateBy(log);
     parts = List.of(whole.processes(), whole.names(), log, topics);
     node =
         (Node)

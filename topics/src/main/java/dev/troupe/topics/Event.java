@@ -11,9 +11,20 @@ public sealed interface Event<E> {
   /** The topic's id. */
   String topic();
 
-  /** One message, with its publisher's key if it had one. */
-  record Published<E>(String topic, Position position, @Nullable Key key, E message)
-      implements Event<E>, Update<E> {}
+  /**
+   * One message, with its publisher's key if it had one.
+   *
+   * @param timeMillis when it was published, since 1970. It is never less than that of the message
+   *     before it
+   */
+  record Published<E>(
+      String topic, Position position, @Nullable Key key, E message, long timeMillis)
+      implements Event<E>, Update<E> {
+    /** One with the time 0, such as for a test. */
+    public Published(String topic, Position position, @Nullable Key key, E message) {
+      this(topic, position, key, message, 0);
+    }
+  }
 
   /**
    * The subscriber has caught up, at this position. It comes after the subscription's first replay,

@@ -52,6 +52,20 @@ public interface Subscribable<E> {
       @Nullable Position before, int count, @Nullable Position joinedAt);
 
   /**
+   * The newest message of a durable topic, and how many follow a position. That has every message
+   * that was accepted before this call. It is read from the disks, and gives the topic an owner
+   * only if those cannot tell by themselves where it ends.
+   *
+   * @param readThrough the last position that does not count, or null if all messages do
+   * @param joinedAt as for {@link #history}
+   * @return fails with {@link TopicUnavailableException} if the disks, or an owner that is needed,
+   *     are out of reach
+   * @throws IllegalStateException if the kind is not durable
+   */
+  CompletableFuture<Summary<E>> summary(
+      @Nullable Position readThrough, @Nullable Position joinedAt);
+
+  /**
    * Asks the subscribing nodes who has a subscription or a feed just now. Nothing is stored for
    * this. Equal requests of one node share their questions, and may wait 0.25 s for that.
    *

@@ -2,6 +2,9 @@ package dev.troupe.topics;
 
 import dev.troupe.names.Names;
 import dev.troupe.process.Pid;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The topics of one kind, whose messages are of type {@code E}. */
@@ -27,6 +30,18 @@ public interface TopicKind<E> {
    * complete}, until the result is cancelled or the process ends.
    */
   Subscription expect(Pid<?> process);
+
+  /**
+   * When each of these durable topics last published, as the {@linkplain Event.Published#timeMillis
+   * time} of that message, even if it has expired. It is read from the disks in a few large
+   * questions, and gives no topic an owner. It has every message that was accepted before this
+   * call, and maybe one that is not accepted yet.
+   *
+   * @return has no entry for a topic without messages. It fails with {@link
+   *     TopicUnavailableException} within 5 s if the disks of any are out of reach
+   * @throws IllegalStateException if the kind is not durable
+   */
+  CompletableFuture<Map<String, Long>> latestTimes(Collection<String> ids);
 
   /**
    * Passes every message of this kind's topics to an exporter, at least once. Call it on every node

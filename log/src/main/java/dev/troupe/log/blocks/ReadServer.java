@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the {@linkplain LogQuestion questions} that this node's seats are asked. */
 public final class ReadServer {
@@ -78,6 +79,8 @@ public final class ReadServer {
       case LogQuestion.Mention mention when serves -> onMention(from, asked, mention);
       case LogQuestion.Names names when serves && seats.counts(shard) ->
           answer(from, asked, entries -> list(entries, shard, names));
+      case LogQuestion.Ends(List<Bytes> names) when serves && seats.counts(shard) ->
+          answer(from, asked, entries -> ends(entries, shard, names));
       case LogQuestion.Newer(Bytes name, Version than) when serves ->
           answer(
               from,
@@ -153,8 +156,7 @@ public final class ReadServer {
               found.add(new SeatEntry(entry.name(), entry.promise(), Head.NONE));
             }
           } else if (entry.head().chain() instanceof Chain chain) {
-            Head head = Head.NONE.with(entry.head().version()).with(chain.withoutRecords());
-            found.add(new SeatEntry(entry.name(), entry.promise(), head));
+            found.add(bare(entry, chain));
           }
           progress.bytes += entry.weight();
           if (++progress.count >= NAMES_A_PAGE || progress.bytes >= BYTES_A_PAGE) {
@@ -163,6 +165,23 @@ public final class ReadServer {
           return progress.through.isEmpty();
         });
     return new LogReply.Named(found, progress.through);
+  }
+
+  /** A name without a chain is told of too, since its head may be the highest. */
+  private static LogReply ends(Entries entries, int shard, List<Bytes> names) {
+    List<SeatEntry> found =
+        names.stream()
+            .map(name -> entries.get(shard, name))
+            .map(entry -> bare(entry, entry.head().chain()))
+            .toList();
+    return new LogReply.Named(found, Optional.empty());
+  }
+
+  /** Without its state and records. */
+  private static SeatEntry bare(SeatEntry entry, @Nullable Chain chain) {
+    Head head = Head.NONE.with(entry.head().version());
+    return new SeatEntry(
+        entry.name(), entry.promise(), chain == null ? head : head.with(chain.withoutRecords()));
   }
 
   private void answer(NodeId to, Asked asked, Function<Entries, LogReply> work) {

@@ -55,9 +55,21 @@ final class AgreedTime {
 
   private long steppedAt;
 
+  /** That of {@link #millisAt}. It outlasts the majority from which it came. */
+  private volatile long confirmedLead = Cutoff.NO_TIME;
+
   AgreedTime(LongSupplier nanoTime, LongSupplier wallMillis) {
     this.nanoTime = nanoTime;
     this.wallMillis = wallMillis;
+  }
+
+  /**
+   * The time to show for a reading of the steady clock. Unlike a stamp, it follows no step of this
+   * node's clock until most have made it. Any thread may ask.
+   */
+  long millisAt(long nanos) {
+    long lead = confirmedLead;
+    return lead == Cutoff.NO_TIME ? wallMillis.getAsLong() : NANOSECONDS.toMillis(nanos) + lead;
   }
 
   /** A time that most members' clocks have passed. */
@@ -140,6 +152,9 @@ final class AgreedTime {
     if (isOfMajority) {
       reachedLead = least[known.size() - majority];
       agreed = new Lead(least[majority - 1], most[majority - 1]);
+      long own = wallMillis.getAsLong() - steadyMillis();
+      confirmedLead =
+          Math.clamp(own, reachedLead, Math.max(reachedLead, most[known.size() - majority]));
     } else if (!known.isEmpty()) {
       long latest = Math.max(agreed.most(), most[known.size() - 1]);
       agreed = new Lead(Math.max(agreed.least(), least[known.size() - 1]), latest);

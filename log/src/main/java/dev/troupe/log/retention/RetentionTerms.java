@@ -56,6 +56,11 @@ public final class RetentionTerms {
     return time.stamp();
   }
 
+  /** The time of day by most members' clocks, at a reading of the steady one. Thread-safe. */
+  public long millisAt(long nanos) {
+    return time.millisAt(nanos);
+  }
+
   /** For how many milliseconds the stamps have had no step. Ask right after {@link #stamp}. */
   public long steadyFor() {
     return time.steadyFor();

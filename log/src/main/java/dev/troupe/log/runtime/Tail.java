@@ -24,6 +24,11 @@ final class Tail {
   private long bookmark;
   private long author;
 
+  /** The time that the newest record was given, and that of the newest which is released. */
+  private long datedMillis;
+
+  private long releasedMillis;
+
   /** The stamp of the last block with records, or 0 if that is not known. */
   private long recordsMillis;
 
@@ -49,15 +54,23 @@ final class Tail {
     }
     KeptLimits next = kept.inheriting(found.keptMillis(), found.keptBytes());
     return new Chain(
-        epoch, found.keySeed(), next.millis(), next.bytes(), found.bookmark(), found.newest());
+        epoch,
+        found.keySeed(),
+        next.millis(),
+        next.bytes(),
+        found.bookmark(),
+        found.newest(),
+        found.latestMillis());
   }
 
   void onOpened(Chain chain) {
     released = last = chain.newest().last();
     bookmark = chain.bookmark();
+    releasedMillis = datedMillis = chain.datedMillis();
   }
 
-  long append(long key, byte[] bytes, int from, int length) {
+  long append(long key, long millis, byte[] bytes, int from, int length) {
+    datedMillis = Math.max(datedMillis, millis);
     records = Buffers.withRoom(records, Block.RECORD_HEADER_BYTES + length);
     Block.putRecord(records, key, bytes, from, length);
     return ++last;
@@ -65,6 +78,7 @@ final class Tail {
 
   void release() {
     released = last;
+    releasedMillis = datedMillis;
     releasedBytes = bytes();
   }
 
@@ -98,6 +112,6 @@ final class Tail {
     if (count > 0) {
       recordsMillis = stamp;
     }
-    return acknowledged.with(bookmark, newest.next(author, count, stamp, taken));
+    return acknowledged.with(bookmark, newest.next(author, count, stamp, taken), releasedMillis);
   }
 }

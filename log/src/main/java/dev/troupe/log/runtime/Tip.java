@@ -16,12 +16,19 @@ public final class Tip {
   final Mark end;
   private final long keySeed;
   private final long mark;
+  private final long millis;
 
   Tip(Chain chain, Mark end) {
     epoch = chain.epoch();
     this.end = end;
     keySeed = chain.keySeed();
     mark = chain.bookmark();
+    millis = chain.latestMillis();
+  }
+
+  /** No record up to here has a later time. It is 0 for a log that never had one. */
+  public long millis() {
+    return millis;
   }
 
   /** A random number, which changes only after a restore or a loss of logs. */

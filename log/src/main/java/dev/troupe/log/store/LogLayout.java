@@ -47,6 +47,9 @@ final class LogLayout {
   static final int ENTRY_BYTES = 5 * Long.BYTES + Integer.BYTES + Short.BYTES + 1;
   static final int CHAIN_BYTES = 7 * Long.BYTES + Integer.BYTES;
 
+  /** A bit beside the number of a chain's epochs: its {@link Chain#datedMillis} ends the entry. */
+  private static final int DATED = 0x40;
+
   private LogLayout() {}
 
   static byte[] headKey(int shard, Bytes name) {
@@ -139,7 +142,8 @@ final class LogLayout {
   /** Without its block. */
   private static int sizeOf(Chain chain) {
     int earlier = chain.epoch().earlier().size();
-    return CHAIN_BYTES + (earlier == 0 ? 0 : (1 + 3 * earlier) * Long.BYTES);
+    int longs = (earlier == 0 ? 0 : 1 + 3 * earlier) + (chain.datedMillis() == 0 ? 0 : 1);
+    return CHAIN_BYTES + longs * Long.BYTES;
   }
 
   static int sizeOf(Bytes bytes) {
@@ -157,7 +161,7 @@ final class LogLayout {
       put(out, reminder.name()).putLong(reminder.dueMillis()).putLong(reminder.periodMillis());
       put(out, reminder.message());
     }
-    out.put((byte) (head.chain() instanceof Chain it ? 1 + it.epoch().earlier().size() : 0));
+    out.put((byte) (head.chain() instanceof Chain it ? shapeOf(it) : 0));
     if (head.chain() instanceof Chain chain) {
       Epoch epoch = chain.epoch();
       out.putLong(epoch.id()).putLong(epoch.era()).putInt(epoch.number()).putLong(epoch.began());
@@ -169,7 +173,14 @@ final class LogLayout {
       if (!epoch.earlier().isEmpty()) {
         out.putLong(epoch.shift());
       }
+      if (chain.datedMillis() != 0) {
+        out.putLong(chain.datedMillis());
+      }
     }
+  }
+
+  private static int shapeOf(Chain chain) {
+    return (1 + chain.epoch().earlier().size()) | (chain.datedMillis() == 0 ? 0 : DATED);
   }
 
   static ByteBuffer put(ByteBuffer out, Block block) {
@@ -194,8 +205,11 @@ final class LogLayout {
     Bytes state = bytes(in);
     var reminders = new Reminder[in.getShort()];
     Arrays.setAll(reminders, _ -> new Reminder(bytes(in), in.getLong(), in.getLong(), bytes(in)));
-    int epochs = in.get();
-    Chain chain = epochs == 0 ? null : chain(in, epochs);
+    int shape = in.get();
+    Chain chain = shape == 0 ? null : chain(in, shape & ~DATED);
+    if (chain != null && (shape & DATED) != 0) {
+      chain = chain.dated(in.getLong());
+    }
     return new SeatEntry(name, promise, new Head(version, state, chain, List.of(reminders)));
   }
 

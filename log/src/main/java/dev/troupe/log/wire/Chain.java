@@ -10,11 +10,33 @@ import dev.troupe.process.Bytes;
  * @param keptMillis the age that its last holder asked for. See {@link Cutoff.Rule}
  * @param keptBytes and the size
  * @param bookmark an offset that the holder keeps for a reader
+ * @param datedMillis the latest time that a record was given, or 0 if none was given one
  */
 public record Chain(
-    Epoch epoch, long keySeed, long keptMillis, long keptBytes, long bookmark, Block newest) {
+    Epoch epoch,
+    long keySeed,
+    long keptMillis,
+    long keptBytes,
+    long bookmark,
+    Block newest,
+    long datedMillis) {
+  /** One whose records have no times of their own. */
+  public Chain(
+      Epoch epoch, long keySeed, long keptMillis, long keptBytes, long bookmark, Block newest) {
+    this(epoch, keySeed, keptMillis, keptBytes, bookmark, newest, 0);
+  }
+
+  /** The time of its newest record, or 0. For one that was given none, that of the last commit. */
+  public long latestMillis() {
+    return datedMillis != 0 || newest.author() == Block.NOBODY ? datedMillis : newest.timeMillis();
+  }
+
+  public Chain dated(long millis) {
+    return new Chain(epoch, keySeed, keptMillis, keptBytes, bookmark, newest, millis);
+  }
+
   public Chain with(Epoch other) {
-    return new Chain(other, keySeed, keptMillis, keptBytes, bookmark, newest);
+    return new Chain(other, keySeed, keptMillis, keptBytes, bookmark, newest, datedMillis);
   }
 
   public Chain with(Block next) {
@@ -22,7 +44,11 @@ public record Chain(
   }
 
   public Chain with(long nextBookmark, Block next) {
-    return new Chain(epoch, keySeed, keptMillis, keptBytes, nextBookmark, next);
+    return with(nextBookmark, next, datedMillis);
+  }
+
+  public Chain with(long nextBookmark, Block next, long nextDatedMillis) {
+    return new Chain(epoch, keySeed, keptMillis, keptBytes, nextBookmark, next, nextDatedMillis);
   }
 
   public Chain withoutRecords() {

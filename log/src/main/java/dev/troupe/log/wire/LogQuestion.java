@@ -1,6 +1,7 @@
 package dev.troupe.log.wire;
 
 import dev.troupe.process.Bytes;
+import java.util.List;
 
 /** What a reader, or a seat that repairs, asks one seat. See {@link LogReply}. */
 public sealed interface LogQuestion {
@@ -46,4 +47,7 @@ public sealed interface LogQuestion {
    * @param withState whether they must have a state, or else a chain
    */
   record Names(Bytes prefix, Bytes after, boolean withState) implements LogQuestion {}
+
+  /** Return the entries of these names, as for {@link Names}. Only a seat that votes answers. */
+  record Ends(List<Bytes> names) implements LogQuestion {}
 }

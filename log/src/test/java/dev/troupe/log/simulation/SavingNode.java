@@ -42,7 +42,7 @@ public final class SavingNode {
   }
 
   /** The same, with a clock that can be set. */
-  static LogService install(
+  public static LogService install(
       Simulation simulation, WholeNode whole, LogSettings settings, Supplier<Duration> clockError) {
     return install(simulation, whole, settings, clockError, whole.simulated());
   }

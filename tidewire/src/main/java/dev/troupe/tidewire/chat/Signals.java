@@ -110,7 +110,7 @@ final class Signals {
   }
 
   void onHeard(Heard heard) throws Exception {
-    if (heard.update() instanceof Event.Published<Signal>(var room, var position, _, var signal)
+    if (heard.update() instanceof Event.Published<Signal>(var room, var position, _, var signal, _)
         && isOpen.test(room)
         && rooms.get(room) instanceof Listening listening
         && listening.advanceTo(position)) {

@@ -75,7 +75,8 @@ class ChatTest {
     Person phone = person("bob", "lobby");
     Person laptop = person("bob", "lobby");
     Position at = ((Accepted) ada.say("lobby", "hello")).position();
-    var said = new Event.Published<>("lobby", at, null, new Post("ada", "hello", 7));
+    long time = chat.history("lobby", null, 1, null).join().messages().getFirst().timeMillis();
+    var said = new Event.Published<>("lobby", at, null, new Post("ada", "hello", 7), time);
     await().until(() -> phone.events.contains(said) && laptop.events.contains(said));
     ada.send(new Request.ListMembers(1, "lobby"));
     assertThat(ada.next(Members.class).users()).containsExactlyInAnyOrder("ada", "bob");

@@ -15,9 +15,16 @@ import java.util.List;
  *     message is below the head in 4, and its age in milliseconds in 4
  * @param keysAbove the key of every message above this offset is among them
  * @param lostUpTo the newest offset that an earlier move has failed to copy, or 0
+ * @param latestMillis the time of the newest message
  */
 public record LogHeader(
-    Position head, long keySeed, Bytes rows, Bytes keys, long keysAbove, long lostUpTo) {
+    Position head,
+    long keySeed,
+    Bytes rows,
+    Bytes keys,
+    long keysAbove,
+    long lostUpTo,
+    long latestMillis) {
   static final int ROW_BYTES = 2 * Integer.BYTES;
 
   public LogHeader {
@@ -30,10 +37,12 @@ public record LogHeader(
   }
 
   /** For a log that has only the keys of these records, oldest first, as if they were new. */
-  public static LogHeader ofKeys(Position head, long keySeed, List<LogRecord> keyed) {
+  public static LogHeader ofKeys(
+      Position head, long keySeed, List<LogRecord> keyed, long latestMillis) {
     var keys = ByteBuffer.allocate(keyed.size() * KeyTable.SENT_BYTES);
     keyed.forEach(it -> KeyTable.put(keys, it.key(), head.offset() - it.offset(), 0));
     long keysAbove = keyed.isEmpty() ? head.offset() : keyed.getFirst().offset() - 1;
-    return new LogHeader(head, keySeed, Bytes.EMPTY, Bytes.copyOf(keys.array()), keysAbove, 0);
+    return new LogHeader(
+        head, keySeed, Bytes.EMPTY, Bytes.copyOf(keys.array()), keysAbove, 0, latestMillis);
   }
 }

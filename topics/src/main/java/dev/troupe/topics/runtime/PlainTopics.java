@@ -16,10 +16,13 @@ import dev.troupe.topics.Reader;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Subscribers;
 import dev.troupe.topics.Subscription;
+import dev.troupe.topics.Summary;
 import dev.troupe.topics.Topic;
 import dev.troupe.topics.Topics;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.wire.Frame;
+import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -52,6 +55,11 @@ record PlainTopics<E>(
     topics.export(exporter);
   }
 
+  @Override
+  public CompletableFuture<Map<String, Long>> latestTimes(Collection<String> ids) {
+    return topics.latestTimes(ids);
+  }
+
   private record Handle<E>(
       EntityTopic<PlainEntity.Publish, E> topic, Class<E> type, Codec codec, boolean isDurable)
       implements Topic<E> {
@@ -80,6 +88,12 @@ record PlainTopics<E>(
     public CompletableFuture<History<E>> history(
         @Nullable Position before, int count, @Nullable Position joinedAt) {
       return topic.history(before, count, joinedAt);
+    }
+
+    @Override
+    public CompletableFuture<Summary<E>> summary(
+        @Nullable Position readThrough, @Nullable Position joinedAt) {
+      return topic.summary(readThrough, joinedAt);
     }
 
     @Override

@@ -52,6 +52,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
   private final Map<String, LocalKind> kinds = new ConcurrentHashMap<>();
   private final List<Consumer<List<StuckExport>>> exportWatchers = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isExporting = new AtomicBoolean();
+  private volatile LongUnaryOperator dates;
 
   /**
    * Takes the topics' channel, before the node goes on the network.
@@ -114,6 +116,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
       LongSupplier timeOfDay) {
     this.names = names;
     this.logs = logs;
+    dates = _ -> timeOfDay.getAsLong();
     var links =
         new TopicLinks(
             engine,
@@ -134,13 +137,19 @@ public final class TopicsService implements PubSub, AutoCloseable {
             new StoredKeysPool(engine, HeapShare.STORED_KEYS.bytes()),
             new OwnerAdmission(engine.nanoTime()),
             submissions,
-            random);
+            random,
+            nanos -> dates.applyAsLong(nanos));
     relays = new RelayTable(engine);
     surveys = new SharedSurveys(engine);
     links.serve(
         streams, new Dispatcher(kinds, relays, submissions, door, links, new OwedLists(engine)));
     names.onReviving(links.searches()::onReviving);
     names.onDrain(links::announceDrain);
+  }
+
+  /** Has messages dated by most members' clocks, and not by this node's alone. */
+  public void dateBy(LogService agreeing) {
+    dates = agreeing::millisAt;
   }
 
   /** The memory of the topics that this node owns. */
@@ -261,8 +270,9 @@ public final class TopicsService implements PubSub, AutoCloseable {
         logs.get().keepTopicsOf(kind);
       }
       Consumer<Exporter<Object>> exports = exporter -> export(owned, type, stored, exporter);
+      Summaries summaries = stored == null ? null : new Summaries(stored, type, parts);
       return new DeclaredTopics<>(
-          entities, type, exports, local.relays(), parts, requests, surveys);
+          entities, type, exports, local.relays(), parts, requests, surveys, summaries);
     } catch (RuntimeException refused) {
       kinds.remove(kind, local);
       throw refused;

@@ -4,11 +4,14 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.cluster.codec.Input;
 import dev.troupe.cluster.codec.Output;
+import dev.troupe.log.runtime.LogRecord;
+import dev.troupe.process.Bytes;
 import dev.troupe.process.message.Trace;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +26,13 @@ public final class TopicEntry implements Trace.Carrier {
 
   /** About what the objects around a message weigh. */
   private static final int OVERHEAD_BYTES = 160;
+
+  // The bits of an entry's first byte.
+  private static final int HAS_KEY = 1;
+  private static final int HAS_TIME = 2;
+
+  /** Enough for the milliseconds until the year 10000. */
+  private static final int TIME_BYTES = 6;
 
   private final Position position;
   private final int weight;
@@ -58,12 +68,32 @@ public final class TopicEntry implements Trace.Carrier {
     opened = unreadable;
   }
 
-  /** An entry is this, and then the message. */
+  /** An entry is a byte of flags, room for its time, its key, and then the message. */
   static void encodeKey(@Nullable Key key, Codec codec, Output out) {
-    out.writeByte(key != null ? 1 : 0);
+    out.writeByte(HAS_TIME | (key != null ? HAS_KEY : 0));
+    out.writeByte(0).writeByte(0).writeInt(0);
     if (key != null) {
       codec.encodeBriefly(key, out);
     }
+  }
+
+  /** Fills in the time of the entry that begins at {@code from}. */
+  static void setTime(byte[] bytes, int from, long millis) {
+    for (int index = 0; index < TIME_BYTES; index++) {
+      bytes[from + TIME_BYTES - index] = (byte) (millis >>> (Byte.SIZE * index));
+    }
+  }
+
+  /** A record's entry. One from a folder of format 9 or earlier gets the time of its commit. */
+  public static Bytes of(LogRecord record) {
+    ByteBuffer stored = record.payload().asBuffer();
+    if (!stored.hasRemaining() || (stored.get(0) & HAS_TIME) != 0) {
+      return record.payload();
+    }
+    var dated = ByteBuffer.allocate(stored.remaining() + TIME_BYTES);
+    dated.put((byte) (stored.get() | HAS_TIME)).position(1 + TIME_BYTES).put(stored);
+    setTime(dated.array(), 0, record.timeMillis());
+    return Bytes.copyOf(dated.array());
   }
 
   public Position position() {
@@ -105,10 +135,15 @@ public final class TopicEntry implements Trace.Carrier {
   private Update<Object> decode(byte[] bytes, String topic, Class<?> type, Codec codec) {
     try {
       Input in = new Input().wrap(bytes, 0, bytes.length);
-      Key key = in.readByte() != 0 ? codec.decode(in, Key.class) : null;
+      int flags = in.readByte();
+      long millis = 0;
+      for (int index = 0; (flags & HAS_TIME) != 0 && index < TIME_BYTES; index++) {
+        millis = millis << Byte.SIZE | (in.readByte() & 0xff);
+      }
+      Key key = (flags & HAS_KEY) != 0 ? codec.decode(in, Key.class) : null;
       Object message = codec.decode(in, type);
       trace = in.remaining() > 0 ? codec.decode(in, Trace.class) : null;
-      return new Event.Published<>(topic, position, key, message);
+      return new Event.Published<>(topic, position, key, message, millis);
     } catch (DecodeException failure) {
       LOG.warn(
           "The subscribers of topic '{}' on this node get a gap at {}: {}. Deploy a new type everywhere before you publish it",

@@ -139,7 +139,7 @@ class TopicLogTest {
     append(log, 2_000, 10);
     var opened = new ArrayList<TopicLog>();
     for (int i = 0; i < 5; i++) {
-      var keys = new LogHeader(log.head(), 42, Bytes.EMPTY, log.header().keys(), 0, 0);
+      var keys = new LogHeader(log.head(), 42, Bytes.EMPTY, log.header().keys(), 0, 0, 0);
       opened.add(new TopicLog(small, keys, TopicTiming.DURABLE_KEY_LASTS));
       small.keyBudget().add(opened.getLast().keyBytes());
     }

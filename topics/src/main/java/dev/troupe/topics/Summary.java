@@ -1,0 +1,12 @@
+package dev.troupe.topics;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a list of durable topics shows of one; see {@link Subscribable#summary}.
+ *
+ * @param last its newest message, or null if that has expired, is from before the reader's limit,
+ *     or cannot be decoded by this node
+ * @param unread how many of the messages that it keeps come after the reader's position
+ */
+public record Summary<E>(Event.@Nullable Published<E> last, long unread) {}
