@@ -7,6 +7,8 @@ RUN apt-get update && apt-get install -y --no-install-recommends curl && rm -rf 
 COPY lib /opt/troupe/lib
 COPY bin /opt/troupe/bin
 ENV PATH=/opt/troupe/bin:$PATH
+# The release's own cache fits only the Java that built it.
+RUN tidewire train
 
 USER 10001
 WORKDIR /var/lib/troupe

@@ -15,12 +15,14 @@ class ArchivesCheck {
   void theServerHasNoTestCodeUntilTheToolsAreUnpackedOverIt() throws Exception {
     var release = new Release(folder);
     assertThat(release.home.resolve("lib")).isDirectoryNotContaining("glob:**/testkit-*");
+    assertThat(release.home.resolve("lib/tools")).doesNotExist();
+    assertThat(release.home.resolve("cache")).isDirectoryContaining("glob:**.aot");
     assertThat(help(release)).contains("  serve ").doesNotContain("  demo ", "  bench ");
 
     Path tools = Release.BUILT.resolve("troupe-tools-" + Release.VERSION + ".tar.gz");
     Release.run("tar", "-xzf", tools, "-C", folder);
 
-    assertThat(release.home.resolve("lib")).isDirectoryContaining("glob:**/testkit-*");
+    assertThat(release.home.resolve("lib/tools")).isDirectoryContaining("glob:**/testkit-*");
     assertThat(help(release)).contains("  serve ", "  demo ", "  bench ");
   }
 

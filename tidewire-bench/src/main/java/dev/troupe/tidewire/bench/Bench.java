@@ -20,6 +20,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -211,6 +212,9 @@ public record Bench(
       options.addAll(collectorOptions(cpusOf(node).split(",").length));
     }
     options.add("-XX:-OmitStackTraceInFastThrow");
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith("-XX:AOTCache=")) // As 'serve' would get it.
+        .forEach(options::add);
     jvmOptions.forEach(option -> options.add(option.replace("{node}", node.name())));
     return JavaCommand.of(nodeMain, arguments.toArray(String[]::new))
         .withJvmOptions(options.toArray(String[]::new))

@@ -11,7 +11,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "tidewire",
     description = "A chat service on Troupe.",
-    subcommands = {ServeCommand.class, TokenCommand.class})
+    subcommands = {ServeCommand.class, TokenCommand.class, TrainCommand.class})
 public final class Tidewire {
   private static final int ERROR = 2;
 
