@@ -10,13 +10,13 @@ import java.util.Queue;
  * can still be cancelled.
  */
 final class RecordLine {
-  private static final int AT_ONCE = 512;
   private static final int MOST_BYTES = 1 << 20;
 
   /** So that a crowd which has given up does not make one step long. */
   private static final int PER_STEP = 1024;
 
   private final Host<?> host;
+  private final int atOnce;
 
   /** The askers bound it. */
   private final Queue<RecordRound> waiting = new ArrayDeque<>();
@@ -25,8 +25,18 @@ final class RecordLine {
   private long bytes;
   private boolean isDue;
 
-  RecordLine(Host<?> host) {
+  private RecordLine(Host<?> host, int atOnce) {
+    this.atOnce = atOnce;
     this.host = host;
+  }
+
+  /** No commit waits behind these. 20,000 a second must fit, also if each takes 100 ms. */
+  static RecordLine ofReads(Host<?> host) {
+    return new RecordLine(host, 2048);
+  }
+
+  static RecordLine ofWrites(Host<?> host) {
+    return new RecordLine(host, 512);
   }
 
   void add(RecordRound round) {
@@ -41,7 +51,7 @@ final class RecordLine {
   }
 
   private boolean mayBegin() {
-    return !waiting.isEmpty() && running < AT_ONCE && bytes < MOST_BYTES;
+    return !waiting.isEmpty() && running < atOnce && bytes < MOST_BYTES;
   }
 
   private void beginSoon() {

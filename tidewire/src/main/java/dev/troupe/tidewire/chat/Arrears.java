@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p><b>Invariant: before a stay's {@code left} the client has had each of its posts or a gap, and
  * no cursor passes an end that is still owed.</b> Offsets rise from one epoch to the next unless a
  * clock was set back, so those of two epochs never prove that a client lacks nothing.
+ *
+ * <p>A dead node's clients all come through here, before the compiler has seen one return. So the
+ * path of a client that is owed no end makes no stream and no lambda.
  */
 final class Arrears {
   /**
@@ -55,7 +58,7 @@ final class Arrears {
   private final SequencedMap<Long, EndedStay> owed = new LinkedHashMap<>();
 
   /** The rooms that it holds. One in which the client has no position has {@link Stay#LONG_AGO}. */
-  private final Map<String, Position> places = new HashMap<>();
+  private final Map<String, Position> places;
 
   /** Rooms of a new client's sign-in that have not been live. No post of that stay is owed. */
   private final Set<String> beginNow = new HashSet<>();
@@ -73,24 +76,33 @@ final class Arrears {
 
   /** For a client that has been told all of this record, and whose reader has the open rooms. */
   Arrears(Recipient client, Stays record, long signedInAt) {
+    this(client, record, signedInAt, new HashMap<>());
+  }
+
+  private Arrears(Recipient client, Stays record, long signedInAt, Map<String, Position> places) {
+    this.places = places;
     this.client = client;
     this.record = record;
     this.signedInAt = signedInAt;
   }
 
   static Arrears atSignIn(Recipient client, Optional<Bookmark> brought, Stays record) {
-    var arrears = new Arrears(client, record, record.version());
-    brought
-        .map(it -> it.against(record))
-        .ifPresentOrElse(
-            debt -> {
-              debt.stays().forEach(arrears::owe);
-              arrears.places.putAll(debt.positions());
-              arrears.hasForgotten = debt.hasForgotten();
-            },
-            () -> arrears.beginNow.addAll(record.open().keySet()));
-    arrears.goesByMaps = brought.filter(it -> it.cursor() == null).isPresent();
-    record.open().keySet().forEach(arrears::hold);
+    Arrears arrears;
+    if (brought.orElse(null) instanceof Bookmark bookmark) {
+      Bookmark.Debt debt = bookmark.against(record);
+      arrears = new Arrears(client, record, record.version(), debt.positions());
+      for (EndedStay stay : debt.stays()) {
+        arrears.owe(stay);
+      }
+      arrears.hasForgotten = debt.hasForgotten();
+      arrears.goesByMaps = bookmark.cursor() == null;
+    } else {
+      arrears = new Arrears(client, record, record.version());
+      arrears.beginNow.addAll(record.open().keySet());
+    }
+    for (String room : record.open().keySet()) {
+      arrears.hold(room);
+    }
     return arrears;
   }
 
@@ -160,10 +172,12 @@ final class Arrears {
   private @Nullable Cursor cursor() {
     long through = through();
     List<Long> later =
-        record.ended().stream()
-            .map(EndedStay::ended)
-            .filter(end -> end > through && !owed.containsKey(end))
-            .toList();
+        owed.isEmpty()
+            ? List.of()
+            : record.ended().stream()
+                .map(EndedStay::ended)
+                .filter(end -> end > through && !owed.containsKey(end))
+                .toList();
     return hasForgotten || later.size() > Cursor.MOST_LATER
         ? null
         : new Cursor(record.era(), through, later);
@@ -171,6 +185,10 @@ final class Arrears {
 
   /** Tells the client all that needs no read, and returns what the rest waits for, oldest first. */
   List<Need> settle() throws Exception {
+    if (owed.isEmpty()) {
+      tellWhatIsForgotten(Map.of());
+      return List.of();
+    }
     var starts = new HashMap<String, Position>();
     Map<Long, Position> nextStarts = nextStarts(starts);
     tellWhatIsForgotten(starts);
@@ -188,15 +206,18 @@ final class Arrears {
    * Gives up those of the rooms with nothing owed that may go, each with where it is to be read.
    */
   Map<String, From> release(Predicate<String> mayGo) {
-    var free = new HashSet<>(places.keySet());
-    free.removeAll(roomsOwed());
+    Set<String> endedRooms = roomsOwed();
     var released = new HashMap<String, From>();
-    for (String room : free) {
-      if (record.open().get(room) instanceof Stay stay && mayGo.test(room)) {
-        Position place = hasEpoch(placeOf(room)) ? placeOf(room) : stay.from();
+    for (var held = places.entrySet().iterator(); held.hasNext(); ) {
+      var next = held.next();
+      String room = next.getKey();
+      if (record.open().get(room) instanceof Stay stay
+          && !endedRooms.contains(room)
+          && mayGo.test(room)) {
+        Position place = hasEpoch(next.getValue()) ? next.getValue() : stay.from();
         From from = beginNow.remove(room) ? From.now() : From.after(place);
         released.put(room, from.notBefore(stay.from()));
-        places.remove(room);
+        held.remove();
       }
     }
     return released;
@@ -256,19 +277,24 @@ final class Arrears {
   /**
    * By each owed end, where its room's next stay begins, if there is one.
    *
-   * @param starts is given the start of each room's first stay that is owed or open
+   * @param starts is given the start of each room's first stay that is owed
    */
   private Map<Long, Position> nextStarts(Map<String, Position> starts) {
     var nextStarts = new HashMap<Long, Position>();
-    places.keySet().stream()
-        .filter(record.open()::containsKey)
-        .forEach(room -> starts.put(room, Objects.requireNonNull(record.open().get(room)).from()));
     for (EndedStay stay : owed.reversed().values()) {
-      if (starts.put(stay.room(), stay.from()) instanceof Position next) {
+      if (firstStart(stay.room(), starts) instanceof Position next) {
         nextStarts.put(stay.ended(), next);
       }
+      starts.put(stay.room(), stay.from());
     }
     return nextStarts;
+  }
+
+  /** That of the room's first stay that is owed, or else of its open one. */
+  private @Nullable Position firstStart(String room, Map<String, Position> owedStarts) {
+    return owedStarts.get(room) instanceof Position start
+        ? start
+        : record.open().get(room) instanceof Stay stay ? stay.from() : null;
   }
 
   /** Returns whether the stay's end has been told. */
@@ -315,15 +341,14 @@ final class Arrears {
     return true;
   }
 
-  /** {@code starts} has the first stay of each room that has one owed or open. */
+  /** {@code starts} has the first stay of each room that has one owed. */
   private void tellWhatIsForgotten(Map<String, Position> starts) throws Exception {
-    Set<String> endedRooms = roomsOwed();
     var unplaced = new ArrayList<String>();
-    for (String room : List.copyOf(places.keySet())) {
+    for (String room : places.keySet().toArray(new String[0])) {
       Position place = placeOf(room);
-      if (starts.get(room) instanceof Position start) {
+      if (firstStart(room, starts) instanceof Position start) {
         // The reader asks the room which of two epochs is the later.
-        if (!hasEpoch(place) || place.epoch() == start.epoch() || endedRooms.contains(room)) {
+        if (!hasEpoch(place) || place.epoch() == start.epoch() || starts.containsKey(room)) {
           moveUpTo(room, start);
         }
       } else if (hasEpoch(place)) {
@@ -386,7 +411,9 @@ final class Arrears {
   }
 
   private Set<String> roomsOwed() {
-    return owed.values().stream().map(EndedStay::room).collect(Collectors.toSet());
+    return owed.isEmpty()
+        ? Set.of()
+        : owed.values().stream().map(EndedStay::room).collect(Collectors.toSet());
   }
 
   private static boolean isReached(Position goal, Position place) {

@@ -1,8 +1,8 @@
 package dev.troupe.tidewire.chat;
 
-import dev.troupe.node.Node;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Processes;
 import dev.troupe.process.WorkClass;
 import dev.troupe.state.Presence;
 import java.time.Duration;
@@ -10,11 +10,13 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
  * Makes a node's sessions present, and goes on trying for as long as each lives. One process does
- * that a slice at a time, as recovery, so a crowd that signs in goes first. Thread-safe.
+ * that a slice at a time, as recovery. An entry costs about as much as a sign-in, and far less in a
+ * large batch, so it waits for a crowd that is signing in. Thread-safe.
  */
 final class Attendance {
   private static final int PER_TURN = 512;
@@ -24,17 +26,26 @@ final class Attendance {
 
   private static final Duration BETWEEN_WRITES = Duration.ofSeconds(1);
 
+  /** Sign-ins may keep coming. */
+  private static final long LONGEST_WAIT = Duration.ofSeconds(20).toNanos();
+
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+
   private sealed interface Message {}
 
   private record Due() implements Message {}
+
+  private record Look() implements Message {}
 
   private record Failed(Entry entry) implements Message {}
 
   private record Rested(Entry entry) implements Message {}
 
-  private record Entry(String user, Pid<?> session) {}
+  private record Entry(String user, Pid<?> session, long addedAt) {}
 
   private final Function<String, Presence<Boolean>> presenceOf;
+  private final BooleanSupplier isCrowded;
+  private final Processes node;
   private final Pid<Message> writer;
 
   /** A session is here at most once, and one that has ended is dropped in its turn. */
@@ -44,7 +55,9 @@ final class Attendance {
   private final AtomicInteger inFlight = new AtomicInteger();
   private final AtomicBoolean isDue = new AtomicBoolean();
 
-  Attendance(Node node, Function<String, Presence<Boolean>> presenceOf) {
+  Attendance(Processes node, Function<String, Presence<Boolean>> presenceOf, BooleanSupplier isCrowded) {
+    this.node = node;
+    this.isCrowded = isCrowded;
     this.presenceOf = presenceOf;
     writer = node.spawn(this::onMessage);
   }
@@ -52,7 +65,7 @@ final class Attendance {
   /** The entry goes when the session does. */
   void add(String user, Pid<?> session) {
     unwritten.incrementAndGet();
-    waiting.add(new Entry(user, session));
+    waiting.add(new Entry(user, session, node.nanoTime()));
     writeSoon();
   }
 
@@ -72,6 +85,8 @@ final class Attendance {
 
   private void onMessage(Context<Message> self, Message message) {
     switch (message) {
+      case Due _ when givesWay() -> self.sendAfter(BETWEEN_LOOKS, new Look());
+      case Look _ -> isDue.set(false);
       case Due _ -> {
         for (int i = 0; i < PER_TURN && waiting.poll() instanceof Entry entry; i++) {
           write(self, entry);
@@ -85,6 +100,12 @@ final class Attendance {
       }
     }
     writeSoon();
+  }
+
+  private boolean givesWay() {
+    return isCrowded.getAsBoolean()
+        && waiting.peek() instanceof Entry oldest
+        && node.nanoTime() - oldest.addedAt < LONGEST_WAIT;
   }
 
   private void write(Context<Message> self, Entry entry) {

@@ -5,6 +5,7 @@ import dev.troupe.tidewire.stays.Stay;
 import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.topics.Position;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,11 +34,14 @@ record Bookmark(
   /** Stands for a position that is not genuine. It gets a gap, and then all that is owed. */
   private static final Position OF_NO_ROOM = new Position(-1, 0);
 
+  private static final Comparator<EndedStay> OLDEST_FIRST =
+      Comparator.comparingLong(EndedStay::ended);
+
   /**
    * What it is owed.
    *
    * @param stays oldest first
-   * @param positions where it stands, as far as that is known
+   * @param positions where it stands, as far as that is known. The caller may change the map
    * @param hasForgotten whether it may also have missed stays that cannot be told
    */
   record Debt(List<EndedStay> stays, Map<String, Position> positions, boolean hasForgotten) {}
@@ -55,14 +59,17 @@ record Bookmark(
     Cursor told = cursor != null ? cursor : new Cursor(record.era(), 0, List.of());
     var places = new HashMap<>(positions);
     Map<String, List<EndedStay>> byRoom = newestFirstByRoom(record);
-    places.replaceAll(
-        (room, at) ->
-            mayBeGenuine(at, byRoom.getOrDefault(room, List.of()), record.open().get(room))
-                ? at
-                : OF_NO_ROOM);
+    for (var place : places.entrySet()) {
+      Position at = place.getValue();
+      if (!Arrears.hasEpoch(at)
+          || (byRoom.get(place.getKey()) instanceof List<EndedStay> ended
+              && liesInAnotherEpoch(at, ended, record.open().get(place.getKey())))) {
+        place.setValue(OF_NO_ROOM);
+      }
+    }
     if (told.era() != record.era()
         || told.through() > record.version()
-        || told.later().stream().anyMatch(end -> end > record.version())) {
+        || (!told.later().isEmpty() && Collections.max(told.later()) > record.version())) {
       return new Debt(List.of(), places, true);
     }
     boolean hasForgotten = told.through() < record.forgotten();
@@ -70,6 +77,9 @@ record Bookmark(
     int rooms = 0;
     for (var room : byRoom.entrySet()) {
       List<EndedStay> stays = room.getValue();
+      if (cursor != null && left == null && stays.getFirst().ended() <= told.through()) {
+        continue;
+      }
       Position openFrom = record.open().get(room.getKey()) instanceof Stay it ? it.from() : null;
       List<EndedStay> missed =
           missedOf(stays, openFrom, places.get(room.getKey()), record.forgotten() > 0).stream()
@@ -85,13 +95,15 @@ record Bookmark(
         }
       }
     }
-    record.open().forEach((room, stay) -> placeByLeft(places, room, stay.from(), stay.from()));
-    owed.sort(Comparator.comparingLong(EndedStay::ended));
+    for (var open : record.open().entrySet()) {
+      placeByLeft(places, open.getKey(), open.getValue().from(), open.getValue().from());
+    }
+    owed.sort(OLDEST_FIRST);
     return new Debt(owed, places, hasForgotten);
   }
 
-  /** It is not if it has no epoch, or lies between two known positions of one other epoch. */
-  private static boolean mayBeGenuine(Position at, List<EndedStay> ended, @Nullable Stay open) {
+  /** Whether it lies between two known positions of one other epoch, and so is not genuine. */
+  private static boolean liesInAnotherEpoch(Position at, List<EndedStay> ended, @Nullable Stay open) {
     List<Position> others =
         Stream.concat(
                 ended.stream().flatMap(it -> Stream.of(it.from(), it.until())),
@@ -103,12 +115,13 @@ record Bookmark(
             .filter(it -> it.offset() <= at.offset())
             .map(Position::epoch)
             .collect(Collectors.toSet());
-    return Arrears.hasEpoch(at)
-        && others.stream()
-            .noneMatch(it -> it.offset() > at.offset() && before.contains(it.epoch()));
+    return others.stream().anyMatch(it -> it.offset() > at.offset() && before.contains(it.epoch()));
   }
 
   private static Map<String, List<EndedStay>> newestFirstByRoom(Stays record) {
+    if (record.ended().isEmpty()) {
+      return Map.of();
+    }
     var byRoom = new LinkedHashMap<String, List<EndedStay>>();
     for (EndedStay stay : record.ended().reversed()) {
       byRoom.computeIfAbsent(stay.room(), _ -> new ArrayList<>(1)).add(stay);

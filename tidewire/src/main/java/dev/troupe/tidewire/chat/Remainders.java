@@ -85,6 +85,11 @@ final class Remainders {
 
   /** Reads for these from now on. The session gets a {@link Next} after each page. */
   void readOn(List<Need> needs) {
+    if (needs.isEmpty()) {
+      open.clear();
+      hurried.clear();
+      return;
+    }
     Map<String, Need> byRoom = new HashMap<>();
     for (Need need : needs) {
       byRoom.put(need.room(), need);

@@ -17,7 +17,9 @@ import java.util.function.Supplier;
  * behind the whole crowd's, so that all finish late, and their reads time out. Thread-safe.
  */
 final class SignInQueue {
-  private static final int AT_ONCE = 2048;
+  /** A core signs in so many in some 50 ms, which is how long a read takes on a busy node. */
+  private static final int AT_ONCE =
+      Math.max(2048, 1024 * Runtime.getRuntime().availableProcessors());
 
   private static final int BATCH = 256;
 
@@ -29,8 +31,11 @@ final class SignInQueue {
    */
   private static final Duration HALF_LIFE = Duration.ofMillis(250);
 
+  private static final int TICKS_A_SECOND = (int) Duration.ofSeconds(1).dividedBy(HALF_LIFE);
+
   private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicInteger open = new AtomicInteger();
+  private volatile int crowdedTicks;
 
   /** It begins the sign-ins that have waited, since what a session begins would end with it. */
   private final Pid<Boolean> usher;
@@ -47,7 +52,8 @@ final class SignInQueue {
               @Override
               public void onMessage(Context<Boolean> self, Boolean isTimer) {
                 if (isTimer) {
-                  open.updateAndGet(count -> count / 2);
+                  boolean areMany = open.getAndUpdate(count -> count / 2) > BATCH;
+                  crowdedTicks = areMany ? TICKS_A_SECOND : Math.max(0, crowdedTicks - 1);
                 }
                 admit();
               }
@@ -71,6 +77,11 @@ final class SignInQueue {
     if (isFirst) {
       usher.send(false);
     }
+  }
+
+  /** Whether many were signing in at once within the last second. */
+  boolean isCrowded() {
+    return crowdedTicks > 0 || open.get() > BATCH;
   }
 
   void onSignedIn() {

@@ -1,5 +1,8 @@
 package dev.troupe.tidewire.training;
 
+import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
+
 import dev.troupe.cluster.view.Address;
 import dev.troupe.node.ClusterFolder;
 import dev.troupe.tidewire.gateway.Tokens;
@@ -10,11 +13,13 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +42,7 @@ final class LoopbackServers implements AutoCloseable {
   LoopbackServers(Class<?> main, int count) throws IOException {
     this.main = main;
     Runtime.getRuntime().addShutdownHook(atExit);
+    Files.createFile(secret, PosixFilePermissions.asFileAttribute(Set.of(OWNER_READ, OWNER_WRITE)));
     Files.writeString(secret, UUID.randomUUID() + "-" + UUID.randomUUID());
     cluster = ClusterFolder.init(folder.resolve("cluster"), plans(count));
   }
@@ -50,7 +56,7 @@ final class LoopbackServers implements AutoCloseable {
     var words = new ArrayList<String>();
     words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(it -> it.matches("(-XX:(?!AOT)|--enable-native-access).*"))
+        .filter(it -> it.matches("(-XX:(?!AOT|Tiered)|--enable-native-access).*"))
         .forEach(words::add);
     words.addAll(SMALL_HEAP);
     words.addAll(List.of(jvmOptions));

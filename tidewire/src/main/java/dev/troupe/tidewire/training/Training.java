@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 
 /**
  * What the server lives through whose cache is kept. The JVM keeps a profile only of code that has
- * run some thousands of times, so each act is counted in requests, whatever the machine's speed.
+ * run some hundreds of times, so each act is counted in requests, whatever the machine's speed.
  */
 public final class Training {
   private static final int SERVERS = 4;
@@ -28,10 +28,16 @@ public final class Training {
   private static final int VICTIM = 3;
   private static final int DEVICES = 600;
   private static final int USERS = 400;
-  private static final int ROOMS_OF_USER = 16;
-  private static final int ROOMS = 6000;
+  private static final int ROOMS_OF_USER = 8;
+  private static final int ROOMS = 2000;
   private static final int TRIES = 100;
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(200);
+
+  /** Code that only a death runs becomes hot in one death of this size. */
+  private static final String EAGER = "-XX:CompileThresholdScaling=0.1";
+
+  /** The other servers would spend most of the time compiling. */
+  private static final String QUICK = "-XX:TieredStopAtLevel=1";
 
   private interface Act {
     void by(int device) throws InterruptedException;
@@ -83,25 +89,25 @@ public final class Training {
   private void play(Path draft, Consumer<String> progress)
       throws IOException, InterruptedException {
     progress.accept("Starting " + SERVERS + " servers on loopback ...");
-    var starts = new ArrayList<>(List.of(servers.start(TRAINED, "-XX:AOTCacheOutput=" + draft)));
+    var starts = new ArrayList<>(List.of(servers.start(TRAINED, "-XX:AOTCacheOutput=" + draft, EAGER)));
     while (starts.size() < SERVERS) {
-      starts.add(servers.start(starts.size()));
+      starts.add(servers.start(starts.size(), QUICK));
     }
     starts.stream().map(CompletableFuture::join).forEach(urls::add);
 
     progress.accept("Joining and posting ...");
     all(device -> join(device, device % 2 == 0 ? TRAINED : VICTIM));
-    all(device -> chat(device, device % 2 == 0 ? TRAINED : 1 + device % 3, 60));
+    all(device -> chat(device, device % 2 == 0 ? TRAINED : 1 + device % 3, 8));
 
     progress.accept("Killing a server ...");
     servers.kill(VICTIM);
-    all(device -> chat(device, TRAINED, 60));
+    all(device -> chat(device, TRAINED, 16));
 
     progress.accept("Bringing it back ...");
-    CompletableFuture<URI> back = servers.start(VICTIM);
-    all(device -> chat(device, device % 3, 20));
+    CompletableFuture<URI> back = servers.start(VICTIM, QUICK);
+    all(device -> chat(device, device % 3, 4));
     urls.set(VICTIM, back.join());
-    all(device -> chat(device, device % SERVERS, 20));
+    all(device -> chat(device, device % SERVERS, 4));
 
     progress.accept("Draining, and writing the cache ...");
     devices.forEach(Chatter::close);
@@ -122,7 +128,7 @@ public final class Training {
     Chatter chatter = devices.get(device);
     var random = ThreadLocalRandom.current();
     for (int request = 0; request < requests; request++) {
-      if (request % 8 == 0 || !chatter.isConnected()) {
+      if (request % 4 == 0 || !chatter.isConnected()) {
         insist(() -> chatter.connect(urls.get(server)));
         chatter.watch(userOf(random.nextInt(DEVICES)));
       }

@@ -32,6 +32,29 @@ class AttendanceTest {
     }
   }
 
+  @Test
+  void presenceFollowsACrowdThatIsSigningIn() {
+    try (Node node = Node.builder().unsafeSingleCopy().start().awaitReady(PATIENCE)) {
+      Presence<Boolean> online = node.state().presence("online", Boolean.class);
+      var looks = new AtomicInteger();
+      var lookedBeforeTheWrite = new AtomicInteger();
+      var attendance =
+          new Attendance(
+              node,
+              _ -> {
+                lookedBeforeTheWrite.set(looks.get());
+                return online;
+              },
+              () -> looks.incrementAndGet() < 3);
+
+      attendance.add("ada", node.<String>spawn((_, _) -> {}));
+
+      await().atMost(PATIENCE).until(() -> attendance.unwritten() == 0);
+      assertThat(lookedBeforeTheWrite).hasValue(3);
+      assertThat(online.read().join()).hasSize(1);
+    }
+  }
+
   private Node failingTwice(Node node) {
     var refusal = new WriteOutcome.Refused(WriteOutcome.Why.UNAVAILABLE, "Two disks");
     var failed = new StagedWrite(CompletableFuture.completedFuture(refusal));
