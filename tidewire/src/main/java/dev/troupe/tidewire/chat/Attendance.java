@@ -55,7 +55,8 @@ final class Attendance {
   private final AtomicInteger inFlight = new AtomicInteger();
   private final AtomicBoolean isDue = new AtomicBoolean();
 
-  Attendance(Processes node, Function<String, Presence<Boolean>> presenceOf, BooleanSupplier isCrowded) {
+  Attendance(
+      Processes node, Function<String, Presence<Boolean>> presenceOf, BooleanSupplier isCrowded) {
     this.node = node;
     this.isCrowded = isCrowded;
     this.presenceOf = presenceOf;

@@ -103,7 +103,8 @@ record Bookmark(
   }
 
   /** Whether it lies between two known positions of one other epoch, and so is not genuine. */
-  private static boolean liesInAnotherEpoch(Position at, List<EndedStay> ended, @Nullable Stay open) {
+  private static boolean liesInAnotherEpoch(
+      Position at, List<EndedStay> ended, @Nullable Stay open) {
     List<Position> others =
         Stream.concat(
                 ended.stream().flatMap(it -> Stream.of(it.from(), it.until())),

@@ -105,7 +105,8 @@ final class Chatter {
       positions.put(message.path("room").asString(), message.path("position").asString());
     }
     if ((type.equals("signed_in") || message.has("id"))
-        && answers.get(message.path("id").asInt(SIGN_IN)) instanceof CompletableFuture<Boolean> it) {
+        && answers.get(message.path("id").asInt(SIGN_IN))
+            instanceof CompletableFuture<Boolean> it) {
       it.complete(!message.has("reason"));
     }
   }

@@ -89,7 +89,8 @@ public final class Training {
   private void play(Path draft, Consumer<String> progress)
       throws IOException, InterruptedException {
     progress.accept("Starting " + SERVERS + " servers on loopback ...");
-    var starts = new ArrayList<>(List.of(servers.start(TRAINED, "-XX:AOTCacheOutput=" + draft, EAGER)));
+    var starts =
+        new ArrayList<>(List.of(servers.start(TRAINED, "-XX:AOTCacheOutput=" + draft, EAGER)));
     while (starts.size() < SERVERS) {
       starts.add(servers.start(starts.size(), QUICK));
     }
