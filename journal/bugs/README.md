@@ -687,6 +687,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [O1280](O1280-a-lapsed-lease-keeps-itself-lapsed.md). A lease that lapses under load makes the load that keeps it lapsed
 - [T1281](T1281-no-check-sees-the-store-fall-behind.md). No check sees the store fall behind
 - [S1282](S1282-a-slow-home-holds-up-reads-from-others.md). One slow home holds up the reads from all others, and has them asked again
+- [S1520](S1520-a-busy-home-doubles-its-writes.md). Each write that a busy home keeps waiting goes to a stand-in too
 - [W1200](W1200-a-change-is-never-answered.md). A join or a leave is never answered
 - [D1266](D1266-reads-of-a-group-that-is-down-hold-up-all.md). Reads of a group that is down hold up all others
 - [T1283](T1283-retries-outnumber-posts.md). After a death, retries outnumber the posts eight to one

@@ -9,6 +9,6 @@ public enum WriteUrgency {
   NOW,
   /** Until the last batch is 4 ms old. So it waits only where writes are frequent. */
   PACED,
-  /** For 10 ms, as presence may. */
+  /** For 40 ms at its writer and 20 at a store, as presence may. */
   LINGERING
 }

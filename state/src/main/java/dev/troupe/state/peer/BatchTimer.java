@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchTimer {
   private static final long PACE = Duration.ofMillis(4).toNanos();
-  private static final long LINGER = Duration.ofMillis(10).toNanos();
+  private static final long LINGER = Duration.ofMillis(20).toNanos();
 
   private final Host<?> host;
   private final Runnable onDue;

@@ -1,5 +1,6 @@
 package dev.troupe.state.write;
 
+import dev.troupe.cluster.protocol.HedgeBudget;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Member;
@@ -46,6 +47,9 @@ import java.util.function.BiConsumer;
 public final class WriteCoordinator {
   private static final Duration TIMEOUT = State.WRITE_DEADLINE;
 
+  /** Enough to pass over a slow node, and then a slow stand-in. */
+  private static final long FOR_STAND_INS = 2 * StateTiming.SLOW_HEDGE.toNanos();
+
   /** A slow home with more than this on its way is left to repair. */
   private static final int MAX_BACKLOG = 1 << 20;
 
@@ -55,7 +59,10 @@ public final class WriteCoordinator {
    */
   private static final int MANY_PACED = 32;
 
-  private static final int MANY_LINGERING = 128;
+  private static final int MANY_LINGERING = 256;
+
+  /** For so long after two writes have overlapped, a lingering one is taken for part of a flow. */
+  private static final long FLOW_LASTS = Duration.ofMillis(100).toNanos();
 
   private static final class Link {
     final Map<Long, List<Copy>> batches = new LinkedHashMap<>();
@@ -103,10 +110,12 @@ public final class WriteCoordinator {
   private final TimeoutCheck check;
   private final Set<DeltaDelivery> deliveries = new LinkedHashSet<>();
   private final Map<NodeId, Link> links = new HashMap<>();
+  private final HedgeBudget hedges = new HedgeBudget();
   private final BitSet enlisted = new BitSet();
   private long lastBatch;
   private long begun;
   private int paced;
+  private long overlappedAt;
 
   /** A delta is acknowledged when it is on {@code copies} disks. */
   public WriteCoordinator(Host<StateMessage> host, StatePeers peers, int copies) {
@@ -115,6 +124,7 @@ public final class WriteCoordinator {
     this.copies = copies;
     outbox = new BatchingOutbox<>(host, this::sendBatch);
     check = new TimeoutCheck(host, this::check);
+    overlappedAt = host.nanoTime() - FLOW_LASTS;
   }
 
   /**
@@ -125,7 +135,7 @@ public final class WriteCoordinator {
    */
   void write(Delta delta, boolean checked, long deadline, BiConsumer<WriteOutcome, Dots> done) {
     long now = host.nanoTime();
-    long left = Math.max(deadline - now, 2 * StateTiming.SLOW_HEDGE.toNanos());
+    long left = Math.max(deadline - now, FOR_STAND_INS);
     start(new DeltaDelivery(delta, checked, now + left, done), WriteUrgency.PACED);
   }
 
@@ -156,7 +166,10 @@ public final class WriteCoordinator {
     delivery.isPaced = urgency == WriteUrgency.PACED;
     boolean isOneOfMany =
         delivery.isPaced ? ++paced > MANY_PACED : deliveries.size() >= MANY_LINGERING;
-    delivery.urgency = deliveries.isEmpty() || isOneOfMany ? WriteUrgency.NOW : urgency;
+    long now = host.nanoTime();
+    overlappedAt = deliveries.isEmpty() ? overlappedAt : now;
+    boolean isAlone = delivery.isPaced ? deliveries.isEmpty() : now - overlappedAt >= FLOW_LASTS;
+    delivery.urgency = isAlone || isOneOfMany ? WriteUrgency.NOW : urgency;
     delivery.number = begun++;
     deliveries.add(delivery);
     spread(delivery);
@@ -237,6 +250,7 @@ public final class WriteCoordinator {
       announce(delivery);
     }
     if (confirmations(delivery) >= copies) {
+      hedges.onSuccess(1);
       end(delivery, MutationEnding.ACKNOWLEDGED.outcome());
     } else if (!delivery.clash.isEmpty() && delivery.checked && mayAllClash(delivery)) {
       if (delivery.copies.stream().allMatch(copy -> copy.status == Status.CLASHED)) {
@@ -387,7 +401,8 @@ public final class WriteCoordinator {
   /**
    * Silence counts against a node at once only if another has answered: else this node may be the
    * slow one. A node that is busy but answering is passed over only if another is faster. If all
-   * are busy, more copies would only make them busier.
+   * are busy, more copies would only make them busier. So that also takes a hedge from the budget,
+   * until the write has only the time left that a stand-in needs.
    */
   private void checkPace(Copy copy, long now) {
     Link link = links.get(copy.node.id());
@@ -404,12 +419,18 @@ public final class WriteCoordinator {
     long madeAt = copy.delivery.deadline - StateTiming.WRITE_ENDS_WITHIN.toNanos();
     boolean silent = now - link.quietSince > peers.patience().nanos(madeAt, now);
     boolean overdue = now - copy.sentAt > StateTiming.SLOW_HEDGE.toNanos();
-    if (copy.delivery.onDisks() > 0 ? silent || overdue : silent && overdue) {
+    if (copy.delivery.onDisks() > 0
+        ? silent || (overdue && mayHedge(copy, now))
+        : silent && overdue) {
       copy.status = Status.SLOW;
       if (silent) {
         peers.setLate(copy.node.id(), true);
       }
     }
+  }
+
+  private boolean mayHedge(Copy copy, long now) {
+    return copy.delivery.deadline - now <= FOR_STAND_INS || hedges.trySpend();
   }
 
   private void end(DeltaDelivery delivery, WriteOutcome outcome) {

@@ -25,6 +25,33 @@ class LingeringTest {
     assertThat(disk.version() - before).isLessThan(125);
   }
 
+  /** Each used to end before the next began, and so counted as alone. */
+  @Test
+  void soDoesOneWhoseWritesSeldomOverlap() {
+    var story = new Story(1, 5);
+    SimulatedStorage disk = SimulatedStorage.of(story.homes(KEY).getFirst());
+    Machine writer = story.others(KEY).getFirst();
+    long before = disk.version();
+
+    trickle(story, writer, 2);
+    for (int i = 0; i < 200; i++) {
+      trickle(story, writer, 1);
+      story.pass(14);
+    }
+
+    assertThat(disk.version() - before).isLessThan(80);
+  }
+
+  @Test
+  void aCallerWhoWaitsForEachDoesNotLinger() {
+    var story = new Story(1, 5);
+    Machine writer = story.others(KEY).getFirst();
+
+    for (int i = 0; i < 20; i++) {
+      assertThat(story.await(trickle(story, writer, 1).getFirst())).isLessThan(40_000_000L);
+    }
+  }
+
   @Test
   void aSteadyFlowOfAddsSharesSyncs() {
     var story = new Story(1, 5);

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.state.Write;
 import dev.troupe.state.simulation.TimedCluster.Costs;
+import java.util.ArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +80,29 @@ class StallingHomesTest {
     simulation.runFor(ofMillis(3_000));
 
     assertThat(page).isCompleted();
+  }
+
+  /** S1520. Each write that it kept waiting for a second went to a stand-in too. */
+  @Test
+  void aHomeThatAnswersLateAddsAboutATenthOfTheWritesAsCopies() {
+    cluster.start(5);
+    var homes = StateCluster.state(simulation.machine(0).node()).homes("set");
+    var set =
+        StateCluster.state(simulation.machine(homes.getLast()).node()).set("set", Integer.class);
+    cluster.lags.put(homes.getFirst(), ofMillis(1_500));
+    var writes = new ArrayList<Write>();
+    for (int element = 0; element < 6_000; element++) {
+      if (element == 4_000) {
+        cluster.copiesSent.clear();
+      }
+      writes.add(set.add(element));
+      simulation.runFor(ofMillis(2));
+    }
+
+    homes.forEach(cluster.copiesSent::remove);
+    assertThat(cluster.copiesSent.values().stream().mapToInt(it -> it).sum()).isLessThan(250);
+    simulation.runFor(ofMillis(3_000));
+    assertThat(writes).allSatisfy(write -> assertThat(write).isCompleted());
   }
 
   private void setSync(String machine, int millis) {
