@@ -43,6 +43,14 @@ public interface Host<M> {
     return send(to, lane, message);
   }
 
+  /**
+   * Busy streams flush whenever {@link #nanoTime} is a multiple of this. So whoever gathers
+   * messages anyway should send them just before. It is 0 if there is no such beat.
+   */
+  default long beatNanos() {
+    return 0;
+  }
+
   /** The bytes sent on a lane that the peer has not acknowledged, for pacing. */
   long backlog(NodeId to, Lane lane);
 

@@ -61,6 +61,11 @@ final class Pacer {
     tickedAt = network.nanoTime();
   }
 
+  /** The nanoseconds between beats, for a node with so many streams. */
+  static long beatAmong(int streams) {
+    return Math.clamp(streams / STREAMS_A_MILLISECOND, 1, LONGEST_BEAT_MILLIS) * Timing.MILLISECOND;
+  }
+
   /** Asks for a flush. Any thread. */
   void request() {
     if (!stepComing.get() && stepComing.compareAndSet(false, true)) {
@@ -87,7 +92,7 @@ final class Pacer {
   /** Takes the stream's total of flushes, and how many streams its node has. */
   void tick(long now, long flushes, int streams) {
     double rate = rateSinceTick(now);
-    beat = Math.clamp(streams / STREAMS_A_MILLISECOND, 1, LONGEST_BEAT_MILLIS) * Timing.MILLISECOND;
+    beat = beatAmong(streams);
     int busyFrom = Math.clamp(BUSY_FLUSHES_OF_A_NODE / streams, 1, BUSY_FLUSHES_PER_BEAT);
     boolean busy = (flushes - flushesAtTick) * beat > busyFrom * (now - tickedAt);
     tickedAt = now;

@@ -7,6 +7,11 @@ import java.util.function.Function;
 
 /** One node's streams. Thread-safe. */
 public interface Streams {
+  /** See {@link dev.troupe.cluster.protocol.Host#beatNanos}. */
+  static long beatAmong(int streams) {
+    return Pacer.beatAmong(streams);
+  }
+
   /** This node. */
   Member self();
 

@@ -14,6 +14,12 @@ public final class LogTiming {
   public static final Duration SOONEST_HEDGE = Duration.ofMillis(10);
 
   /**
+   * A seat whose oldest request has waited so long, and three times as long as makes a round late,
+   * is far behind. New rounds ask a spare in its place.
+   */
+  public static final Duration FAR_BEHIND = Duration.ofMillis(100);
+
+  /**
    * A seat that answers nothing for so long has stalled, and is replaced whatever the budget says.
    * It has more time while rounds are slow.
    */

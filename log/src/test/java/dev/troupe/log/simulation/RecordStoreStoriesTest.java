@@ -29,6 +29,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records without an entity. */
 class RecordStoreStoriesTest {
@@ -121,16 +123,17 @@ class RecordStoreStoriesTest {
     assertThat(valueOf(store(2).read("ada"))).isEqualTo("old");
   }
 
-  @Test
-  void aFailedCommitThatAMergeHasSpreadIsNotRead() {
+  /** A merge has one source, so the seat whose disk hangs decides who merges from whom. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFailedCommitThatAMergeHasSpreadIsNotRead(int last) {
     start(3);
     write(0, "ada", "old");
     RecordPromise<String> first = cluster.await(store(0).promise("ada"));
     var cut = simulation.network().isolate(cluster.machine(0));
     assertFailsWith(first.commit("failed"), TimeoutException.class);
     RecordPromise<String> second = cluster.await(store(1).promise("ada"));
-    // A merge has one source. This makes it the first node, and the third merges afterwards.
-    cluster.machine(2).hangDisk(ofSeconds(8));
+    cluster.machine(last).hangDisk(ofSeconds(8));
     cut.heal();
     simulation.runFor(ofSeconds(20));
     assertThat(stored().stream().map(entries -> entries.getFirst().head()).distinct()).hasSize(1);

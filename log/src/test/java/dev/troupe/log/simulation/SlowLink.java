@@ -4,6 +4,7 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -26,7 +28,7 @@ final class SlowLink {
   private long busyUntil;
   private long carried;
   private long workedNanos;
-  private Consumer<Object> watcher = _ -> {};
+  private BiConsumer<NodeId, Object> watcher = (_, _) -> {};
 
   /**
    * One for the live lane is a single node's, and what waits in it counts as that node's backlog.
@@ -42,7 +44,18 @@ final class SlowLink {
 
   /** It sees what is sent from now on, in any lane. */
   void watch(Consumer<Object> next) {
-    watcher = next;
+    watcher = (_, message) -> next.accept(message);
+  }
+
+  /** The same for what is sent to one machine, in addition. */
+  void watchSendsTo(Machine machine, Consumer<Object> next) {
+    watcher =
+        watcher.andThen(
+            (to, message) -> {
+              if (to.name().equals(machine.name())) {
+                next.accept(message);
+              }
+            });
   }
 
   /** The offloaded work that is running has taken so much longer, and its clock shows that. */
@@ -86,7 +99,7 @@ final class SlowLink {
   private record End<M>(SlowLink link, Host<M> host) implements Host<M> {
     @Override
     public boolean send(NodeId to, Lane lane, M message) {
-      link.watcher.accept(message);
+      link.watcher.accept(to, message);
       if (link.bytesASecond == 0 || lane != link.lane || to.equals(self().id())) {
         return host.send(to, lane, message);
       }

@@ -60,6 +60,50 @@ class SteadyStoriesTest extends RecordsStories {
     assertThat(logs).allMatch(log -> log.tip().last() == START + 1);
   }
 
+  /** D1400. Each commit that a home is spared makes work for it later. */
+  @Test
+  void aHomeThatIsOftenALittleLateStillGetsEachCommit() {
+    start(5);
+    List<HeldLog> logs = openMany(400);
+    simulation.runFor(ofSeconds(5));
+    List<HeldLog> withIt = homedOn(cluster.machine(1), logs);
+    int[] toIt = {0};
+    countMessages();
+    link.watchSendsTo(
+        cluster.machine(1),
+        message -> toIt[0] += message instanceof LogMessage.Requests it ? it.all().size() : 0);
+
+    for (int round = 0; round < 500; round++) {
+      if (round % 10 == 0) {
+        cluster.machine(1).hangDisk(ofMillis(90));
+      }
+      withIt.subList(round % 10 * 10, round % 10 * 10 + 10).forEach(log -> append(log, 10));
+      simulation.runFor(ofMillis(10));
+    }
+    awaitCalm(logs);
+
+    assertThat(toIt[0]).isEqualTo(commits.size());
+  }
+
+  /** A round may wait longer than a commit's own limit, as long as enough seats work on it. */
+  @Test
+  void aSeatThatFallsSilentWhileRoundsAreSlowCostsNoName() {
+    start(5);
+    List<HeldLog> logs = openMany(300);
+    simulation.machines().forEach(machine -> LogDisk.limit(machine, 200_000));
+    postWheneverStored(logs, 1_000, ofSeconds(15));
+    assertThat(logs).anyMatch(log -> log.backlogNanos() > ofMillis(750).toNanos());
+
+    var cut = simulation.network().isolate(cluster.machine(1));
+    long[] before = logs.stream().mapToLong(log -> log.tip().last()).toArray();
+    postWheneverStored(logs, 1_000, ofSeconds(15));
+
+    assertThat(IntStream.range(0, before.length))
+        .allMatch(it -> logs.get(it).tip().last() > before[it] + 1);
+    cut.heal();
+    awaitCalm(logs);
+  }
+
   /** D1261. The longer stall outlasts the copies' place in line. */
   @ParameterizedTest
   @ValueSource(ints = {800, 4_000})
@@ -226,6 +270,14 @@ class SteadyStoriesTest extends RecordsStories {
 
   private List<HeldLog> openMany(int count) {
     return openAll(cluster.machine(0), IntStream.range(0, count).mapToObj(it -> "r" + it).toList());
+  }
+
+  private List<HeldLog> homedOn(Machine machine, List<HeldLog> many) {
+    View view = machine.node().view().orElseThrow();
+    return IntStream.range(0, many.size())
+        .filter(it -> view.group(view.shardOf("room/r" + it)).homes().contains(machine.name()))
+        .mapToObj(many::get)
+        .toList();
   }
 
   private void countMessages() {

@@ -210,6 +210,7 @@ class TimingTest {
             List.of(
                 LogTiming.GROUP_COMMIT,
                 LogTiming.SOONEST_HEDGE,
+                LogTiming.FAR_BEHIND,
                 LogTiming.SOONEST_STALL,
                 LogTiming.LATEST_STALL))
         .isSorted();

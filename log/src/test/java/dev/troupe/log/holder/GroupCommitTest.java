@@ -1,0 +1,88 @@
+package dev.troupe.log.holder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.protocol.Host;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GroupCommitTest {
+  private static final long MILLI = 1_000_000;
+  private static final long BEAT = 5 * MILLI;
+
+  private record Timer(long at, Runnable task) {}
+
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Timer::at));
+  private long now = -7_654_321;
+  private final GroupCommit groups = new GroupCommit(host());
+
+  /** A node among thirty, whose batches take so many microseconds to send. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 400, 1_500})
+  void aBusyNodesBatchesAreSentJustBeforeEachBeat(int micros) {
+    List<Long> sentAt = new ArrayList<>();
+    for (int batch = 0; batch < 1_300; batch++) {
+      commit(29, micros * 1_000L);
+      sentAt.add(now);
+    }
+
+    List<Long> steady = sentAt.subList(300, 1_300);
+    assertThat(steady)
+        .filteredOn(at -> BEAT - Math.floorMod(at - 1, BEAT) <= MILLI / 5)
+        .hasSizeGreaterThan(980);
+    assertThat(steady.getLast() - steady.getFirst()).isBetween(998 * BEAT, 1_000 * BEAT);
+  }
+
+  @Test
+  void aProcessThatSavesInSequenceNeverWaits() {
+    for (int save = 0; save < 100; save++) {
+      long began = now += MILLI;
+      commit(3, 0);
+      assertThat(now).isEqualTo(began);
+    }
+  }
+
+  private void commit(int seats, long nanos) {
+    groups.add(
+        () -> {
+          now += nanos;
+          for (int seat = 0; seat < seats; seat++) {
+            groups.onSent(1);
+          }
+          groups.onFlushed();
+        });
+    while (timers.poll() instanceof Timer timer) {
+      now = Math.max(now, timer.at());
+      timer.task().run();
+    }
+  }
+
+  private Host<?> host() {
+    return (Host<?>)
+        Proxy.newProxyInstance(
+            Host.class.getClassLoader(),
+            new Class<?>[] {Host.class},
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "nanoTime" -> now;
+                  case "beatNanos" -> BEAT;
+                  case "execute" -> timers.add(new Timer(now, (Runnable) arguments[0]));
+                  case "schedule" -> schedule((Duration) arguments[0], (Runnable) arguments[1]);
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
+  }
+
+  private Host.Scheduled schedule(Duration delay, Runnable task) {
+    var timer = new Timer(now + delay.toNanos(), task);
+    timers.add(timer);
+    return () -> timers.remove(timer);
+  }
+}
