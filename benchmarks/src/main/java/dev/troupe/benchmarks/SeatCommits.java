@@ -2,9 +2,13 @@ package dev.troupe.benchmarks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.troupe.log.store.CommitEncoder;
 import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.Heads;
+import dev.troupe.log.store.OpenStore;
+import dev.troupe.log.store.Outline;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
@@ -14,7 +18,6 @@ import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogMessage.Request;
 import dev.troupe.log.wire.LogOperation;
 import dev.troupe.log.wire.LogQuestion.Fetch;
-import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.RocksStorage;
@@ -30,6 +33,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -60,7 +64,7 @@ final class SeatCommits {
 
   static Map<String, Number> take(String key) throws IOException {
     Path folder = Files.createTempDirectory("troupe-micro");
-    var storage = RocksStorage.forBulk(folder.resolve("logs"), Entries.SHORT_LIVED);
+    var storage = RocksStorage.forBulk(folder.resolve("logs"), OpenStore.SHORT_LIVED);
     try {
       return new SeatCommits().measure(key, storage);
     } finally {
@@ -72,19 +76,19 @@ final class SeatCommits {
   }
 
   private Map<String, Number> measure(String key, RocksStorage storage) {
-    var entries = new Entries(storage.open(), storage.memoryBytes() / 2);
-    commit(entries, 10 * RATE);
+    OpenStore store = open(storage);
+    commit(store, 10 * RATE);
     latencies.reset();
     long allBefore = processCpuNanos();
     ownNanos = 0;
     int commits = 20 * RATE;
-    commit(entries, commits);
+    commit(store, commits);
 
     long all = processCpuNanos() - allBefore;
     long closed = System.nanoTime();
-    entries = new Entries(storage.open(), storage.memoryBytes() / 2);
+    store = open(storage);
     long opened = System.nanoTime();
-    readBack(entries);
+    readBack(store.stripe(0));
     return Map.of(
         key,
         all / 1e3 / commits,
@@ -100,7 +104,22 @@ final class SeatCommits {
         (System.nanoTime() - opened) / 1e9);
   }
 
-  private void commit(Entries entries, int commits) {
+  private static OpenStore open(RocksStorage storage) {
+    return new OpenStore(storage, 1, storage.memoryBytes() / 2, 0);
+  }
+
+  /** Another thread seals meanwhile, as on a node. */
+  private void commit(OpenStore store, int commits) {
+    try (var sealer = Executors.newSingleThreadScheduledExecutor()) {
+      var sealing = sealer.scheduleWithFixedDelay(store::sealWhatIsDue, 0, 10, MILLISECONDS);
+      commit(store.heads(), commits);
+      if (sealing.isDone()) {
+        throw new IllegalStateException("Sealing has failed", sealing.exceptionNow());
+      }
+    }
+  }
+
+  private void commit(Heads heads, int commits) {
     long began = System.nanoTime();
     long gap = Duration.ofSeconds(1).toNanos() / RATE;
     for (int done = 0; done < commits; ) {
@@ -112,7 +131,7 @@ final class SeatCommits {
         batch.add(commitTo((int) Math.pow(random.nextDouble(1, Math.pow(NAMES, 0.2)), 5) - 1));
       }
       long before = threadCpuNanos();
-      store(entries, batch);
+      store(heads, batch);
       ownNanos += threadCpuNanos() - before;
       for (long synced = System.nanoTime(); done < due; done++) {
         latencies.recordValue(synced - began - done * gap);
@@ -121,17 +140,15 @@ final class SeatCommits {
     }
   }
 
-  private static void store(Entries entries, List<Request> batch) {
-    var _ = entries.prefetch(batch);
+  private static void store(Heads heads, List<Request> batch) {
     for (Request request : batch) {
       var commit = (LogOperation.Commit) request.operation();
-      if (!entries.tryAppend(request.shard(), commit)) {
-        entries.put(
-            request.shard(), new SeatEntry(commit.name(), BALLOT, CommitEncoder.unpack(commit)));
+      Outline next = Outline.of(commit.entry());
+      if (next.version().isAbove(heads.digestOf(request.shard(), commit.name()).version())) {
+        heads.put(request.shard(), commit.name(), commit.entry(), next);
       }
     }
-    entries.writeChanges();
-    entries.sync();
+    heads.commit();
   }
 
   private Request commitTo(int id) {
@@ -156,6 +173,7 @@ final class SeatCommits {
         var fetch = new Fetch(name, EMPTY.epoch(), newest.end(), 0, newest.last(), 1 << 20, false);
         while (fetch.after() < newest.last()) {
           var blocks = entries.blocks().read(id % SHARDS, fetch, Cutoff.NOTHING, true).blocks();
+          entries.writeChanges();
           for (Block block : blocks) {
             checksum = 31 * checksum + block.records().hashCode();
           }

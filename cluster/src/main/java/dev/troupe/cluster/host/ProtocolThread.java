@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  * <p>Handing it a step takes no lock, since the network's thread and virtual ones both do that.
  */
 final class ProtocolThread {
-  private static final int HELPERS = 8;
+  private static final int HELPERS = 12;
   private static final long LONGEST_DELAY_NANOS = Long.MAX_VALUE / 2;
 
   private record Step(long due, long order, Runnable task) {}

@@ -96,15 +96,15 @@ public final class ReadServer {
   private void onOffer(NodeId from, Asked asked, SeatEntry offered) {
     int shard = asked.shard();
     Chain chain = Objects.requireNonNull(offered.head().chain());
-    tellHowWhole(
+    store.submitFor(
         from,
-        asked,
-        offered.name(),
-        chain,
-        entries -> {
-          entries.merge(shard, offered);
-          return true;
-        });
+        JobPriority.REPAIR,
+        heads -> {
+          heads.merge(shard, offered);
+          return offered.name();
+        },
+        name -> tellHowWhole(from, asked, name, chain, _ -> true),
+        () -> reply(from, asked, Questions.NONE));
   }
 
   private void onMention(NodeId from, Asked asked, LogQuestion.Mention mention) {
@@ -120,20 +120,23 @@ public final class ReadServer {
   private void tellHowWhole(
       NodeId from, Asked asked, Bytes name, Chain chain, Predicate<Entries> hasEntry) {
     int shard = asked.shard();
-    store.<LogReply>submitFor(
-        from,
-        JobPriority.REPAIR,
-        entries ->
-            hasEntry.test(entries)
-                ? new LogReply.Whole(entries.blocks().wholeThrough(shard, name, chain))
-                : new LogReply.Behind(),
-        reply -> {
-          reply(from, asked, reply);
-          if (reply instanceof LogReply.Whole(long whole) && whole < chain.newest().after()) {
-            repairs.lookAt(shard, name);
-          }
-        },
-        () -> reply(from, asked, Questions.NONE));
+    store
+        .rows()
+        .<LogReply>submitFor(
+            from,
+            shard,
+            JobPriority.REPAIR,
+            entries ->
+                hasEntry.test(entries)
+                    ? new LogReply.Whole(entries.blocks().wholeThrough(shard, name, chain))
+                    : new LogReply.Behind(),
+            reply -> {
+              reply(from, asked, reply);
+              if (reply instanceof LogReply.Whole(long whole) && whole < chain.newest().after()) {
+                repairs.lookAt(shard, name);
+              }
+            },
+            () -> reply(from, asked, Questions.NONE));
   }
 
   private static LogReply list(Entries entries, int shard, LogQuestion.Names names) {
@@ -185,12 +188,15 @@ public final class ReadServer {
   }
 
   private void answer(NodeId to, Asked asked, Function<Entries, LogReply> work) {
-    store.submitFor(
-        to,
-        asked.isAwaited() ? JobPriority.READ : JobPriority.REPAIR,
-        work,
-        it -> reply(to, asked, hasRoomFor(to) ? it : Questions.NONE),
-        () -> reply(to, asked, Questions.NONE));
+    store
+        .rows()
+        .submitFor(
+            to,
+            asked.shard(),
+            asked.isAwaited() ? JobPriority.READ : JobPriority.REPAIR,
+            work,
+            it -> reply(to, asked, hasRoomFor(to) ? it : Questions.NONE),
+            () -> reply(to, asked, Questions.NONE));
   }
 
   /** Many questions may be let in before the first is answered, so ask again for each answer. */

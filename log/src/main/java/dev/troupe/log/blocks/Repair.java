@@ -306,7 +306,7 @@ final class Repair {
 
   private <T> void onDisk(Function<Entries, T> work, Consumer<T> then) {
     if (seats.serves(shard, roster.number())) {
-      store.submit(JobPriority.REPAIR, work, then, this::giveUp);
+      store.rows().submit(shard, JobPriority.REPAIR, work, then, this::giveUp);
     } else {
       host.execute(this::giveUp);
     }

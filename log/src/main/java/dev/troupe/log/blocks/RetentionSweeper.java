@@ -1,13 +1,13 @@
 package dev.troupe.log.blocks;
 
 import dev.troupe.cluster.protocol.Host;
-import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.Cutoff;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -22,7 +22,7 @@ public final class RetentionSweeper {
 
   private static final int LOOKS_IN_THE_JOURNAL = 60;
 
-  private record Result(boolean hasMore, boolean isFull, long nextChange) {}
+  private record Result(boolean hasMore, boolean isFull) {}
 
   private final Host<?> host;
   private final StorePipeline store;
@@ -62,26 +62,35 @@ public final class RetentionSweeper {
   }
 
   private void look() {
-    Cutoff now = cutoff.get();
     long old = changes.size() < LOOKS_IN_THE_JOURNAL ? 0 : changes.element();
-    store.submit(
-        JobPriority.REPAIR, entries -> tidy(entries, now, old), this::onTidied, this::lookLater);
+    store.submit(JobPriority.REPAIR, heads -> heads.tidy(old), this::onTidied, this::lookLater);
   }
 
-  private Result tidy(Entries entries, Cutoff now, long oldChanges) {
-    boolean hasMore = entries.expiries().expireSome(now) | entries.writeSomeBelow(oldChanges);
-    return new Result(hasMore, isFullAt.test(entries.usedBytes()), entries.nextChange());
+  private void onTidied(long nextChange) {
+    changes.add(nextChange);
+    if (changes.size() > LOOKS_IN_THE_JOURNAL) {
+      changes.remove();
+    }
+    expire();
   }
 
-  private void onTidied(Result result) {
-    onSpace.accept(result.isFull());
-    if (result.hasMore()) {
-      look();
+  private void expire() {
+    Cutoff now = cutoff.get();
+    store
+        .rows()
+        .submitToAll(
+            JobPriority.REPAIR,
+            entries ->
+                new Result(entries.expiries().expireSome(now), isFullAt.test(entries.usedBytes())),
+            this::onExpired,
+            this::lookLater);
+  }
+
+  private void onExpired(List<Result> results) {
+    onSpace.accept(results.getLast().isFull());
+    if (results.stream().anyMatch(Result::hasMore)) {
+      expire();
     } else {
-      changes.add(result.nextChange());
-      if (changes.size() > LOOKS_IN_THE_JOURNAL) {
-        changes.remove();
-      }
       lookLater();
     }
   }

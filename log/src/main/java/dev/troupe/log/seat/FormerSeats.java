@@ -1,13 +1,16 @@
 package dev.troupe.log.seat;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Floor;
 import dev.troupe.process.Bytes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -55,7 +58,8 @@ public final class FormerSeats {
   private void deleteNext() {
     int shard = unseated.stream().filter(it -> !empty.get(it)).findFirst().orElse(-1);
     if (shard >= 0) {
-      delete(shard, Bytes.EMPTY);
+      deleting = shard;
+      dropBlocks(shard, Bytes.EMPTY);
     } else {
       unseated.set(0, seats.shards());
       onView();
@@ -63,36 +67,56 @@ public final class FormerSeats {
     }
   }
 
-  private void delete(int shard, Bytes after) {
-    deleting = shard;
+  /**
+   * The floor goes first, since it stands for entries. This counts as a commit, so that a merge
+   * which begins later sees what is gone.
+   */
+  private void deleteEntries(int shard, MergePage<EntryDigest> dropped) {
     store.submit(
-        JobPriority.REPAIR,
-        entries -> {
-          if (deleting != shard) {
-            return Optional.of(after);
+        JobPriority.COMMIT,
+        heads -> {
+          if (deleting == shard) {
+            heads.setFloor(shard, Floor.NONE);
+            dropped.items().forEach(digest -> heads.delete(shard, digest));
           }
-          entries.setFloor(shard, Floor.NONE);
-          MergePage<EntryDigest> page = MergePage.ofDigests(entries, shard, after);
-          Bytes last = after;
-          long enough = entries.bytesTouched() + BYTES_AT_ONCE;
-          for (EntryDigest digest : page.items()) {
-            if (entries.bytesTouched() >= enough
-                || !entries.blocks().drop(shard, digest.name(), Long.MAX_VALUE)) {
-              return Optional.of(last);
-            }
-            entries.delete(shard, digest.name());
-            last = digest.name();
-          }
-          return page.through();
+          return dropped.through();
         },
         through -> {
-          if (unseated.get(shard) && through.isPresent()) {
-            delete(shard, through.get());
+          if (deleting == shard && through.isPresent()) {
+            dropBlocks(shard, through.get());
           } else {
-            empty.set(shard, unseated.get(shard));
+            empty.set(shard, deleting == shard);
             deleteNext();
           }
         },
         this::start);
+  }
+
+  private void dropBlocks(int shard, Bytes after) {
+    store
+        .rows()
+        .submit(
+            shard,
+            JobPriority.REPAIR,
+            entries -> dropSome(entries, shard, after),
+            dropped -> deleteEntries(shard, dropped),
+            this::start);
+  }
+
+  /** Returns the names that have no blocks any more. */
+  private MergePage<EntryDigest> dropSome(Entries entries, int shard, Bytes after) {
+    MergePage<EntryDigest> page = MergePage.ofDigests(entries, shard, after);
+    List<EntryDigest> dropped = new ArrayList<>();
+    long enough = entries.bytesTouched() + BYTES_AT_ONCE;
+    for (EntryDigest digest : page.items()) {
+      if (deleting != shard
+          || entries.bytesTouched() >= enough
+          || !entries.blocks().drop(shard, digest.name(), Long.MAX_VALUE)) {
+        return new MergePage<>(
+            dropped, Optional.of(dropped.isEmpty() ? after : dropped.getLast().name()));
+      }
+      dropped.add(digest);
+    }
+    return page;
   }
 }

@@ -1,7 +1,6 @@
 package dev.troupe.log.seat;
 
 import dev.troupe.cluster.view.Roster;
-import dev.troupe.log.store.Entries;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Floor;
@@ -124,9 +123,9 @@ final class Merge {
   void copy() {
     if (sources.isEmpty()) {
       // A seat that is alone must find damage before it votes, too.
-      deleteSweptAbove(Bytes.EMPTY);
+      raiseThen(new Floor(sweep, sweep), () -> deleteSweptAbove(Bytes.EMPTY));
     } else {
-      beginWithASource();
+      raiseThen(new Floor(sweep, Ballot.NONE), () -> compareAbove(Bytes.EMPTY));
     }
   }
 
@@ -165,67 +164,73 @@ final class Merge {
     merges.onChosen(this);
   }
 
-  private void beginWithASource() {
-    merges.onDisk(
-        this,
-        entries -> {
-          raise(entries, new Floor(sweep, Ballot.NONE));
-          return Range.above(entries, shard, Bytes.EMPTY);
-        },
-        this::compare);
+  private void raiseThen(Floor to, Runnable then) {
+    if (to.equals(Floor.NONE)) {
+      then.run();
+    } else {
+      merges.onHeads(this, heads -> heads.raiseFloor(shard, to), _ -> then.run());
+    }
   }
 
-  private void compare(Range range) {
-    merges.comparePage(this, sources.element(), range.after(), range.known(), this::onCompared);
+  private void compareAbove(Bytes after) {
+    merges.onRows(
+        this,
+        entries -> MergePage.ofDigests(entries, shard, after),
+        known -> merges.comparePage(this, sources.element(), after, known, this::onCompared));
   }
 
   private void onCompared(Compared answer) {
     agreedMillis = Math.min(agreedMillis, answer.wallMillis());
     Floor theirs = floor = floor == null ? answer.floor() : floor;
-    merges.onDisk(
+    if (answer.newer().isEmpty() && answer.through().isPresent()) {
+      compareAbove(answer.through().get());
+      return;
+    }
+    merges.onHeads(
         this,
-        entries -> {
-          answer.newer().forEach(it -> entries.merge(shard, it));
+        heads -> {
+          answer.newer().forEach(it -> heads.merge(shard, it));
           if (answer.through().isEmpty()) {
-            raise(entries, theirs);
+            heads.raiseFloor(shard, theirs);
           }
-          return answer.through().map(last -> Range.above(entries, shard, last));
+          return answer.through();
         },
-        next -> {
-          if (next.isPresent()) {
-            compare(next.get());
-          } else {
-            sources.remove();
-            floor = null;
-            copy();
-          }
-        });
+        through -> through.ifPresentOrElse(this::compareAbove, this::onSourceDone));
+  }
+
+  private void onSourceDone() {
+    sources.remove();
+    floor = null;
+    copy();
   }
 
   private void deleteSweptAbove(Bytes after) {
     long longAgo = agreedMillis - merges.abandonedAfter.toMillis();
-    merges.onDisk(
+    merges.onRows(
         this,
         entries -> {
-          raise(entries, new Floor(sweep, sweep));
+          var _ = entries.floor(shard);
           if (roster.awaitsThirdCopies()) {
             entries.setMergedSince(shard, step);
           }
           return sweep.equals(Ballot.NONE)
-              ? Optional.<Bytes>empty()
-              : MergePage.deleteSwept(entries, shard, after, longAgo);
+              ? new MergePage<EntryDigest>(List.of(), Optional.empty())
+              : MergePage.ofSwept(entries, shard, after, longAgo);
         },
-        through -> through.ifPresentOrElse(this::deleteSweptAbove, () -> merges.onDone(this)));
+        this::delete);
   }
 
-  private void raise(Entries entries, Floor to) {
-    entries.setFloor(shard, entries.floor(shard).max(to));
-  }
-
-  /** What this disk has of the next names. */
-  private record Range(Bytes after, MergePage<EntryDigest> known) {
-    static Range above(Entries entries, int shard, Bytes after) {
-      return new Range(after, MergePage.ofDigests(entries, shard, after));
+  private void delete(MergePage<EntryDigest> swept) {
+    if (swept.items().isEmpty()) {
+      swept.through().ifPresentOrElse(this::deleteSweptAbove, () -> merges.onDone(this));
+      return;
     }
+    merges.onHeads(
+        this,
+        heads -> {
+          swept.items().forEach(it -> heads.delete(shard, it));
+          return new MergePage<EntryDigest>(List.of(), swept.through());
+        },
+        this::delete);
   }
 }

@@ -60,23 +60,20 @@ record MergePage<T>(List<T> items, Optional<Bytes> through) {
     return new MergePage<>(newer, through);
   }
 
-  /**
-   * Deletes some of the entries that the floor stands for, and of those that were spent long ago.
-   * Returns how far it has got.
-   */
-  static Optional<Bytes> deleteSwept(Entries entries, int shard, Bytes after, long longAgoMillis) {
+  /** Some of the entries that the floor stands for, and of those that were spent long ago. */
+  static MergePage<EntryDigest> ofSwept(
+      Entries entries, int shard, Bytes after, long longAgoMillis) {
     Ballot swept = entries.floor(shard).swept();
-    List<Bytes> names = new ArrayList<>();
+    List<EntryDigest> digests = new ArrayList<>();
     Consumer<SeatEntry> visitor =
         entry -> {
           if (entries.expiries().isSpentAt(entry, longAgoMillis)
               && !entry.promise().isAbove(swept)) {
-            names.add(entry.name());
+            digests.add(entry.digest());
           }
         };
     var through = scan(entries, shard, after, Optional.empty(), visitor);
-    names.forEach(name -> entries.delete(shard, name));
-    return through;
+    return new MergePage<>(digests, through);
   }
 
   private static Optional<Bytes> scan(

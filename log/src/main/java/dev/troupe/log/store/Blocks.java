@@ -30,7 +30,7 @@ public final class Blocks {
   /** A run is written once it is this large. */
   static final int RUN_BYTES = 32 << 10;
 
-  /** What one call reads, at about the most. Commits wait behind it. */
+  /** What one call reads, at about the most. Its stripe's other jobs wait behind it. */
   static final int EFFORT_BYTES = 512 << 10;
 
   private static final int REPAIR_BYTES = 128 << 10;
@@ -53,7 +53,7 @@ public final class Blocks {
    * One name, as {@link #list} finds it.
    *
    * @param filedThrough the offset below its head's block
-   * @param mayLack see {@link #mayLack}
+   * @param mayLack if not, {@link #lackOf} has nothing to do
    * @param mayHaveDeleted if not, {@link #deleted} has nothing
    */
   public record Listed(
@@ -192,26 +192,35 @@ public final class Blocks {
     return whole >= chain.epoch().sharedThrough(theirs.epoch()) ? Long.MAX_VALUE : whole;
   }
 
-  /** Whether {@link #lackOf} has anything to do. It reads no blocks. */
-  public boolean mayLack(int shard, Bytes name) {
-    LogSlot slot = entries.slot(shard, name);
+  private static boolean lacks(LogSlot slot) {
     return slot.entry.head().chain() instanceof Chain chain && !follows(slot, chain.newest());
+  }
+
+  /** If not, it lacks nothing for as long as each commit adds just the next block. */
+  static boolean mayComeToLack(LogSlot slot) {
+    return lacks(slot)
+        || (slot.entry.head().chain() instanceof Chain chain
+            && slot.top > Math.max(slot.whole, chain.newest().after()));
   }
 
   /** So many of a shard's names above one, or all that are left. It reads no blocks. */
   public List<Listed> list(int shard, Bytes after, int count) {
     List<Listed> page = new ArrayList<>();
-    entries.scanSlots(shard, after, slot -> page.add(listed(slot)) && page.size() < count);
+    entries.scanSlots(
+        shard,
+        after,
+        (stored, entry, mayLack) ->
+            page.add(listed(stored, entry, mayLack)) && page.size() < count);
     return page;
   }
 
-  private static Listed listed(LogSlot slot) {
-    if (!(slot.entry.head().chain() instanceof Chain chain)) {
-      return new Listed(slot.name, false, 0, false, false);
+  private static Listed listed(LogSlot stored, SeatEntry entry, boolean mayLack) {
+    if (!(entry.head().chain() instanceof Chain chain)) {
+      return new Listed(entry.name(), false, 0, false, false);
     }
     Block newest = chain.newest();
-    boolean mayHaveDeleted = slot.whole > 0 || (newest.count() > 0 && !newest.hasRecords());
-    return new Listed(slot.name, true, newest.after(), !follows(slot, newest), mayHaveDeleted);
+    boolean mayHaveDeleted = stored.whole > 0 || (newest.count() > 0 && !newest.hasRecords());
+    return new Listed(entry.name(), true, newest.after(), mayLack || lacks(stored), mayHaveDeleted);
   }
 
   /** Looks for the name's lowest gap. */

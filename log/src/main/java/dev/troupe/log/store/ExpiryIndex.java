@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExpiryIndex {
   private static final int AT_ONCE = 64;
+
+  /** It passes over the keys of other stripes, but over no more than this at once. */
+  private static final int KEYS_AT_ONCE = 1024;
+
   private static final byte[] FIRST = LogLayout.expiryKey(0, 0, Bytes.EMPTY);
 
   private final Entries entries;
@@ -46,7 +50,9 @@ public final class ExpiryIndex {
         && entry.head().isSpentAt(millis, kept.millis());
   }
 
-  /** Deletes some of what has expired, of any names. Returns whether there is more to do. */
+  /**
+   * Deletes some of what has expired, of its stripe's names. Returns whether there is more to do.
+   */
   public boolean expireSome(Cutoff cutoff) {
     if (!cutoff.rules().equals(latest.rules())) {
       staleFrom = FIRST;
@@ -62,13 +68,20 @@ public final class ExpiryIndex {
   /** Brings the row of each log that it visits up to date. Returns where to go on, if anywhere. */
   private byte @Nullable [] visitSome(byte[] from, long belowMillis, Consumer<LogSlot> visitor) {
     List<byte[]> keys = new ArrayList<>();
+    var own = new int[1];
     draft.scan(
         from,
         LogLayout.expiryKey(belowMillis, 0, Bytes.EMPTY),
-        (key, _) -> keys.add(key) && keys.size() < AT_ONCE);
+        (key, _) -> {
+          own[0] += entries.has(shardIn(key)) ? 1 : 0;
+          return keys.add(key) && keys.size() < KEYS_AT_ONCE && own[0] < AT_ONCE;
+        });
     long enough = draft.bytesTouched() + Blocks.EFFORT_BYTES;
     int visited = 0;
     for (byte[] key : keys) {
+      if (!entries.has(shardIn(key))) {
+        continue;
+      }
       ByteBuffer in = ByteBuffer.wrap(key).position(LogLayout.EXPIRY_PREFIX_BYTES);
       LogSlot slot = entries.slot(in.getShort(), LogLayout.bytes(in));
       visitor.accept(slot);
@@ -76,9 +89,17 @@ public final class ExpiryIndex {
         entries.write(slot);
       }
       if (++visited == AT_ONCE || draft.bytesTouched() >= enough) {
-        return Arrays.copyOf(key, key.length + 1);
+        return above(key);
       }
     }
-    return null;
+    return keys.size() == KEYS_AT_ONCE ? above(keys.getLast()) : null;
+  }
+
+  private static byte[] above(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  private static int shardIn(byte[] key) {
+    return ByteBuffer.wrap(key).getShort(LogLayout.EXPIRY_PREFIX_BYTES);
   }
 }

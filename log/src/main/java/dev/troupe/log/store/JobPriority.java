@@ -1,6 +1,9 @@
 package dev.troupe.log.store;
 
-/** What a job of the store is for, the most urgent first. {@link JobQueues} has their shares. */
+/**
+ * What a job of the store is for, the most urgent first. {@link JobQueues} and {@link StripeQueues}
+ * have their shares.
+ */
 public enum JobPriority {
   /** The holders' requests. No later job of any priority overtakes one. */
   COMMIT,

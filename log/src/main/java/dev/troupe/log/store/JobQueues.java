@@ -1,5 +1,6 @@
 package dev.troupe.log.store;
 
+import dev.troupe.log.store.Job.Result;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -13,10 +14,10 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The jobs that wait for the store, and which of them each batch takes.
+ * The jobs that wait for the writing thread, and which of them each batch takes.
  *
  * <p><b>Invariant:</b> jobs of one priority run in order, and none runs before a commit that came
- * earlier. So the answer to a merge has every commit that was let in under an earlier roster.
+ * earlier.
  *
  * <p>A batch takes the commits, and then a slice of time from each other queue. The slices grow
  * with the time between batches, so on a full store commits get half. Merges get an eighth, and
@@ -27,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Many small batches cost more than their commits. So a busy store gathers those for a moment.
  */
 final class JobQueues {
-  /** The askers' windows keep a queue far shorter, unless their streams end again and again. */
-  static final int MOST_JOBS = 1 << 16;
-
   private static final int BATCH_JOBS = 4096;
   private static final long BATCH_BYTES = 4 << 20;
   private static final long SHORTEST_SLICE_NANOS = Duration.ofMillis(1).toNanos();
@@ -40,9 +38,6 @@ final class JobQueues {
 
   private static final long LONGEST_GATHERING_NANOS = Duration.ofMillis(2).toNanos();
   private static final long QUIET_AFTER_NANOS = Duration.ofMillis(100).toNanos();
-
-  /** The least that a job is taken to cost, beside {@link Entries#leastNanos}. */
-  private static final long JOB_NANOS = 2_000;
 
   private final List<Queue> queues = Arrays.stream(JobPriority.values()).map(Queue::new).toList();
   private final LongSupplier nanoTime;
@@ -66,16 +61,16 @@ final class JobQueues {
   <T> boolean add(
       JobPriority priority,
       @Nullable NodeId asker,
-      Function<Entries, T> work,
+      Function<Heads, T> work,
       Consumer<T> done,
       Runnable failed) {
     Queue queue = queueOf(priority);
-    if (queue.jobs.size() >= MOST_JOBS) {
+    if (queue.jobs.size() >= Job.MOST_WAITING) {
       return false;
     }
     long now = nanoTime.getAsLong();
     lastCommitAt = priority == JobPriority.COMMIT ? now : lastCommitAt;
-    queue.jobs.add(new Job<>(++lastNumber, now, asker, work, done, failed));
+    queue.jobs.add(new Numbered(++lastNumber, new Job<>(now, asker, work, done, failed)));
     queue.publish();
     return true;
   }
@@ -83,7 +78,7 @@ final class JobQueues {
   /** Its jobs fail, unless they have begun. */
   void abandon(NodeId asker) {
     for (Queue queue : queues) {
-      queue.jobs.stream().filter(it -> asker.equals(it.asker)).forEach(it -> it.isWanted = false);
+      queue.jobs.forEach(it -> it.job().abandonIfOf(asker));
     }
   }
 
@@ -94,7 +89,7 @@ final class JobQueues {
   /** Thread-safe. */
   QueueLoad loadOf(JobPriority priority) {
     Queue queue = queueOf(priority);
-    return QueueLoad.of(queue.depth, queue.oldestSince, nanoTime.getAsLong());
+    return queue.gauge.load(nanoTime.getAsLong());
   }
 
   /** How long jobs that no batch would take now have yet to wait. */
@@ -137,9 +132,9 @@ final class JobQueues {
           case REPAIR -> queueOf(JobPriority.READ).jobs.isEmpty() ? 1 : 0;
           default -> 1;
         };
-    long waited = Math.min(now - lastBatchAt, now - queue.jobs.element().since);
+    long waited = Math.min(now - lastBatchAt, now - queue.jobs.element().job().since);
     long nanos = Math.clamp(waited / 8 * eighths, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
-    return new Slice(queue, Math.min(nanos / JOB_NANOS, BATCH_JOBS), nanos);
+    return new Slice(queue, Math.min(nanos / Job.LEAST_NANOS, BATCH_JOBS), nanos);
   }
 
   private Queue queueOf(JobPriority priority) {
@@ -159,15 +154,12 @@ final class JobQueues {
 
   void failAll() {
     for (Queue queue : queues) {
-      while (queue.jobs.poll() instanceof Job<?> job) {
-        job.failed.run();
+      while (queue.jobs.poll() instanceof Numbered next) {
+        next.job().failed.run();
       }
       queue.publish();
     }
   }
-
-  /** The two outcomes of a job that has run. One of them is to be run as a step. */
-  record Result(Runnable done, Runnable failed) {}
 
   /** The jobs from which one batch may take. */
   final class Offer {
@@ -178,11 +170,15 @@ final class JobQueues {
 
     private Offer(List<Slice> slices) {
       this.slices = slices;
-      Deque<Job<?>> commits = queueOf(JobPriority.COMMIT).jobs;
+      Deque<Numbered> commits = queueOf(JobPriority.COMMIT).jobs;
       nextCommit =
           commits.size() > BATCH_JOBS
               ? slices.getFirst().jobs.getLast().number + 1
               : Long.MAX_VALUE;
+    }
+
+    boolean hasCommits() {
+      return slices.getFirst().queue.priority == JobPriority.COMMIT;
     }
 
     /** Whether it has run a job on which a vote may rest. */
@@ -196,32 +192,32 @@ final class JobQueues {
     }
 
     /** On the store's thread. */
-    List<Result> run(Entries entries) {
+    List<Result> run(Heads heads) {
       List<Result> results = new ArrayList<>();
       long below = nextCommit;
       for (Slice slice : slices) {
         if (slice.queue.priority != JobPriority.COMMIT) {
-          runFor(slice, below, entries, results);
+          runFor(slice, below, heads, results);
           continue;
         }
-        long enough = entries.bytesTouched() + BATCH_BYTES;
-        while (slice.next() instanceof Job<?> job && entries.bytesTouched() < enough) {
-          results.add(job.run(entries));
+        long enough = heads.bytesTouched() + BATCH_BYTES;
+        while (slice.next() instanceof Numbered next && heads.bytesTouched() < enough) {
+          results.add(next.job().run(heads));
           slice.jobsRun++;
         }
-        below = slice.next() instanceof Job<?> left ? left.number : below;
+        below = slice.next() instanceof Numbered left ? left.number : below;
       }
       return results;
     }
 
-    private void runFor(Slice slice, long below, Entries entries, List<Result> results) {
+    private void runFor(Slice slice, long below, Heads heads, List<Result> results) {
       long began = nanoTime.getAsLong();
-      long before = entries.leastNanos();
-      while (slice.next() instanceof Job<?> job
-          && job.number < below
+      long before = heads.leastNanos();
+      while (slice.next() instanceof Numbered next
+          && next.number < below
           && slice.usedNanos < slice.nanos) {
-        results.add(job.run(entries));
-        long least = entries.leastNanos() - before + ++slice.jobsRun * JOB_NANOS;
+        results.add(next.job().run(heads));
+        long least = heads.leastNanos() - before + ++slice.jobsRun * Job.LEAST_NANOS;
         slice.usedNanos = Math.max(nanoTime.getAsLong() - began, least);
       }
     }
@@ -229,7 +225,7 @@ final class JobQueues {
 
   private static final class Slice {
     final Queue queue;
-    final List<Job<?>> jobs;
+    final List<Numbered> jobs;
     final long nanos;
     int jobsRun;
     long usedNanos;
@@ -240,16 +236,15 @@ final class JobQueues {
       jobs = queue.jobs.stream().limit(mostJobs).toList();
     }
 
-    @Nullable Job<?> next() {
+    @Nullable Numbered next() {
       return jobsRun < jobs.size() ? jobs.get(jobsRun) : null;
     }
   }
 
   private static final class Queue {
     final JobPriority priority;
-    final Deque<Job<?>> jobs = new ArrayDeque<>();
-    volatile int depth;
-    volatile long oldestSince;
+    final Deque<Numbered> jobs = new ArrayDeque<>();
+    final QueueGauge gauge = new QueueGauge();
 
     Queue(JobPriority priority) {
       this.priority = priority;
@@ -260,43 +255,9 @@ final class JobQueues {
     }
 
     void publish() {
-      if (jobs.peek() instanceof Job<?> oldest) {
-        oldestSince = oldest.since;
-      }
-      depth = jobs.size();
+      gauge.set(jobs.size(), jobs.isEmpty() ? 0 : jobs.element().job().since);
     }
   }
 
-  private static final class Job<T> {
-    final long number;
-    final long since;
-    final @Nullable NodeId asker;
-    final Function<Entries, T> work;
-    final Consumer<T> done;
-    final Runnable failed;
-    volatile boolean isWanted = true;
-
-    Job(
-        long number,
-        long since,
-        @Nullable NodeId asker,
-        Function<Entries, T> work,
-        Consumer<T> done,
-        Runnable failed) {
-      this.number = number;
-      this.since = since;
-      this.asker = asker;
-      this.work = work;
-      this.done = done;
-      this.failed = failed;
-    }
-
-    Result run(Entries entries) {
-      if (!isWanted) {
-        return new Result(failed, failed);
-      }
-      T result = work.apply(entries);
-      return new Result(() -> done.accept(result), failed);
-    }
-  }
+  private record Numbered(long number, Job<Heads, ?> job) {}
 }

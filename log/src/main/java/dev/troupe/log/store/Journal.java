@@ -3,9 +3,14 @@ package dev.troupe.log.store;
 import dev.troupe.log.wire.Buffers;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
+import dev.troupe.state.disk.Storage;
+import dev.troupe.state.disk.Table;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,24 +22,28 @@ import org.jspecify.annotations.Nullable;
 final class Journal {
   /** Takes the changes that were found on the disk. */
   interface Replay {
-    void onChange(long number, int shard, SeatEntry entry);
+    void onChange(long number, int shard, Bytes name, Bytes entry);
   }
 
-  private record Page(long first, long end, int bytes) {}
+  private record Page(long first, long end) {}
 
-  private final Draft draft;
+  private final Table table;
+  private final SortedMap<byte[], byte @Nullable []> rows = new TreeMap<>(Arrays::compareUnsigned);
   private final Deque<Page> pages = new ArrayDeque<>();
   private @Nullable ByteBuffer open;
   private long firstOfOpen;
   private long next;
-  private long bytes;
 
-  Journal(Draft draft) {
-    this.draft = draft;
+  private Journal(Table table) {
+    this.table = table;
+  }
+
+  static Journal open(Storage storage, Table table) {
+    return new Journal(table);
   }
 
   void replay(Replay replay) {
-    draft.scan(
+    table.scan(
         LogLayout.pageKey(0),
         LogLayout.pageKey(Long.MAX_VALUE),
         (key, _) -> {
@@ -42,11 +51,13 @@ final class Journal {
           return false;
         });
     firstOfOpen = next;
-    while (draft.get(LogLayout.pageKey(next)) instanceof byte[] page && page.length > 1) {
+    while (table.get(LogLayout.pageKey(next)) instanceof byte[] page && page.length > 1) {
       for (ByteBuffer in = LogLayout.open(page); in.hasRemaining(); ) {
-        replay.onChange(next++, in.getShort(), LogLayout.entry(LogLayout.bytes(in), in));
+        int shard = in.getShort();
+        SeatEntry entry = LogLayout.entry(LogLayout.bytes(in), in);
+        replay.onChange(next++, shard, entry.name(), LogLayout.encoded(entry));
       }
-      onClosed(page.length);
+      onClosed();
     }
   }
 
@@ -55,26 +66,15 @@ final class Journal {
     return next;
   }
 
-  /** What all pages take. */
-  long bytes() {
-    return bytes;
-  }
-
   /** What has been added since the last page was closed. */
   int openBytes() {
     return open == null ? 0 : open.position();
   }
 
   /** Returns the change's number. */
-  long add(int shard, SeatEntry entry) {
-    LogLayout.put(begin(shard, entry.name(), LogLayout.sizeOf(entry)), entry);
-    return next++;
-  }
-
-  /** The same for an entry that is encoded. */
-  void add(int shard, Bytes name, Bytes entry) {
+  long add(int shard, Bytes name, Bytes entry) {
     LogLayout.putBare(begin(shard, name, entry.length()), entry);
-    next++;
+    return next++;
   }
 
   private ByteBuffer begin(int shard, Bytes name, int entryBytes) {
@@ -86,30 +86,35 @@ final class Journal {
     return LogLayout.put(page.putShort((short) shard), name);
   }
 
-  void closePage() {
+  /** Returns once all changes are synced, and tells whether it has written anything. */
+  boolean commit() {
     if (open != null && open.position() > 0) {
-      byte[] page = LogLayout.written(open);
+      rows.put(LogLayout.pageKey(firstOfOpen), LogLayout.written(open));
       open.clear();
-      draft.put(LogLayout.pageKey(firstOfOpen), page);
-      onClosed(page.length);
+      onClosed();
     }
+    if (rows.isEmpty()) {
+      return false;
+    }
+    table.write(rows);
+    rows.clear();
+    table.sync();
+    return true;
   }
 
   /** Deletes the pages that have only changes below this number. */
   void dropBelow(long number) {
     while (!pages.isEmpty() && pages.element().end() <= number) {
       Page oldest = pages.remove();
-      bytes -= oldest.bytes();
-      draft.delete(LogLayout.pageKey(oldest.first()));
+      rows.put(LogLayout.pageKey(oldest.first()), null);
       if (pages.isEmpty()) {
-        draft.put(LogLayout.pageKey(oldest.end()), new byte[] {LogLayout.FORMAT});
+        rows.put(LogLayout.pageKey(oldest.end()), new byte[] {LogLayout.FORMAT});
       }
     }
   }
 
-  private void onClosed(int length) {
-    pages.add(new Page(firstOfOpen, next, length));
+  private void onClosed() {
+    pages.add(new Page(firstOfOpen, next));
     firstOfOpen = next;
-    bytes += length;
   }
 }

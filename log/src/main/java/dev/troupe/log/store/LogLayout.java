@@ -26,11 +26,13 @@ import org.jspecify.annotations.Nullable;
  * 'e' time shard name          some of the name's blocks have expired by then
  * 'f' shard                    its {@link Floor}
  * 'h' shard name               a format byte, a {@link LogSlot}'s figures, and its entry
+ * 'j' shard                    its rows have all changes below this number of the journal
  * 'm' shard                    the view of the group's step since which this store has merged
  * 'p' number                   a format byte and one of the {@link FormerPages}
  * 'r' time shard name          the name's first reminder is due then
  * 's' shard name last author   a stray: a block that may or may not be in the log
- * 'u'                          how many bytes all runs take, and the records in the heads' rows
+ * 't' stripe                   its rows have no change from this number of the journal on
+ * 'u' stripe                   added up, what all runs take, and the records in the heads' rows
  * 'w'                          a format byte, the journal's identity, and where it begins
  * </pre>
  */
@@ -41,6 +43,13 @@ final class LogLayout {
   static final byte COUNTED = 3;
 
   static final byte PAGES = 'p';
+  static final byte SEALED = 'j';
+  static final byte USAGE = 'u';
+  static final byte REACHED = 't';
+
+  /** In the journal, the entry of this name is its shard's {@link Floor}. No log has it. */
+  static final Bytes ALL_NAMES = Bytes.EMPTY;
+
   static final int HEAD_PREFIX_BYTES = 1 + Short.BYTES;
   static final int EXPIRY_PREFIX_BYTES = 1 + Long.BYTES;
 
@@ -84,11 +93,39 @@ final class LogLayout {
   }
 
   static byte[] floorKey(int shard) {
-    return ByteBuffer.allocate(1 + Short.BYTES).put((byte) 'f').putShort((short) shard).array();
+    return numberedKey((byte) 'f', shard);
   }
 
   static byte[] mergedKey(int shard) {
-    return ByteBuffer.allocate(1 + Short.BYTES).put((byte) 'm').putShort((short) shard).array();
+    return numberedKey((byte) 'm', shard);
+  }
+
+  static byte[] sealedKey(int shard) {
+    return numberedKey(SEALED, shard);
+  }
+
+  static byte[] usageKey(int stripe) {
+    return numberedKey(USAGE, stripe);
+  }
+
+  static byte[] reachedKey(int stripe) {
+    return numberedKey(REACHED, stripe);
+  }
+
+  private static byte[] numberedKey(byte kind, int number) {
+    return ByteBuffer.allocate(1 + Short.BYTES).put(kind).putShort((short) number).array();
+  }
+
+  static byte[] rowOf(long number) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+  }
+
+  static SeatEntry entryOf(Floor floor) {
+    return new SeatEntry(ALL_NAMES, floor.promise(), floor.complete(Head.NONE));
+  }
+
+  static Floor floorIn(SeatEntry ofAllNames) {
+    return new Floor(ofAllNames.promise(), ofAllNames.head().version().ballot());
   }
 
   static byte[] rowOf(Floor floor) {
@@ -104,10 +141,6 @@ final class LogLayout {
     var in = ByteBuffer.wrap(row);
     return new Floor(
         new Ballot(in.getLong(), in.getLong()), new Ballot(in.getLong(), in.getLong()));
-  }
-
-  static byte[] usageKey() {
-    return new byte[] {'u'};
   }
 
   static byte[] journalKey() {
@@ -148,6 +181,12 @@ final class LogLayout {
 
   static int sizeOf(Bytes bytes) {
     return Integer.BYTES + bytes.length();
+  }
+
+  static Bytes encoded(SeatEntry entry) {
+    var out = ByteBuffer.allocate(sizeOf(entry));
+    put(out, entry);
+    return Bytes.copyOf(out.array());
   }
 
   static void put(ByteBuffer out, SeatEntry entry) {

@@ -26,11 +26,11 @@ final class LogSlot {
   final Bytes name;
   SeatEntry entry;
 
-  /** Its rows have all changes below this number of the journal. */
+  /** It has all changes below this number of the journal. */
   long writtenBelow;
 
-  /** Null unless it stays in memory. */
-  @Nullable CachedSlot held;
+  /** The place among its shard's {@link Changes} of the last that it has. */
+  long place = Changes.NOWHERE;
 
   /** The records up to this offset have expired. */
   long floor;
@@ -72,17 +72,6 @@ final class LogSlot {
     }
   }
 
-  LogSlot(CachedSlot held) {
-    this.held = held;
-    shard = held.shard;
-    name = held.name;
-    counted = held.counted;
-    run = ByteBuffer.wrap(held.bytes).position(held.runBytes);
-    runLast = run.getLong();
-    entry = read(run);
-    run.position(held.runBytes);
-  }
-
   private SeatEntry read(ByteBuffer in) {
     writtenBelow = in.getLong();
     floor = in.getLong();
@@ -97,15 +86,6 @@ final class LogSlot {
   private void put(ByteBuffer out) {
     out.putLong(writtenBelow).putLong(floor).putLong(whole).putLong(top);
     LogLayout.put(out.putLong(oldestMillis).putLong(oldestBytes).putLong(expiry), entry);
-  }
-
-  void copyTo(CachedSlot target) {
-    target.runBytes = run.position();
-    target.counted = counted;
-    target.unwritten = run.position() + bytesInHead() - counted;
-    run = Buffers.withRoom(run, Long.BYTES + HEADER_BYTES + LogLayout.sizeOf(entry));
-    put(run.putLong(runLast));
-    target.bytes = run.position(target.runBytes).array();
   }
 
   /** Whether the run, which is not in a row yet, has the record after that offset. */
@@ -135,11 +115,10 @@ final class LogSlot {
   }
 
   /** Brings all its rows up to date, those of the indexes too. */
-  void write(Draft draft, long nextChange, Cutoff by) {
+  void write(Draft draft, Cutoff by) {
     writeRun(draft);
     draft.count(bytesInHead() - counted);
     counted = bytesInHead();
-    writtenBelow = nextChange;
     long indexed = expiry;
     expiry = expiry(by);
     if (entry.promise().equals(Ballot.NONE)) {

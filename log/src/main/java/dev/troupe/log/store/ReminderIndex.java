@@ -61,7 +61,7 @@ public final class ReminderIndex {
     return found;
   }
 
-  /** Its rows are committed together with the journal's page, so a replay leaves them alone. */
+  /** Only together with the writing of the name's slot. */
   void onChange(int shard, Bytes name, Head before, Head after) {
     if (before.setMillis() != after.setMillis()) {
       if (before.setMillis() > 0) {

@@ -111,14 +111,31 @@ public final class ReminderScheduler {
       long now = wallMillis.getAsLong();
       long nanoTime = host.nanoTime();
       long end = now - (isFull ? OVERDUE_MILLIS : 0);
-      store.submit(
-          JobPriority.READ,
-          entries ->
-              new Found(
-                  entries.reminderIndex().between(after, end, NAMES_A_PAGE),
-                  isFull ? setBack.passed(entries, now + OVERDUE_MILLIS, nanoTime) : List.of()),
-          found -> onPage(found.byTimeOfDay(), found.bySteadyClock(), end),
-          this::later);
+      store
+          .rows()
+          .submitToAll(
+              JobPriority.READ,
+              entries -> {
+                entries.indexReminders();
+                return true;
+              },
+              _ -> readIndex(after, end, now, nanoTime),
+              this::later);
+    }
+
+    /** The index is of all stripes, so any of them can read it. */
+    private void readIndex(Due after, long end, long now, long nanoTime) {
+      store
+          .rows()
+          .submit(
+              0,
+              JobPriority.READ,
+              entries ->
+                  new Found(
+                      entries.reminderIndex().between(after, end, NAMES_A_PAGE),
+                      isFull ? setBack.passed(entries, now + OVERDUE_MILLIS, nanoTime) : List.of()),
+              found -> onPage(found.byTimeOfDay(), found.bySteadyClock(), end),
+              this::later);
     }
 
     private void onPage(List<Due> page, List<Due> others, long end) {
@@ -164,17 +181,19 @@ public final class ReminderScheduler {
         startProcess(due, done);
         return;
       }
-      store.submit(
-          JobPriority.READ,
-          entries -> entries.get(due.shard(), due.name()).head(),
-          head -> {
-            if (head.dueMillis() == due.millis()) {
-              askOthers(due, head.version(), done);
-            } else {
-              done.run();
-            }
-          },
-          done);
+      store
+          .rows()
+          .lookUp(
+              null,
+              heads -> heads.get(due.shard(), due.name()).head(),
+              head -> {
+                if (head.dueMillis() == due.millis()) {
+                  askOthers(due, head.version(), done);
+                } else {
+                  done.run();
+                }
+              },
+              done);
     }
 
     private void askOthers(Due due, Version own, Runnable done) {
@@ -192,17 +211,21 @@ public final class ReminderScheduler {
     }
 
     private void take(Due due, SeatEntry newer, Runnable done) {
+      Runnable ended =
+          () -> {
+            if (newer.head().chain() != null) {
+              repairs.lookAt(due.shard(), due.name());
+            }
+            done.run();
+          };
       store.submit(
           JobPriority.READ,
-          entries -> {
-            entries.merge(due.shard(), newer);
+          heads -> {
+            heads.merge(due.shard(), newer);
             return true;
           },
-          _ -> done.run(),
-          done);
-      if (newer.head().chain() != null) {
-        repairs.lookAt(due.shard(), due.name());
-      }
+          _ -> ended.run(),
+          ended);
     }
 
     private void startProcess(Due due, Runnable done) {

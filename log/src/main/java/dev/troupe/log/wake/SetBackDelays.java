@@ -38,7 +38,7 @@ final class SetBackDelays {
     for (Due set : page) {
       Long passedAt = earlier.remove(set);
       if (passedAt == null || passedAt <= steady) {
-        Head head = entries.get(set.shard(), set.name()).head();
+        Head head = entries.syncedHeads().get(set.shard(), set.name()).head();
         if (passedAt != null) {
           passed.add(new Due(head.dueMillis(), set.shard(), set.name()));
         }

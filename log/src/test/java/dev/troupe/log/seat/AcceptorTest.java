@@ -3,7 +3,8 @@ package dev.troupe.log.seat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.log.store.CommitEncoder;
-import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.Heads;
+import dev.troupe.log.store.OpenStore;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogOperation;
@@ -20,7 +21,7 @@ class AcceptorTest {
   private static final Ballot LOW = new Ballot(1, 9);
   private static final Ballot HIGH = new Ballot(2, -9);
 
-  private final Entries entries = new Entries(new MemoryStorage(), 0);
+  private final Heads heads = new OpenStore(new MemoryStorage(), 1, 0, 0).heads();
 
   @Test
   void aCommitThatArrivesLateLeavesTheHigherHead() {
@@ -43,19 +44,19 @@ class AcceptorTest {
   void aPromiseWithoutAHeadIsMergedToo() {
     commit(LOW, 1);
     var promised = new SeatEntry(NAME, HIGH, head(LOW, 1));
-    assertThat(promised.digest().addsTo(entries.get(0, NAME).digest())).isTrue();
+    assertThat(promised.digest().addsTo(heads.get(0, NAME).digest())).isTrue();
 
-    entries.put(0, entries.get(0, NAME).merge(promised));
+    heads.put(0, heads.get(0, NAME).merge(promised));
 
     assertThat(commit(LOW, 2)).isEqualTo(new Verdict.Outbid(HIGH));
   }
 
   private Verdict promise(Ballot ballot) {
-    return Acceptor.apply(entries, 0, new LogOperation.Promise(NAME, ballot));
+    return Acceptor.apply(heads, 0, new LogOperation.Promise(NAME, ballot));
   }
 
   private Verdict commit(Ballot ballot, long number) {
-    return Acceptor.apply(entries, 0, new CommitEncoder().pack(NAME, head(ballot, number)));
+    return Acceptor.apply(heads, 0, new CommitEncoder().pack(NAME, head(ballot, number)));
   }
 
   private static Head head(Ballot ballot, long number) {

@@ -6,6 +6,7 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedStore;
 import dev.troupe.cluster.view.Shards;
 import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.OpenStore;
 import dev.troupe.log.store.ReminderIndex;
 import dev.troupe.log.store.SpiedSegments;
 import dev.troupe.log.wire.SeatEntry;
@@ -36,6 +37,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   private @Nullable Entries recovered;
   private long recoveredVersion;
   private boolean isNearlyFull;
+  private long memoryBytes = super.memoryBytes();
   private IntConsumer onWritten = _ -> {};
   private Runnable onRow = () -> {};
 
@@ -154,6 +156,16 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
     return copy;
   }
 
+  /** For the stores that are opened from now on. */
+  void setMemoryBytes(long bytes) {
+    memoryBytes = bytes;
+  }
+
+  @Override
+  public long memoryBytes() {
+    return memoryBytes;
+  }
+
   /** From now on it says so, or not. */
   public void setNearlyFull(boolean isIt) {
     isNearlyFull = isIt;
@@ -187,10 +199,14 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   /** What a start would find in what is synced. It must not be synced itself. */
   Entries recovered() {
     if (condition() == Condition.DAMAGED) {
-      return new Entries(new MemoryStorage(), 0);
+      return new OpenStore(new MemoryStorage(), 1, 0, 0).stripe(0);
     }
     if (recovered == null || recoveredVersion != version()) {
-      recovered = new Entries(this, 0);
+      var copy = new MemoryStorage();
+      copy.copyFrom(this);
+      var store = new OpenStore(copy, 1, Long.MAX_VALUE, 0);
+      store.sealAll();
+      recovered = store.stripe(0);
       recoveredVersion = version();
     }
     return recovered;

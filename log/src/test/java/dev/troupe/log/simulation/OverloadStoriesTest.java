@@ -29,6 +29,11 @@ class OverloadStoriesTest {
   private int loaded;
   private int confirmed;
 
+  /** That of a node with a heap of 4 GiB, on which a burst waits in memory to be sealed. */
+  private long memoryBytes = 512 << 20;
+
+  private int bytesASecond = BYTES_A_SECOND;
+
   @Test
   void aBurstOfSavesCostsNoEntityItsName() {
     start();
@@ -43,6 +48,14 @@ class OverloadStoriesTest {
     assertThat(confirmed).isEqualTo(ENTITIES);
 
     assertThat(loaded).isZero();
+  }
+
+  /** Each save is then written twice at once, so this disk stores them as fast as the others. */
+  @Test
+  void norDoesItWhileCommitsWaitForRoomInMemory() {
+    memoryBytes = 0;
+    bytesASecond = 2 * BYTES_A_SECOND;
+    aBurstOfSavesCostsNoEntityItsName();
   }
 
   @Test
@@ -84,6 +97,7 @@ class OverloadStoriesTest {
 
   private void start() {
     simulation.start(cluster, 3);
+    simulation.machines().forEach(machine -> LogDisk.of(machine).setMemoryBytes(memoryBytes));
     cluster.awaitReady();
     var _ = sendToAll(VALUE_BYTES);
     simulation.runFor(ofSeconds(10));
@@ -91,7 +105,7 @@ class OverloadStoriesTest {
   }
 
   private void limitDisks() {
-    simulation.machines().forEach(machine -> LogDisk.limit(machine, BYTES_A_SECOND));
+    simulation.machines().forEach(machine -> LogDisk.limit(machine, bytesASecond));
   }
 
   /** Returns the ends of the processes that get it. */

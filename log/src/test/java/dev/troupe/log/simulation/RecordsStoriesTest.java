@@ -14,6 +14,7 @@ import dev.troupe.log.runtime.Listed;
 import dev.troupe.log.runtime.LogRecord;
 import dev.troupe.log.runtime.Tip;
 import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.OpenStore;
 import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -183,13 +184,15 @@ class RecordsStoriesTest extends RecordsStories {
 
   private void deleteEarlyOn(Machine ahead) {
     ahead.crash();
-    var entries = new Entries(LogDisk.of(ahead), 0);
-    entries.writeChanges();
+    var store = new OpenStore(LogDisk.of(ahead), 1, 0, 0);
+    store.sealAll();
+    Entries entries = store.stripe(0);
     var rule =
         new Cutoff.Rule(
             Bytes.EMPTY, new KeptLimits(keptFor.toMillis(), KeptLimits.UNLIMITED), true);
     entries.expiries().expireSome(new Cutoff(keptFor.multipliedBy(2).toMillis(), List.of(rule)));
-    assertThat(entries.writeChanges()).isTrue();
+    assertThat(entries.writeChanges().changedShards().isEmpty()).isFalse();
+    store.syncRows();
     ahead.start();
     simulation.runFor(ofSeconds(15));
   }

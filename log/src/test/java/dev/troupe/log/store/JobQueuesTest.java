@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class JobQueuesTest {
   private static final long MILLI = 1_000_000;
 
-  private final Entries entries = new Entries(new MemoryStorage(), 0);
+  private final Heads heads = new OpenStore(new MemoryStorage(), 1, 0, 0).heads();
   private final List<JobPriority> done = new ArrayList<>();
   private final Map<JobPriority, Long> used = new EnumMap<>(JobPriority.class);
   private long now;
@@ -113,7 +113,7 @@ class JobQueuesTest {
 
   @Test
   void aFullQueueRefusesAndLeavesTheOthersAlone() {
-    add(JobPriority.REPAIR, JobQueues.MOST_JOBS, 0);
+    add(JobPriority.REPAIR, Job.MOST_WAITING, 0);
 
     assertThat(addFor(null, JobPriority.REPAIR, 0)).isFalse();
     assertThat(addFor(null, JobPriority.COMMIT, 0)).isTrue();
@@ -125,7 +125,7 @@ class JobQueuesTest {
 
   private void runBatch() {
     if (queues.nextOffer() instanceof Offer offer) {
-      var results = offer.run(entries);
+      var results = offer.run(heads);
       queues.onRun(offer);
       results.forEach(result -> result.done().run());
     } else {

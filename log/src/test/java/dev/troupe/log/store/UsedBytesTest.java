@@ -33,16 +33,17 @@ class UsedBytesTest {
         Head.NONE
             .with(new Version(ballot, 0))
             .with(new Chain(new Epoch(1, 0, 0, 0), 0, 1, 1, 0, block));
-    var old = new Entries(disk, 0);
-    old.put(0, new SeatEntry(NAME, ballot, head));
-    old.writeChanges();
+    var old = new OpenStore(disk, 1, 0, 0);
+    old.heads().put(0, new SeatEntry(NAME, ballot, head));
+    old.heads().commit();
+    old.sealAll();
     byte[] row = requireNonNull(disk.get(LogLayout.headKey(0, NAME))).clone();
     row[0] = LogLayout.FORMAT;
     var uncounted = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
     uncounted.put(LogLayout.headKey(0, NAME), row);
-    uncounted.put(LogLayout.usageKey(), null);
+    uncounted.put(LogLayout.usageKey(0), null);
     disk.commit(uncounted);
-    var entries = new Entries(disk, 0);
+    Entries entries = new OpenStore(disk, 1, 0, 0).stripe(0);
     var rules = List.of(new Cutoff.Rule(NAME, new KeptLimits(1_000, 1_000), true));
     assertThat(entries.usedBytes()).isZero();
 

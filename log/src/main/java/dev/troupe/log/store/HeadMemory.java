@@ -1,0 +1,141 @@
+package dev.troupe.log.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link ShardHeads} of one store, their bounds, and when each is due to be sealed.
+ * Thread-safe.
+ *
+ * <p>Half of the memory is for the tables, in equal parts for the shards that are in use. The other
+ * half is for changes. The shards are sealed in turn, so each holds half of a round's changes on
+ * average, and a round is longer than the memory.
+ */
+final class HeadMemory {
+  /** This bounds the replay at a start to a second or two. */
+  private static final long MOST_CHANGE_BYTES = 256 << 20;
+
+  /** Commits wait for no less, since one batch may be half of this. */
+  private static final long LEAST_LIMIT = 8 << 20;
+
+  /** A shard with so much is due, since one name's changes are sealed in one go. */
+  private static final long SHARD_BYTES = 16 << 20;
+
+  private static final int MOST_TABLE_BYTES = 256 << 20;
+
+  private final long seed;
+  private final long tableBytes;
+  private final long changeBytes;
+  private final long roundBytes;
+  private final ChunkPool pool;
+  private volatile List<@Nullable ShardHeads> shards = List.of();
+  private volatile List<ShardHeads> inUse = List.of();
+  private volatile long synced;
+  private volatile long dueBelow;
+
+  /** The last that was found too large. */
+  private volatile @Nullable ShardHeads largest;
+
+  HeadMemory(long bytes, long seed) {
+    this.seed = seed;
+    tableBytes = bytes / 2;
+    changeBytes = Math.min(bytes / 2, MOST_CHANGE_BYTES);
+    roundBytes = changeBytes * 3 / 2;
+    pool = new ChunkPool(Math.clamp(changeBytes / 4096, 256, 64 << 10));
+  }
+
+  /** Null if nothing of it has been changed or loaded. */
+  @Nullable ShardHeads find(int shard) {
+    List<@Nullable ShardHeads> all = shards;
+    return shard < all.size() ? all.get(shard) : null;
+  }
+
+  ShardHeads of(int shard) {
+    return find(shard) instanceof ShardHeads found ? found : make(shard);
+  }
+
+  private synchronized ShardHeads make(int shard) {
+    if (find(shard) instanceof ShardHeads found) {
+      return found;
+    }
+    var made = new ShardHeads(pool, this::bytesOfATable, seed);
+    List<@Nullable ShardHeads> all = new ArrayList<>(shards);
+    while (all.size() <= shard) {
+      all.add(null);
+    }
+    all.set(shard, made);
+    List<ShardHeads> used = new ArrayList<>(inUse);
+    used.add(made);
+    inUse = used;
+    shards = all;
+    return made;
+  }
+
+  private int bytesOfATable() {
+    return (int) Math.min(tableBytes / inUse.size(), MOST_TABLE_BYTES);
+  }
+
+  /** No shard from here on is in use. */
+  int shards() {
+    return shards.size();
+  }
+
+  List<ShardHeads> inUse() {
+    return inUse;
+  }
+
+  /** The changes below this number are synced. Only the writing thread sees the others. */
+  long synced() {
+    return synced;
+  }
+
+  void onSynced(long number) {
+    synced = number;
+  }
+
+  void onAdded(ShardHeads shard) {
+    if (shard.heldBytes() > 4 * SHARD_BYTES) {
+      largest = shard;
+    }
+  }
+
+  /** Whether changes must wait until some are sealed. */
+  boolean isFull() {
+    return pool.heldBytes() > Math.max(changeBytes, LEAST_LIMIT)
+        || (largest instanceof ShardHeads shard && shard.heldBytes() > 4 * SHARD_BYTES);
+  }
+
+  /** The changes below this number are due, however much room there is. */
+  void setDueBelow(long number) {
+    dueBelow = Math.max(dueBelow, number);
+  }
+
+  boolean isDue(ShardHeads shard) {
+    long oldest = shard.oldestNumber();
+    long mostAge = pool.heldBytes() > roundBytes / 2 ? roundBytes / 2 : roundBytes;
+    return oldest < synced
+        && (oldest < dueBelow
+            || shard.ageBytes() > mostAge
+            || shard.heldBytes() > SHARD_BYTES
+            || isFull());
+  }
+
+  /** It changes whenever it is worth looking for shards that are due. */
+  long stage() {
+    return pool.takenBytes() / Math.max(1, changeBytes / 256) + dueBelow;
+  }
+
+  long takenBytes() {
+    return pool.takenBytes();
+  }
+
+  long unsealedWeight() {
+    return inUse.stream().mapToLong(ShardHeads::unsealedWeight).sum();
+  }
+
+  /** The lowest number that the journal must keep. */
+  long oldestNumber() {
+    return inUse.stream().mapToLong(ShardHeads::oldestNumber).min().orElse(Changes.NO_NUMBER);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.troupe.log.store;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.disk.Storage;
+import dev.troupe.state.disk.StorageException;
+import dev.troupe.state.disk.Table;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/**
+ * One opening of the logs on a disk, with a part for each kind of thread: {@link Heads} for the one
+ * that writes, {@link Entries} for that of each stripe, and {@link SyncedHeads} for any. After a
+ * {@link StorageException} it must be made anew.
+ */
+public final class OpenStore {
+  /** The first byte of the keys of the journal. */
+  public static final byte SHORT_LIVED = LogLayout.PAGES;
+
+  private final Table table;
+  private final Journal journal;
+  private final HeadMemory memory;
+  private final Heads heads;
+  private final SyncedHeads syncedHeads;
+  private final List<Entries> stripes;
+
+  /**
+   * Reads the journal. It writes only if the changes that are not sealed do not fit its memory.
+   *
+   * @param seed a random number
+   */
+  public OpenStore(Storage storage, int stripeCount, long memoryBytes, long seed) {
+    table = storage.open();
+    journal = Journal.open(storage, table);
+    memory = new HeadMemory(memoryBytes, seed);
+    heads = new Heads(table, journal, memory);
+    syncedHeads = new SyncedHeads(table, memory);
+    var usedBytes =
+        new AtomicLong(numbersUnder(LogLayout.USAGE).values().stream().reduce(0L, Long::sum));
+    stripes =
+        IntStream.range(0, stripeCount)
+            .mapToObj(it -> new Entries(this, it, memory, new Draft(table, it, usedBytes)))
+            .toList();
+    replay();
+  }
+
+  private void replay() {
+    Map<Bytes, Long> sealedBelow = numbersUnder(LogLayout.SEALED);
+    long reached = numbersUnder(LogLayout.REACHED).values().stream().reduce(0L, Math::max);
+    journal.replay(
+        (number, shard, name, entry) -> {
+          if (number >= sealedBelow.getOrDefault(Bytes.copyOf(LogLayout.sealedKey(shard)), 0L)) {
+            ShardHeads into = memory.of(shard);
+            into.add(number, name, entry, Outline.of(entry), true);
+            memory.onAdded(into);
+            if (memory.isFull()) {
+              memory.onSynced(number + 1);
+              sealAll();
+            }
+          }
+        });
+    if (reached > journal.next()) {
+      throw new StorageException("the journal of the logs is older than their rows", true, null);
+    }
+    memory.onSynced(journal.next());
+    stripes.forEach(Entries::advance);
+  }
+
+  private Map<Bytes, Long> numbersUnder(byte kind) {
+    Map<Bytes, Long> all = new HashMap<>();
+    table.scan(
+        new byte[] {kind},
+        new byte[] {(byte) (kind + 1)},
+        (key, row) -> all.put(Bytes.copyOf(key), ByteBuffer.wrap(row).getLong()) == null);
+    return all;
+  }
+
+  public Heads heads() {
+    return heads;
+  }
+
+  public SyncedHeads syncedHeads() {
+    return syncedHeads;
+  }
+
+  public Entries stripe(int stripe) {
+    return stripes.get(stripe);
+  }
+
+  public int stripeOf(int shard) {
+    return shard % stripes.size();
+  }
+
+  HeadMemory memory() {
+    return memory;
+  }
+
+  /** Returns once all rows that were written are synced. Any thread may call it. */
+  public void syncRows() {
+    table.sync();
+  }
+
+  /** Seals all that is synced, and syncs the rows. No other thread may use a stripe meanwhile. */
+  public void sealAll() {
+    memory.setDueBelow(memory.synced());
+    sealWhatIsDue();
+  }
+
+  /** The same for the shards that are due. */
+  public void sealWhatIsDue() {
+    List<Sealer.Pass> passes = new ArrayList<>();
+    for (Entries entries : stripes) {
+      entries.advance();
+      for (boolean hasMore = true; hasMore; ) {
+        hasMore = entries.sealer().sealSome();
+        passes.addAll(entries.writeChanges().passes());
+      }
+    }
+    if (!passes.isEmpty()) {
+      syncRows();
+      passes.forEach(Sealer.Pass::end);
+    }
+  }
+}

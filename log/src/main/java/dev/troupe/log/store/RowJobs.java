@@ -1,0 +1,260 @@
+package dev.troupe.log.store;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.log.store.StripeQueues.Queued;
+import dev.troupe.log.store.StripeQueues.Ran;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs all of the store's work that changes no head, beside the writing thread: reads, the pages of
+ * merges, repairs, expiry and sealing. The shards fall into stripes, each of which has one thread
+ * at a time. Of each job, one of the two callbacks runs, as a later step.
+ *
+ * <p><b>Invariant:</b> a job begins only once every commit that came earlier is synced. So the
+ * answer to a merge has every commit that was let in under an earlier roster.
+ */
+public final class RowJobs {
+  static final int STRIPES = 4;
+
+  private static final long QUIET_AFTER_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** The writing thread's side. */
+  interface Gate extends StoreThreads.Owner {
+    /** Runs a task in a step, once the store was opened and all earlier commits have ended. */
+    void afterEarlierCommits(Runnable task);
+  }
+
+  private record Batch(Ran ran, boolean maySealMore, Entries.Written written) {}
+
+  private final Host<?> host;
+  private final Gate gate;
+  private final StoreThreads threads;
+  private final Lookups lookups;
+  private final RowSyncs syncs;
+  private final List<Stripe> stripes;
+  private long lastCommitAt;
+  private long stageOfLastLook = -1;
+
+  RowJobs(Host<?> host, Gate gate) {
+    this.host = host;
+    this.gate = gate;
+    threads = new StoreThreads(host, gate);
+    lookups = new Lookups(host, threads, gate);
+    syncs = new RowSyncs(host, threads, this::onPassesEnded);
+    stripes = IntStream.range(0, STRIPES).mapToObj(Stripe::new).toList();
+    lastCommitAt = host.nanoTime() - QUIET_AFTER_NANOS;
+  }
+
+  /** The job may use only that shard. One that has failed may yet take effect. */
+  public <T> void submit(
+      int shard,
+      JobPriority priority,
+      Function<Entries, T> work,
+      Consumer<T> done,
+      Runnable failed) {
+    submitFor(null, shard, priority, work, done, failed);
+  }
+
+  /** The same for a job that is of no use once its asker's stream has ended. */
+  public <T> void submitFor(
+      @Nullable NodeId asker,
+      int shard,
+      JobPriority priority,
+      Function<Entries, T> work,
+      Consumer<T> done,
+      Runnable failed) {
+    var job = new Job<>(host.nanoTime(), asker, work, done, failed);
+    stripes.get(shard % STRIPES).submit(new Queued(shard, priority, job));
+  }
+
+  /** Runs a job on each stripe. It has failed if any of those has. */
+  public <T> void submitToAll(
+      JobPriority priority, Function<Entries, T> work, Consumer<List<T>> done, Runnable failed) {
+    List<T> results = new ArrayList<>();
+    var ended = new int[1];
+    Runnable onEnded =
+        () -> {
+          if (++ended[0] == STRIPES && results.size() == STRIPES) {
+            done.accept(results);
+          } else if (ended[0] == STRIPES) {
+            failed.run();
+          }
+        };
+    Consumer<T> onDone = results::add;
+    for (Stripe stripe : stripes) {
+      var job = new Job<>(host.nanoTime(), null, work, onDone.andThen(_ -> onEnded.run()), onEnded);
+      stripe.submit(new Queued(StripeQueues.ANY_SHARD, priority, job));
+    }
+  }
+
+  /** Runs a job that reads the entries of any shards, and waits for no stripe. */
+  public <T> void lookUp(
+      @Nullable NodeId asker, Function<SyncedHeads, T> work, Consumer<T> done, Runnable failed) {
+    var job = new Job<>(host.nanoTime(), asker, work, done, failed);
+    gate.afterEarlierCommits(
+        () -> {
+          if (threads.store() == null || !lookups.add(job)) {
+            host.execute(failed);
+          }
+        });
+  }
+
+  void abandon(NodeId asker) {
+    lookups.abandon(asker);
+    stripes.forEach(stripe -> stripe.queues.abandon(asker));
+  }
+
+  /** Thread-safe. */
+  QueueLoad loadOf(JobPriority priority) {
+    QueueLoad load = priority == JobPriority.READ ? lookups.load() : QueueLoad.NONE;
+    for (Stripe stripe : stripes) {
+      load = load.plus(stripe.queues.loadOf(priority));
+    }
+    return load;
+  }
+
+  /** Thread-safe. */
+  boolean hasHung() {
+    return threads.hasHung();
+  }
+
+  /** A batch of the writing thread is synced, and nothing has failed. */
+  void onCommitted(OpenStore store, boolean hadCommits) {
+    threads.start(store);
+    lastCommitAt = hadCommits ? host.nanoTime() : lastCommitAt;
+    long stage = store.memory().stage();
+    if (stage != stageOfLastLook || store.memory().isFull()) {
+      stageOfLastLook = stage;
+      sealWhatIsDue(store);
+    }
+  }
+
+  private void onPassesEnded() {
+    if (threads.store() instanceof OpenStore store) {
+      sealWhatIsDue(store);
+      gate.onRoom();
+    }
+  }
+
+  private void sealWhatIsDue(OpenStore store) {
+    HeadMemory memory = store.memory();
+    for (int shard = 0; shard < memory.shards(); shard++) {
+      if (memory.find(shard) instanceof ShardHeads heads && memory.isDue(heads)) {
+        stripes.get(shard % STRIPES).sealSoon();
+      }
+    }
+  }
+
+  boolean isStarted() {
+    return threads.store() != null;
+  }
+
+  /** No more work begins. Returns whether none is under way. */
+  boolean stop() {
+    threads.stop();
+    return threads.isIdle();
+  }
+
+  /** Only once it has stopped. */
+  void failAll() {
+    stageOfLastLook = -1;
+    syncs.failAll();
+    lookups.failAll();
+    stripes.forEach(Stripe::failAll);
+  }
+
+  private final class Stripe {
+    private final int number;
+    private final StripeQueues queues = new StripeQueues(host::nanoTime);
+    private boolean isRunning;
+    private boolean isDue;
+    private boolean isTimed;
+    private boolean maySeal;
+
+    Stripe(int number) {
+      this.number = number;
+    }
+
+    void submit(Queued queued) {
+      gate.afterEarlierCommits(
+          () -> {
+            if (threads.store() == null || !queues.add(queued)) {
+              host.execute(queued.job().failed);
+            } else {
+              runSoon();
+            }
+          });
+    }
+
+    void sealSoon() {
+      maySeal = true;
+      runSoon();
+    }
+
+    /** In a later step, so that all which one commit has let in are one batch. */
+    private void runSoon() {
+      if (!isDue && !isRunning) {
+        isDue = true;
+        host.execute(
+            () -> {
+              isDue = false;
+              runNext();
+            });
+      }
+    }
+
+    private void runNext() {
+      if (isRunning || threads.store() == null) {
+        return;
+      }
+      var offer = queues.nextOffer(host.nanoTime() - lastCommitAt < QUIET_AFTER_NANOS);
+      boolean seals = maySeal;
+      if (seals || !offer.isEmpty()) {
+        maySeal = false;
+        isRunning = true;
+        threads.run(store -> run(store.stripe(number), offer, seals), this::onRun);
+      } else if (!queues.isEmpty() && !isTimed) {
+        isTimed = true;
+        host.schedule(
+            queues.pause(),
+            () -> {
+              isTimed = false;
+              runNext();
+            });
+      }
+    }
+
+    private Batch run(Entries entries, List<List<Queued>> offer, boolean seals) {
+      entries.advance();
+      Ran ran = queues.run(offer, entries);
+      return new Batch(ran, seals && entries.sealer().sealSome(), entries.writeChanges());
+    }
+
+    private void onRun(Batch batch) {
+      isRunning = false;
+      maySeal |= batch.maySealMore();
+      queues.onRun(batch.ran());
+      syncs.onWritten(batch.written());
+      runNext();
+      for (StripeQueues.Done done : batch.ran().jobs()) {
+        if (done.priority() == JobPriority.MERGE) {
+          gate.onServed();
+        }
+        syncs.handOver(done.shard(), done.result());
+      }
+    }
+
+    void failAll() {
+      isRunning = false;
+      maySeal = false;
+      queues.failAll();
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.troupe.log.store;
+
+import dev.troupe.process.Bytes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Seals the shards of one stripe as they come due, a shard at a time. It takes the names in order,
+ * since their rows then lie side by side.
+ */
+final class Sealer {
+  private static final int NAMES_AT_ONCE = 128;
+  private static final int BYTES_AT_ONCE = 128 << 10;
+
+  private final Entries entries;
+  private final HeadMemory memory;
+  private final Draft draft;
+
+  /** The shards whose pass has begun and not ended. */
+  private final Set<Integer> passing = ConcurrentHashMap.newKeySet();
+
+  private List<Pass> finished = new ArrayList<>();
+  private @Nullable Pass current;
+
+  Sealer(Entries entries, HeadMemory memory, Draft draft) {
+    this.entries = entries;
+    this.memory = memory;
+    this.draft = draft;
+  }
+
+  /** Returns whether there may be more to do. */
+  boolean sealSome() {
+    long enough = entries.bytesTouched() + BYTES_AT_ONCE;
+    for (int step = 0; step < NAMES_AT_ONCE && entries.bytesTouched() < enough; step++) {
+      Pass pass = current = current != null ? current : beginNext();
+      if (pass == null) {
+        return false;
+      }
+      if (pass.names.hasNext()) {
+        entries.seal(pass.shard, pass.names.next());
+      } else {
+        draft.put(LogLayout.sealedKey(pass.shard), LogLayout.rowOf(pass.below));
+        finished.add(pass);
+        current = null;
+      }
+    }
+    return true;
+  }
+
+  private @Nullable Pass beginNext() {
+    return entries
+        .shardsInUse()
+        .boxed()
+        .filter(shard -> !passing.contains(shard) && isDue(memory.of(shard)))
+        .min(Comparator.comparingLong(shard -> memory.of(shard).oldestNumber()))
+        .map(Pass::new)
+        .orElse(null);
+  }
+
+  private boolean isDue(ShardHeads shard) {
+    return shard.oldestNumber() < entries.synced() && memory.isDue(shard);
+  }
+
+  List<Pass> takeFinished() {
+    List<Pass> taken = finished;
+    finished = new ArrayList<>();
+    return taken;
+  }
+
+  /** The sealing of all that one shard had synced at some moment. */
+  final class Pass {
+    private final int shard;
+    private final long below = entries.synced();
+    private final long began = memory.takenBytes();
+    private final Iterator<Bytes> names;
+
+    private Pass(int shard) {
+      this.shard = shard;
+      passing.add(shard);
+      names = memory.of(shard).namesAhead().stream().sorted().toList().iterator();
+    }
+
+    /** Its rows are synced, so memory and the journal may let its changes go. Thread-safe. */
+    void end() {
+      memory.of(shard).dropBelow(below, began);
+      passing.remove(shard);
+    }
+  }
+}

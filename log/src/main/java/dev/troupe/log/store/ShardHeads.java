@@ -1,0 +1,372 @@
+package dev.troupe.log.store;
+
+import static dev.troupe.log.store.Changes.NOWHERE;
+import static dev.troupe.log.store.HeadTable.ABSENT;
+
+import dev.troupe.log.store.HeadTable.Field;
+import dev.troupe.log.wire.Ballot;
+import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.EntryDigest;
+import dev.troupe.log.wire.Mark;
+import dev.troupe.log.wire.SeatEntry;
+import dev.troupe.log.wire.Version;
+import dev.troupe.process.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What memory has of one shard: its {@link Changes}, and a row of a {@link HeadTable} for each name
+ * that was used of late. A row has the name's promise, version and the end of its newest block, the
+ * place of its last change, and that of the last which is sealed.
+ *
+ * <p><b>Invariant:</b> a name without a row has no change that is not sealed. A change counts as
+ * sealed only once the name's rows on disk have it.
+ *
+ * <p>Thread-safe. No method uses the disk, so the writing thread never waits for another's disk.
+ * Only that thread adds or drops rows.
+ */
+final class ShardHeads {
+  /** Why a name must be sealed before a scan. */
+  enum Urgency {
+    /** The disk may have no row of its head. */
+    UNLISTED,
+    /** The index of reminders may be behind. */
+    REMINDS;
+
+    private long flag() {
+      return 1L << ordinal();
+    }
+  }
+
+  /**
+   * A name's changes that are synced, and not sealed.
+   *
+   * @param last the place of the newest, or {@code sealed} if there is none
+   * @param mayLack see {@link #add}
+   */
+  record Unsealed(Changes.View view, long last, long sealed, boolean mayLack) {
+    static final Unsealed NONE =
+        new Unsealed(new Changes(new ChunkPool(0)).view(), NOWHERE, NOWHERE, false);
+
+    boolean isEmpty() {
+      return last <= sealed;
+    }
+  }
+
+  private static final long HAS_CHAIN = 1 << 2;
+  private static final long HAS_REMINDERS = 1 << 3;
+
+  /** A holder has used it: ever, and since rows were last dropped. */
+  private static final long USED = 1 << 4;
+
+  private static final long USED_OF_LATE = 1 << 5;
+
+  /** Below every place, for a doubt that no change has caused. */
+  private static final long FROM_THE_START = 1;
+
+  private final HeadTable table;
+  private final Changes changes;
+  private final ChunkPool pool;
+  private final IntSupplier tableBytes;
+  private final int[] urgent = new int[Urgency.values().length];
+
+  private volatile long oldestNumber = Changes.NO_NUMBER;
+  private volatile long oldestAt;
+  private volatile long heldBytes;
+  private volatile long unsealedWeight;
+  private volatile @Nullable NameFilter filter;
+
+  /** Its rows take more than {@code tableBytes} only for changes that are not sealed. */
+  ShardHeads(ChunkPool pool, IntSupplier tableBytes, long seed) {
+    this.pool = pool;
+    this.tableBytes = tableBytes;
+    table = new HeadTable(seed);
+    changes = new Changes(pool);
+  }
+
+  /** The lowest number that the journal must keep for it. */
+  long oldestNumber() {
+    return oldestNumber;
+  }
+
+  /** For how many bytes of changes, of all shards, it has held its oldest. */
+  long ageBytes() {
+    return pool.takenBytes() - oldestAt;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** About what the blocks in its changes take. */
+  long unsealedWeight() {
+    return unsealedWeight;
+  }
+
+  boolean surelyLacks(Bytes name) {
+    return filter instanceof NameFilter known && known.rulesOut(name);
+  }
+
+  /** Null if the name has no row. */
+  synchronized @Nullable EntryDigest digestOf(Bytes name) {
+    int row = table.find(name);
+    if (row == ABSENT) {
+      return null;
+    }
+    var ballot =
+        new Ballot(table.get(row, Field.VERSION_ROUND), table.get(row, Field.VERSION_PROPOSER));
+    return new EntryDigest(
+        name, promiseOf(row), new Version(ballot, table.get(row, Field.VERSION_NUMBER)));
+  }
+
+  /** Gives a row to a name that has none, by what the disk has. */
+  synchronized void load(Bytes name, Outline stored, boolean mayLack) {
+    int row = addRow(name);
+    describe(row, stored);
+    table.set(row, Field.DOUBTED, mayLack ? FROM_THE_START : NOWHERE);
+  }
+
+  /**
+   * Adds a name's next change. A name that has no row may have anything on disk.
+   *
+   * @param isOfHolder if not, its row is among the first to go
+   * @return whether the name may lack blocks. That holds from a change which does not just add the
+   *     next block until {@link #onSeen} says otherwise
+   */
+  synchronized boolean add(long number, Bytes name, Bytes entry, Outline next, boolean isOfHolder) {
+    int row = table.find(name);
+    boolean isKnown = row != ABSENT;
+    row = isKnown ? row : addRow(name);
+    if (!isKnown || promiseOf(row).equals(Ballot.NONE)) {
+      setUrgent(row, Urgency.UNLISTED, true);
+      if (filter instanceof NameFilter known) {
+        known.add(name);
+      }
+    }
+    if (next.promise().equals(Ballot.NONE) && filter instanceof NameFilter known) {
+      known.onDeletion();
+    }
+    if (!isKnown || next.hasReminders() || has(row, HAS_REMINDERS)) {
+      setUrgent(row, Urgency.REMINDS, true);
+    }
+    Outline.Newest newest = next.newest();
+    boolean isSame = newest == null || endsAt(row, newest.epoch(), newest.end());
+    int weight = newest == null || isSame ? 0 : newest.weight();
+    long place = changes.add(number, table.get(row, Field.LAST), weight, entry);
+    if (newest != null && !isSame && !(isKnown && isNextBlock(row, newest))) {
+      table.set(row, Field.DOUBTED, place);
+    }
+    table.set(row, Field.LAST, place);
+    describe(row, next);
+    if (isOfHolder) {
+      set(row, USED | USED_OF_LATE, true);
+    }
+    onAdded(number, weight);
+    return newest != null && table.get(row, Field.DOUBTED) != NOWHERE;
+  }
+
+  private void onAdded(long number, int weight) {
+    if (oldestNumber == Changes.NO_NUMBER) {
+      oldestAt = pool.takenBytes() - changes.heldBytes();
+      oldestNumber = number;
+    }
+    heldBytes = changes.heldBytes();
+    unsealedWeight = unsealedWeight + weight;
+  }
+
+  private boolean isNextBlock(int row, Outline.Newest next) {
+    return has(row, HAS_CHAIN)
+        ? endsAt(row, next.epoch(), next.start())
+        : next.start().author() == Block.NOBODY;
+  }
+
+  private boolean endsAt(int row, long epoch, Mark end) {
+    return has(row, HAS_CHAIN)
+        && table.get(row, Field.EPOCH) == epoch
+        && table.get(row, Field.END_OFFSET) == end.offset()
+        && table.get(row, Field.END_AUTHOR) == end.author();
+  }
+
+  private void describe(int row, Outline entry) {
+    table.set(row, Field.PROMISE_ROUND, entry.promise().round());
+    table.set(row, Field.PROMISE_PROPOSER, entry.promise().proposer());
+    table.set(row, Field.VERSION_ROUND, entry.version().ballot().round());
+    table.set(row, Field.VERSION_PROPOSER, entry.version().ballot().proposer());
+    table.set(row, Field.VERSION_NUMBER, entry.version().number());
+    set(row, HAS_REMINDERS, entry.hasReminders());
+    set(row, HAS_CHAIN, entry.newest() != null);
+    if (entry.newest() instanceof Outline.Newest newest) {
+      table.set(row, Field.EPOCH, newest.epoch());
+      table.set(row, Field.END_OFFSET, newest.end().offset());
+      table.set(row, Field.END_AUTHOR, newest.end().author());
+    }
+  }
+
+  /** The name's last change below a number, or null if that is sealed. */
+  synchronized @Nullable SeatEntry latest(Bytes name, long below) {
+    Unsealed unsealed = unsealed(name, below);
+    return unsealed.isEmpty() ? null : unsealed.view().entryAt(unsealed.last(), name);
+  }
+
+  /** Only the thread that seals this shard may read the changes afterwards. */
+  synchronized Unsealed unsealed(Bytes name, long below) {
+    int row = table.find(name);
+    if (row == ABSENT) {
+      return Unsealed.NONE;
+    }
+    Changes.View view = changes.view();
+    long sealed = table.get(row, Field.SEALED);
+    long last = table.get(row, Field.LAST);
+    while (last > sealed && view.numberAt(last) >= below) {
+      last = view.before(last);
+    }
+    return new Unsealed(view, last, sealed, table.get(row, Field.DOUBTED) != NOWHERE);
+  }
+
+  /** As of the change at a place, the name may lack blocks, or it does not. */
+  synchronized void onSeen(Bytes name, long place, boolean mayLack) {
+    int row = table.find(name);
+    if (row != ABSENT && table.get(row, Field.DOUBTED) <= Math.max(place, FROM_THE_START)) {
+      table.set(row, Field.DOUBTED, mayLack ? FROM_THE_START : NOWHERE);
+    }
+  }
+
+  /** The name's rows on disk have its changes up to a place. */
+  synchronized void onSealed(Bytes name, long place, boolean hasHeadRow) {
+    int row = table.find(name);
+    if (row == ABSENT || place <= table.get(row, Field.SEALED)) {
+      return;
+    }
+    Changes.View view = changes.view();
+    long weight = 0;
+    for (long at = place; at > table.get(row, Field.SEALED); at = view.before(at)) {
+      weight += view.weightAt(at);
+    }
+    unsealedWeight = unsealedWeight - weight;
+    table.set(row, Field.SEALED, place);
+    setUrgent(row, Urgency.UNLISTED, !hasHeadRow && isAhead(row));
+    if (!isAhead(row)) {
+      setUrgent(row, Urgency.REMINDS, false);
+    }
+  }
+
+  /**
+   * All changes below a number are sealed, and their rows are synced.
+   *
+   * @param at what the pool had given out when that number was next
+   */
+  synchronized void dropBelow(long number, long at) {
+    long oldest = changes.dropBelow(number);
+    heldBytes = changes.heldBytes();
+    oldestAt = at;
+    oldestNumber = oldest;
+  }
+
+  /** The names that have changes which are not sealed. */
+  synchronized List<Bytes> namesAhead() {
+    return namesOf(this::isAhead);
+  }
+
+  synchronized List<Bytes> namesThatAre(Urgency urgency) {
+    return hasAny(urgency) ? namesOf(row -> has(row, urgency.flag())) : List.of();
+  }
+
+  synchronized boolean hasAny(Urgency urgency) {
+    return urgent[urgency.ordinal()] > 0;
+  }
+
+  /** From now on it adds each new name to the filter, and those that the disk may not show. */
+  synchronized void keepUp(NameFilter next) {
+    filter = next;
+    namesAhead().forEach(next::add);
+  }
+
+  /** Gives back what it has taken for changes that are sealed by now, or for fewer shards. */
+  synchronized void trim() {
+    if (table.capacity() > 2L * tableBytes.getAsInt()
+        && 4 * bytesOf(this::isAhead) < table.capacity()) {
+      makeRoom(0);
+    }
+  }
+
+  synchronized int tableCapacity() {
+    return table.capacity();
+  }
+
+  private int addRow(Bytes name) {
+    if (!table.hasRoomFor(name)) {
+      makeRoom(HeadTable.sizeOfRow(name));
+    }
+    int row = table.add(name);
+    table.set(row, Field.LAST, changes.last());
+    table.set(row, Field.SEALED, changes.last());
+    return row;
+  }
+
+  /** It grows by half while it may. Then it drops the rows that are least likely to be needed. */
+  private void makeRoom(int bytes) {
+    long most = tableBytes.getAsInt();
+    List<IntPredicate> choices =
+        List.of(
+            row -> isAhead(row) || !promiseOf(row).equals(Ballot.NONE),
+            row -> isAhead(row) || has(row, USED),
+            row -> isAhead(row) || has(row, USED_OF_LATE),
+            this::isAhead);
+    for (IntPredicate isKept : choices) {
+      long needed = bytes + bytesOf(isKept);
+      long capacity = Math.min(most, needed + needed / 2);
+      boolean fits = needed + needed / 4 <= capacity;
+      if (fits || isKept == choices.getLast()) {
+        table.rebuild(Math.toIntExact(fits ? capacity : needed + needed / 2), isKept);
+        if (choices.indexOf(isKept) > 1) {
+          table.forEach(row -> set(row, USED_OF_LATE, false));
+        }
+        return;
+      }
+    }
+  }
+
+  private long bytesOf(IntPredicate which) {
+    var sum = new long[1];
+    table.forEach(row -> sum[0] += which.test(row) ? table.sizeOf(row) : 0);
+    return sum[0];
+  }
+
+  private List<Bytes> namesOf(IntPredicate which) {
+    List<Bytes> names = new ArrayList<>();
+    table.forEach(
+        row -> {
+          if (which.test(row)) {
+            names.add(table.nameOf(row));
+          }
+        });
+    return names;
+  }
+
+  private boolean isAhead(int row) {
+    return table.get(row, Field.LAST) > table.get(row, Field.SEALED);
+  }
+
+  private Ballot promiseOf(int row) {
+    return new Ballot(table.get(row, Field.PROMISE_ROUND), table.get(row, Field.PROMISE_PROPOSER));
+  }
+
+  private void setUrgent(int row, Urgency urgency, boolean isIt) {
+    if (has(row, urgency.flag()) != isIt) {
+      urgent[urgency.ordinal()] += isIt ? 1 : -1;
+      set(row, urgency.flag(), isIt);
+    }
+  }
+
+  private boolean has(int row, long flag) {
+    return (table.get(row, Field.FLAGS) & flag) != 0;
+  }
+
+  private void set(int row, long flags, boolean isOn) {
+    long old = table.get(row, Field.FLAGS);
+    table.set(row, Field.FLAGS, isOn ? old | flags : old & ~flags);
+  }
+}

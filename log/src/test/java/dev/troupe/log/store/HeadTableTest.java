@@ -1,0 +1,139 @@
+package dev.troupe.log.store;
+
+import static dev.troupe.log.store.Histories.entry;
+import static dev.troupe.log.store.Histories.name;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.log.wire.Ballot;
+import dev.troupe.log.wire.Floor;
+import dev.troupe.log.wire.SeatEntry;
+import dev.troupe.process.Bytes;
+import dev.troupe.state.disk.MemoryStorage;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which names have a row in memory. A commit to one of those reads nothing from the disk. */
+class HeadTableTest {
+  private static final int MEMORY_BYTES = 1 << 20;
+
+  private final MemoryStorage disk = new MemoryStorage();
+  private final OpenStore store = new OpenStore(disk, 1, MEMORY_BYTES, 0);
+  private final Heads heads = store.heads();
+
+  /** D1264. */
+  @Test
+  void aQuietNameStaysWhileThereIsRoom() {
+    heads.put(0, entry(name("quiet"), 1));
+
+    for (int commit = 1; commit < 20_000; commit++) {
+      heads.put(0, entry(name("busy"), commit));
+      settle();
+    }
+
+    assertThat(hasRow(name("quiet"))).isTrue();
+  }
+
+  /** D1264. */
+  @Test
+  void itStaysWhileAMergeBringsMoreNamesThanFit() {
+    heads.put(0, entry(name("used"), 1));
+
+    for (int id = 0; id < 20_000; id++) {
+      heads.merge(0, entry(name("merged" + id), 1));
+      settle();
+    }
+
+    assertThat(hasRow(name("used"))).isTrue();
+    assertThat(hasRow(name("merged0"))).isFalse();
+  }
+
+  /** D1264. */
+  @Test
+  void aScanWritesNoNameThatHasARow() {
+    heads.put(0, entry(name("used"), 1));
+    heads.commit();
+    store.sealAll();
+    heads.put(0, entry(name("used"), 2));
+    heads.commit();
+    long version = disk.version();
+    List<SeatEntry> found = new ArrayList<>();
+
+    store.stripe(0).advance();
+    store.stripe(0).scan(0, Bytes.EMPTY, found::add);
+    store.stripe(0).writeChanges();
+
+    assertThat(found).containsExactly(entry(name("used"), 2));
+    assertThat(disk.version()).isEqualTo(version);
+  }
+
+  @Test
+  void pastItsBoundItStaysThatSmallAndEachNameKeepsItsPromise() {
+    int names = 30_000;
+    for (int id = 0; id < names; id++) {
+      heads.put(0, promised(id));
+      settle();
+      assertThat(store.memory().of(0).tableCapacity()).isLessThan(2 * MEMORY_BYTES);
+    }
+    store.sealAll();
+    var _ = heads.tidy(0);
+
+    assertThat(hasRow(promised(0).name())).isFalse();
+    for (int id = 0; id < names; id++) {
+      assertThat(heads.digestOf(0, promised(id).name())).isEqualTo(promised(id).digest());
+    }
+    assertThat(store.memory().of(0).tableCapacity()).isLessThanOrEqualTo(MEMORY_BYTES / 2);
+  }
+
+  /** So many that some of their hashes are equal. */
+  @Test
+  void itComparesWholeNames() {
+    var table = new HeadTable(0);
+    table.rebuild(40 << 20, _ -> true);
+    for (int id = 0; id < 300_000; id++) {
+      Bytes name = name("room/" + id);
+      if (table.find(name) != HeadTable.ABSENT) {
+        throw new AssertionError("room/" + id + " was taken for another");
+      }
+      table.add(name);
+    }
+
+    assertThat(table.nameOf(table.find(name("room/77")))).isEqualTo(name("room/77"));
+  }
+
+  @Test
+  void readersSeeAChangeOnlyOnceItIsSynced() {
+    Bytes name = name("room");
+    var floor = new Floor(new Ballot(0, 1), Ballot.NONE);
+    heads.put(0, entry(name, 1));
+    heads.commit();
+    heads.put(0, entry(name, 2));
+    heads.setFloor(0, floor);
+    store.sealAll();
+
+    assertThat(store.syncedHeads().get(0, name)).isEqualTo(entry(name, 1));
+    assertThat(store.stripe(0).get(0, name)).isEqualTo(entry(name, 1));
+    assertThat(store.stripe(0).floor(0)).isEqualTo(Floor.NONE);
+
+    heads.commit();
+    store.stripe(0).advance();
+
+    assertThat(store.syncedHeads().get(0, name)).isEqualTo(entry(name, 2));
+    assertThat(store.stripe(0).get(0, name)).isEqualTo(entry(name, 2));
+    assertThat(store.stripe(0).floor(0)).isEqualTo(floor);
+  }
+
+  private static SeatEntry promised(int id) {
+    Bytes name = name("x".repeat(id % 50) + id);
+    return new SeatEntry(name, new Ballot(2, id), entry(name, 1).head());
+  }
+
+  private void settle() {
+    heads.commit();
+    store.sealWhatIsDue();
+  }
+
+  private boolean hasRow(Bytes name) {
+    return store.memory().of(0).digestOf(name) != null;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.troupe.log.store;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.log.wire.Ballot;
+import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Epoch;
+import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.Reminder;
+import dev.troupe.log.wire.SeatEntry;
+import dev.troupe.log.wire.Version;
+import dev.troupe.process.Bytes;
+import dev.troupe.state.disk.MemoryStorage;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** A seat that seals seldom, and restarts, ends with the same rows as one that seals at once. */
+class SealingTest {
+  private static final Bytes NAME = Bytes.copyOf(new byte[] {1});
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private int undoubted;
+
+  @Test
+  void itEndsWithTheSameRowsAndNeverOverlooksAGap() {
+    for (int run = 0; run < 600; run++) {
+      compareOneHistory(1 << random.nextInt(3, 10));
+    }
+    assertThat(undoubted).isBetween(10_000, 35_000);
+  }
+
+  /** Each thing that is unusual happens to one commit in {@code rarity}. */
+  private void compareOneHistory(int rarity) {
+    var lateDisk = new MemoryStorage();
+    var promptDisk = new MemoryStorage();
+    OpenStore late = open(lateDisk);
+    OpenStore prompt = open(promptDisk);
+    var chain = new Chain(new Epoch(1, 0, 0, 7), 0, 1_000, 1_000, 0, Block.origin(7));
+    Head head = Head.NONE.with(new Version(new Ballot(1, 1), 0)).with(chain);
+    for (int step = 0; step < 60; step++) {
+      head = successorOf(head, rarity);
+      if (happens(rarity)) {
+        continue;
+      }
+      var entry = new SeatEntry(NAME, head.version().ballot(), head);
+      boolean mayLack = commit(late, entry);
+      commit(prompt, entry);
+      prompt.sealAll();
+      if (!mayLack) {
+        undoubted++;
+        assertThat(prompt.stripe(0).blocks().list(0, Bytes.EMPTY, 1).getFirst().mayLack())
+            .isFalse();
+      }
+      assertThat(late.syncedHeads().get(0, NAME)).isEqualTo(entry);
+      if (happens(4 * rarity)) {
+        List.of(late, prompt).forEach(it -> it.heads().delete(0, entry.digest()));
+      }
+      if (happens(8)) {
+        useRowsOf(late);
+      }
+      late.heads().commit();
+      late = happens(30) ? open(lateDisk) : late;
+    }
+    assertThat(rowsOf(late, lateDisk)).isEqualTo(rowsOf(prompt, promptDisk));
+    assertThat(late.stripe(0).usedBytes()).isEqualTo(prompt.stripe(0).usedBytes());
+  }
+
+  private void useRowsOf(OpenStore store) {
+    Entries entries = store.stripe(0);
+    entries.advance();
+    switch (random.nextInt(4)) {
+      case 0 -> entries.get(0, NAME);
+      case 1 -> entries.scan(0, Bytes.EMPTY, _ -> true);
+      case 2 -> entries.indexReminders();
+      default -> store.sealAll();
+    }
+    entries.writeChanges();
+  }
+
+  private static OpenStore open(MemoryStorage disk) {
+    return new OpenStore(disk, 1, 1 << 24, 0);
+  }
+
+  private static boolean commit(OpenStore store, SeatEntry entry) {
+    Bytes encoded = LogLayout.encoded(entry);
+    assertThat(Outline.of(encoded)).isEqualTo(Outline.of(entry));
+    var _ = store.heads().digestOf(0, NAME);
+    boolean mayLack = store.heads().put(0, NAME, encoded, Outline.of(encoded));
+    store.heads().commit();
+    return mayLack;
+  }
+
+  private Head successorOf(Head head, int rarity) {
+    Chain chain = requireNonNull(head.chain());
+    Block newest = chain.newest();
+    Version version =
+        happens(rarity)
+            ? new Version(new Ballot(head.version().ballot().round() + 1, 1), 0)
+            : head.version().next();
+    Epoch epoch =
+        happens(rarity)
+            ? chain.epoch().next(random.nextLong(), 0, newest.after() - 1, 50)
+            : chain.epoch();
+    int count = happens(rarity) ? 0 : random.nextInt(1, 4);
+    Block block =
+        newest.next(
+            version.ballot().round(),
+            count,
+            random.nextInt(1_000),
+            bytes(count * random.nextInt(1, happens(8) ? 12_000 : 50)));
+    if (happens(rarity)) {
+      block = new Block(block.after(), -1, block.author(), count, 0, 0, block.records());
+    }
+    return new Head(
+        version,
+        bytes(happens(rarity) ? 9 : 0),
+        new Chain(epoch, 0, 1_000, 1_000, random.nextInt(9), block),
+        happens(rarity) ? List.of(new Reminder(NAME, random.nextInt(9), 0, NAME)) : List.of());
+  }
+
+  private boolean happens(int rarity) {
+    return random.nextInt(rarity) == 0;
+  }
+
+  private Bytes bytes(int length) {
+    var bytes = new byte[length];
+    random.nextBytes(bytes);
+    return Bytes.copyOf(bytes);
+  }
+
+  /** Runs are taken apart, since it is free to cut them anywhere. */
+  private static List<Object> rowsOf(OpenStore store, MemoryStorage disk) {
+    store.heads().commit();
+    store.sealAll();
+    List<Object> rows = new ArrayList<>();
+    disk.scan(
+        new byte[0],
+        new byte[] {-1},
+        (key, row) -> {
+          if (key[0] == 'b') {
+            for (var in = ByteBuffer.wrap(row); in.hasRemaining(); ) {
+              rows.add(LogLayout.block(in));
+            }
+          } else if ("aehrs".indexOf(key[0]) >= 0) {
+            rows.add(List.of(HexFormat.of().formatHex(key), Bytes.copyOf(row)));
+          }
+          return true;
+        });
+    return rows;
+  }
+}
