@@ -118,6 +118,10 @@ final class Account {
     return rounds.stream().anyMatch(it -> it.unwritten > 0 && now - it.committedAt > OVERDUE);
   }
 
+  boolean hasAnsweredAll() {
+    return waiting.isEmpty() && answered == rounds.size();
+  }
+
   boolean isClosed() {
     return !isInPass && !isInDoubt && backlog() == 0;
   }

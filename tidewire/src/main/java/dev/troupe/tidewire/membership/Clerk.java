@@ -60,6 +60,7 @@ final class Clerk implements Behavior<ClerkMessage> {
   private final Office office;
   private final Saved<Note> note;
   private final RecentChanges recent;
+  private final JoinLine joins;
   private final Map<String, Account> accounts = new LinkedHashMap<>();
   private final List<Promised> promised = new ArrayList<>();
 
@@ -69,11 +70,13 @@ final class Clerk implements Behavior<ClerkMessage> {
   private Context<ClerkMessage> self;
   private Listing listing;
   private boolean isFlushDue;
+  private boolean isAdmitting;
   private long busyAt;
 
   Clerk(Office office, Saved<Note> note) {
     this.office = office;
     this.note = note;
+    joins = new JoinLine(office::nanoTime);
     busyAt = office.nanoTime();
     recent = new RecentChanges(busyAt - (isClosed() ? LINGER.toNanos() : 0));
   }
@@ -91,6 +94,10 @@ final class Clerk implements Behavior<ClerkMessage> {
   @Override
   public void onMessage(Context<ClerkMessage> context, ClerkMessage message) {
     switch (message) {
+      case Amend join when join.intent().effect() instanceof Effect.In -> {
+        joins.add(join);
+        admitJoins();
+      }
       case Errand errand -> accept(errand);
       case ClerkMessage.Resume _ -> {} // Each run takes up the note as it starts.
       case Due.LOOK -> look();
@@ -110,6 +117,21 @@ final class Clerk implements Behavior<ClerkMessage> {
     }
   }
 
+  private void admitJoins() {
+    if (isAdmitting) {
+      return;
+    }
+    isAdmitting = true;
+    for (List<Amend> next = joins.next(); !next.isEmpty(); next = joins.next()) {
+      next.forEach(this::accept);
+      String user = next.getFirst().user();
+      if (!(accounts.get(user) instanceof Account account) || account.hasAnsweredAll()) {
+        var _ = joins.endTurn(user);
+      }
+    }
+    isAdmitting = false;
+  }
+
   private void accept(Errand errand) {
     busyAt = office.nanoTime();
     if (!hasRoomFor(errand) || isAJoinThatWouldOnlyWait(errand)) {
@@ -127,7 +149,8 @@ final class Clerk implements Behavior<ClerkMessage> {
   private boolean hasRoomFor(Errand errand) {
     int sixths =
         switch (errand) {
-          case Amend(var _, var intent, var _) when intent.effect() instanceof Effect.Out out ->
+          case Amend(var _, var intent, var _, var _)
+              when intent.effect() instanceof Effect.Out out ->
               out.isRemoval() ? 6 : 5;
           case ClerkMessage.Settle _ -> 5;
           default -> 4;
@@ -166,6 +189,10 @@ final class Clerk implements Behavior<ClerkMessage> {
     } else if (account.isClosed()) {
       accounts.remove(account.user(), account);
       busyAt = office.nanoTime();
+    }
+    if (account.hasAnsweredAll() && accounts.getOrDefault(account.user(), account) == account) {
+      joins.onAnswered(account.user());
+      admitJoins();
     }
   }
 
@@ -310,6 +337,8 @@ final class Clerk implements Behavior<ClerkMessage> {
     failed.clear();
     steps.forEach(Runnable::run);
     listing.retry();
+    joins.expire();
+    admitJoins();
     if (accounts.isEmpty() && !note.get().unfinished().isEmpty()) {
       var _ = note.save(presentNote());
     } else if (mayStop()) {
@@ -318,7 +347,7 @@ final class Clerk implements Behavior<ClerkMessage> {
   }
 
   private boolean mayStop() {
-    return accounts.isEmpty() && office.nanoTime() - busyAt >= LINGER.toNanos();
+    return accounts.isEmpty() && joins.isEmpty() && office.nanoTime() - busyAt >= LINGER.toNanos();
   }
 
   /** Whether no run has saved a note since the last one that stopped for being idle. */

@@ -14,8 +14,8 @@ sealed interface ClerkMessage {
     String user();
   }
 
-  /** See {@link Memberships#change}. */
-  record Amend(String user, Intent intent, Pid<Verdict> reply) implements Errand {}
+  /** See {@link Memberships#change}. Its sender waits for so many nanoseconds. */
+  record Amend(String user, Intent intent, long patience, Pid<Verdict> reply) implements Errand {}
 
   /** Asks for a commit, after which the record's replicas agree, and for what was committed. */
   record Settle(String user, Pid<Stays> reply) implements Errand {}

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Listing {
   /** A write that waits in shared state runs out of time there, and is then made again. */
-  static final int ROOMS_AT_ONCE = 256;
+  static final int ROOMS_AT_ONCE = 1024;
 
   private record Place(String room, String user) {}
 

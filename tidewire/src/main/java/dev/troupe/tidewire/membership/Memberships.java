@@ -134,7 +134,11 @@ public final class Memberships {
    */
   public CompletableFuture<Verdict> change(String user, Intent intent, Duration patience) {
     Supplier<CompletableFuture<Verdict>> ask =
-        () -> clerk(user).ask(reply -> new ClerkMessage.Amend(user, intent, reply), patience);
+        () ->
+            clerk(user)
+                .ask(
+                    reply -> new ClerkMessage.Amend(user, intent, patience.toNanos(), reply),
+                    patience);
     return isUsable() ? ask.get() : read(user).thenCompose(_ -> ask.get());
   }
 

@@ -102,7 +102,7 @@ class ClerkScenarioTest {
     for (int room = 0; room <= Stays.MAX_MARKS; room++) {
       var leave =
           new Intent(new Effect.Out(turn + "/" + room, null, !areOwn), Version.NONE, areOwn);
-      world.deliver(new ClerkMessage.Amend("ada", leave, World.pid(_ -> {})));
+      world.deliver(new ClerkMessage.Amend("ada", leave, World.PATIENCE, World.pid(_ -> {})));
     }
   }
 }

@@ -12,6 +12,7 @@ import dev.troupe.tidewire.stays.Verdict.Stale;
 import dev.troupe.tidewire.stays.Version;
 import dev.troupe.topics.Position;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -83,17 +84,34 @@ class ClerkTest {
     assertThat(world.listWrites).isOne();
   }
 
+  /** W1460. The lists take 400 writes a second, and 4,000 users repeat each try that fails. */
+  @Test
+  void aCrowdThatIsTooLargeForItsPatienceGetsInAtThePaceOfItsLists() {
+    world.betweenWrites = Duration.ofNanos(2_500_000);
+    var joined = new HashSet<Integer>();
+    IntStream.range(0, 4000).forEach(user -> insist(user, joined));
+
+    world.run(Duration.ofSeconds(13));
+
+    assertThat(joined).hasSize(4000);
+    assertThat(world.listWrites).as("no join is made twice").isEqualTo(4000);
+  }
+
   /** W1201. */
   @Test
   void theListsOfManyRoomsAreWrittenAFewAtATime() {
     world.forEachWrite = A_WHILE;
-    var joins = IntStream.range(0, 800).mapToObj(it -> join("ada", "room " + it)).toList();
+    var rooms = IntStream.range(0, 2000).mapToObj(it -> new Effect.In("room " + it, HEAD));
+    var done = new CompletableFuture<Boolean>();
+    Stays stays = Stays.NONE.after(rooms.<Effect>map(it -> it).toList());
+    world.deliver(new ClerkMessage.Adopt("ada", stays, World.pid(done::complete)));
 
     world.run(A_WHILE.minus(A_MOMENT));
     assertThat(world.listWrites).isEqualTo(Listing.ROOMS_AT_ONCE);
 
     world.run(Duration.ofSeconds(5));
-    assertThat(joins).allMatch(it -> it.getNow(null) instanceof Done);
+    assertThat(done).isCompletedWithValue(true);
+    assertThat(ada.listed).hasSize(2000);
   }
 
   @Test
@@ -284,6 +302,20 @@ class ClerkTest {
     assertThat(ada.listed).containsExactly("hall");
   }
 
+  private void insist(int user, Set<Integer> joined) {
+    var verdict = join("user " + user, "room " + user);
+    world.agenda.after(Duration.ofNanos(World.PATIENCE), () -> verdict.complete(null));
+    var _ =
+        verdict.thenAccept(
+            it -> {
+              if (it instanceof Done) {
+                joined.add(user);
+              } else {
+                world.agenda.after(Duration.ofMillis(250), () -> insist(user, joined));
+              }
+            });
+  }
+
   private Duration unopposedTimeOfARemoval() {
     return Duration.ofNanos(((Stale) await(remove("ada", "hall", Version.NONE))).unopposedFor());
   }
@@ -308,7 +340,8 @@ class ClerkTest {
 
   private CompletableFuture<Verdict> send(String user, Intent intent) {
     var verdict = new CompletableFuture<Verdict>();
-    world.deliver(new ClerkMessage.Amend(user, intent, World.pid(verdict::complete)));
+    world.deliver(
+        new ClerkMessage.Amend(user, intent, World.PATIENCE, World.pid(verdict::complete)));
     return verdict;
   }
 

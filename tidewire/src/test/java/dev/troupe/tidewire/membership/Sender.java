@@ -83,6 +83,7 @@ final class Sender {
         new ClerkMessage.Amend(
             user,
             new Intent(effect, base, isOwn),
+            World.PATIENCE,
             World.pid(
                 verdict -> {
                   checkAsItIsGiven(verdict);

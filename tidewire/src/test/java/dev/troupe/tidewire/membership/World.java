@@ -71,6 +71,8 @@ final class World {
     }
   }
 
+  static final long PATIENCE = Duration.ofSeconds(3).toNanos();
+
   final Agenda agenda;
   Note note = Note.NONE;
   boolean hasReminder;
@@ -83,9 +85,11 @@ final class World {
 
   boolean takesSpreads = true;
   Duration forEachWrite = Duration.ZERO;
+  Duration betweenWrites = Duration.ZERO;
   int saves;
   int listWrites;
 
+  private long writtenAt;
   private final int seats;
   private final Map<String, User> users = new TreeMap<>();
   private final List<Run> runs = new ArrayList<>();
@@ -263,8 +267,9 @@ final class World {
       agenda.later(
           () -> {
             effect.run();
+            writtenAt = Math.max(writtenAt, agenda.now()) + betweenWrites.toNanos();
             agenda.after(
-                forEachWrite,
+                forEachWrite.plusNanos(writtenAt - agenda.now()),
                 () -> agenda.later(() -> outcome.complete(new WriteOutcome.Acknowledged())));
           });
     } else {
