@@ -96,6 +96,10 @@ final class ProtocolThread {
     helpers.execute(() -> run(work));
   }
 
+  boolean isStopped() {
+    return stopped;
+  }
+
   Loop asLoop() {
     return new Loop(this::execute, rounds::getOpaque);
   }

@@ -4,6 +4,7 @@ import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -16,6 +17,15 @@ public interface Host<M> {
   interface Scheduled {
     /** The task will not run. */
     void cancel();
+  }
+
+  /** The way to one node, for a step or for {@link Rounds#onUrgent}. */
+  interface Replier<M> {
+    /** As {@link Host#send}. It may be refused once the stream that it was made for has ended. */
+    void send(M message);
+
+    /** As {@link Host#backlog}. */
+    long backlog();
   }
 
   /** This node. */
@@ -51,6 +61,21 @@ public interface Host<M> {
     return 0;
   }
 
+  /** For the answers to a message that has just come. */
+  default Replier<M> replier(NodeId to, Lane lane) {
+    return new Replier<>() {
+      @Override
+      public void send(M message) {
+        Host.this.send(to, lane, message);
+      }
+
+      @Override
+      public long backlog() {
+        return Host.this.backlog(to, lane);
+      }
+    };
+  }
+
   /** The bytes sent on a lane that the peer has not acknowledged, for pacing. */
   long backlog(NodeId to, Lane lane);
 
@@ -76,4 +101,20 @@ public interface Host<M> {
    * callbacks as a step. Pieces of work may overlap and finish in any order.
    */
   <T> void offload(Callable<T> work, Consumer<T> done, Consumer<Exception> failed);
+
+  /** Runs one round, and maybe more, until one finds nothing to do. */
+  default <T> void offloadRounds(Rounds<T> rounds) {
+    Consumer<Optional<T>> done =
+        result -> {
+          result.ifPresent(rounds::onUrgent);
+          result.ifPresent(rounds::onDone);
+          rounds.onEnded();
+        };
+    Duration pause = rounds.pause();
+    if (pause.isPositive()) {
+      schedule(pause, () -> offload(rounds::run, done, rounds::onFailed));
+    } else {
+      offload(rounds::run, done, rounds::onFailed);
+    }
+  }
 }
