@@ -16,17 +16,15 @@ final class FormerPages {
   private final Table table;
   private final List<Long> firsts = new ArrayList<>();
   private long end;
-  private long bytes;
 
   FormerPages(Table table) {
     this.table = table;
     table.scan(
         LogLayout.pageKey(0),
         LogLayout.pageKey(Long.MAX_VALUE),
-        (key, row) -> {
+        (key, _) -> {
           end = ByteBuffer.wrap(key).getLong(1);
           firsts.add(end);
-          bytes += row.length;
           return true;
         });
     if (!firsts.isEmpty()) {
@@ -48,15 +46,11 @@ final class FormerPages {
     return end;
   }
 
-  long bytes() {
-    return bytes;
-  }
-
-  void replay(PagedJournal.Replay replay) {
+  void replay(Journal.Replay replay) {
     firsts.forEach(first -> replay(first, replay));
   }
 
-  private void replay(long first, PagedJournal.Replay replay) {
+  private void replay(long first, Journal.Replay replay) {
     if (table.get(LogLayout.pageKey(first)) instanceof byte[] page) {
       long number = first;
       for (ByteBuffer in = LogLayout.open(page); in.hasRemaining(); ) {

@@ -162,7 +162,7 @@ public final class Heads {
    * @return the number of the next change
    */
   public long tidy(long sealBelow) {
-    memory.setDueBelow(sealBelow);
+    memory.setDueBelow(Math.max(sealBelow, journal.tooOldBelow()));
     memory.inUse().forEach(ShardHeads::trim);
     dropSealed();
     return journal.next();

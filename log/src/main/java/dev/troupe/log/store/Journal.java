@@ -1,23 +1,48 @@
 package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Buffers;
-import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
+import dev.troupe.state.disk.Segments;
 import dev.troupe.state.disk.Storage;
+import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
-import java.util.SortedMap;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The recent changes of all names, numbered in order. Those of one sync are one row, a page, since
- * a row costs about as much as ten changes in a page.
+ * The recent changes of all names, numbered in order, in {@link Segments} of their own. Those of
+ * one {@link #commit} are one {@link Page}, and one synced write. A row of the table has the
+ * journal's identity, and the number from which its pages are needed.
  *
- * <p>Invariant: no number is given twice, since an empty page takes the place of the last one.
+ * <p><b>Invariant: an opening finds every change that was committed and not dropped, or reports
+ * damage.</b> A page is written only once the one before is synced, so only the last can be torn.
+ * The mark rises only after a sync, so a page below it was not torn. This is what each finding
+ * means:
+ *
+ * <pre>
+ * a whole page below the row's number         stale, from an earlier use of its segment
+ * a page of another identity, or not whole    nothing: it counts as missing
+ * the last page is missing, at the mark       a torn end, which was never confirmed
+ * the last page is missing, below the mark    damage
+ * a page is missing, and a later one is not   damage
+ * two whole pages have one number             damage
+ * the last page is whole, above the mark      it may not be synced, so it is written again
+ * no row, but a segment or a mark             damage
+ * no row, and nothing else                    a new store, or one with {@link FormerPages}
+ * </pre>
+ *
+ * <p>A power cut may set the mark back, so damage to the very last page then passes for a torn end.
+ * No restart trusts its disk that far: a seat merges before it votes.
+ *
+ * <p>One thread adds and commits. The methods block, and throw {@link StorageException}, after
+ * which it must be opened anew.
  */
 final class Journal {
   /** Takes the changes that were found on the disk. */
@@ -25,40 +50,122 @@ final class Journal {
     void onChange(long number, int shard, Bytes name, Bytes entry);
   }
 
-  private record Page(long first, long end) {}
+  private static final int MOST_SEGMENTS = 128;
 
   private final Table table;
-  private final SortedMap<byte[], byte @Nullable []> rows = new TreeMap<>(Arrays::compareUnsigned);
-  private final Deque<Page> pages = new ArrayDeque<>();
-  private @Nullable ByteBuffer open;
-  private long firstOfOpen;
+  private final Segments files;
+  private final SegmentPool pool;
+  private final long identity;
+  private final long first;
+
+  /** Null once they are deleted, or about to be. */
+  private volatile @Nullable FormerPages former;
+
+  private volatile long droppedBelow;
+  private long keptFrom;
+  private List<Page> found = List.of();
+  private ByteBuffer open = ByteBuffer.allocate(Page.HEADER_BYTES).position(Page.HEADER_BYTES);
+  private long committed;
   private long next;
 
-  private Journal(Table table) {
-    this.table = table;
-  }
-
+  /** {@code table} is what the storage has just opened. */
   static Journal open(Storage storage, Table table) {
-    return new Journal(table);
+    return new Journal(storage.segments(), table);
   }
 
-  void replay(Replay replay) {
-    table.scan(
-        LogLayout.pageKey(0),
-        LogLayout.pageKey(Long.MAX_VALUE),
-        (key, _) -> {
-          next = ByteBuffer.wrap(key).getLong(1);
-          return false;
-        });
-    firstOfOpen = next;
-    while (table.get(LogLayout.pageKey(next)) instanceof byte[] page && page.length > 1) {
-      for (ByteBuffer in = LogLayout.open(page); in.hasRemaining(); ) {
-        int shard = in.getShort();
-        SeatEntry entry = LogLayout.entry(LogLayout.bytes(in), in);
-        replay.onChange(next++, shard, entry.name(), LogLayout.encoded(entry));
-      }
-      onClosed();
+  Journal(Segments files, Table table) {
+    this.table = table;
+    this.files = files;
+    pool = new SegmentPool(files, this::keepFrom);
+    var old = new FormerPages(table);
+    if (table.get(LogLayout.journalKey()) instanceof byte[] row) {
+      ByteBuffer in = LogLayout.open(row);
+      identity = in.getLong();
+      keptFrom = in.getLong();
+    } else if (!files.list().isEmpty() || files.marked() > 0) {
+      throw damaged("its table does not know of it");
+    } else {
+      identity = files.newIdentity();
+      keepFrom(old.end());
     }
+    former = old.isEmpty() ? null : old;
+    first = old.isEmpty() ? keptFrom : old.first();
+    next = keptFrom;
+    findPages();
+    committed = next;
+    confirmEnd();
+  }
+
+  private void findPages() {
+    List<Page> pages = new ArrayList<>();
+    Map<Integer, Boolean> isClear = new LinkedHashMap<>();
+    byte[] zeros = new byte[files.segmentBytes()];
+    for (int segment : files.list()) {
+      byte[] bytes = files.read(segment);
+      isClear.put(segment, Arrays.equals(bytes, zeros));
+      pages.addAll(Page.findAll(segment, bytes, identity, files.sectorBytes()));
+    }
+    pages.removeIf(page -> page.end() <= keptFrom);
+    pages.sort(Comparator.comparingLong(Page::first));
+    for (Page page : pages) {
+      if (page.first() != next) {
+        throw damaged("the page with change %d is missing, or is there twice".formatted(next));
+      }
+      pool.onFound(page);
+      next = page.end();
+    }
+    isClear.forEach(pool::onFound);
+    found = pages;
+  }
+
+  /** A page that was never confirmed may have been found, and is relied on from now on. */
+  private void confirmEnd() {
+    long marked = files.marked();
+    if (next < marked) {
+      throw damaged("its synced changes from %d up to %d are lost".formatted(next, marked));
+    }
+    if (next > marked && !found.isEmpty()) {
+      Page last = found.getLast();
+      byte[] bytes = readChecked(last, files.read(last.segment()));
+      var sectors = ByteBuffer.allocate(Page.padded(last.length(), files.sectorBytes()));
+      files.write(
+          last.segment(), last.offset(), sectors.put(bytes, last.offset(), last.length()).clear());
+    }
+    files.mark(next);
+  }
+
+  private byte[] readChecked(Page page, byte[] segment) {
+    if (!page.equals(Page.find(page.segment(), segment, page.offset(), identity))) {
+      throw damaged("the page with change %d has changed".formatted(page.first()));
+    }
+    return segment;
+  }
+
+  private static StorageException damaged(String why) {
+    return new StorageException("the journal of the logs is damaged: " + why, true, null);
+  }
+
+  /** Once, before anything is added or dropped. It may give changes that were dropped. */
+  void replay(Replay replay) {
+    if (former instanceof FormerPages old) {
+      old.replay(replay);
+    }
+    byte[] bytes = {};
+    int segment = -1;
+    for (Page page : found) {
+      bytes = readChecked(page, page.segment() == segment ? bytes : files.read(page.segment()));
+      segment = page.segment();
+      var in = ByteBuffer.wrap(bytes).position(page.offset() + Page.HEADER_BYTES);
+      for (long number = page.first(); number < page.end(); number++) {
+        replay.onChange(number, in.getShort(), LogLayout.bytes(in), LogLayout.bytes(in));
+      }
+    }
+    found = List.of();
+  }
+
+  /** The number of the first change that the opening has found, or of the next if none. */
+  long first() {
+    return first;
   }
 
   /** The number of the next change. */
@@ -66,55 +173,73 @@ final class Journal {
     return next;
   }
 
-  /** What has been added since the last page was closed. */
+  /**
+   * The changes below this number should be dropped soon, since their pages take too much room.
+   * Small commits take a sector each, and so far more than their changes do in memory.
+   */
+  long tooOldBelow() {
+    return pool.endOfAllBut(MOST_SEGMENTS);
+  }
+
+  /** What has been added since the last commit. */
   int openBytes() {
-    return open == null ? 0 : open.position();
+    return open.position() - Page.HEADER_BYTES;
   }
 
   /** Returns the change's number. */
   long add(int shard, Bytes name, Bytes entry) {
-    LogLayout.putBare(begin(shard, name, entry.length()), entry);
+    int bytes = Short.BYTES + LogLayout.sizeOf(name) + LogLayout.sizeOf(entry);
+    open = Buffers.withRoom(open, bytes + files.sectorBytes());
+    LogLayout.put(LogLayout.put(open.putShort((short) shard), name), entry);
     return next++;
   }
 
-  private ByteBuffer begin(int shard, Bytes name, int entryBytes) {
-    ByteBuffer page =
-        open = Buffers.withRoom(open, 1 + Short.BYTES + LogLayout.sizeOf(name) + entryBytes);
-    if (page.position() == 0) {
-      page.put(LogLayout.FORMAT);
-    }
-    return LogLayout.put(page.putShort((short) shard), name);
-  }
-
-  /** Returns once all changes are synced, and tells whether it has written anything. */
+  /** Returns once what was added is synced, and whether there was anything. */
   boolean commit() {
-    if (open != null && open.position() > 0) {
-      rows.put(LogLayout.pageKey(firstOfOpen), LogLayout.written(open));
-      open.clear();
-      onClosed();
-    }
-    if (rows.isEmpty()) {
+    if (committed == next) {
       return false;
     }
-    table.write(rows);
-    rows.clear();
-    table.sync();
+    Page.seal(open, identity, committed, next);
+    int bytes = Page.padded(open.position(), files.sectorBytes());
+    Arrays.fill(open.array(), open.position(), bytes, (byte) 0);
+    SegmentPool.Place place = pool.reserve(bytes, committed, next);
+    files.write(place.segment(), place.offset(), ByteBuffer.wrap(open.array(), 0, bytes));
+    files.mark(next);
+    committed = next;
+    open.position(Page.HEADER_BYTES);
     return true;
   }
 
-  /** Deletes the pages that have only changes below this number. */
+  /**
+   * The changes below this number are committed, and what has been written to the table makes them
+   * needless. That is synced before any of them is written over. Thread-safe.
+   */
   void dropBelow(long number) {
-    while (!pages.isEmpty() && pages.element().end() <= number) {
-      Page oldest = pages.remove();
-      rows.put(LogLayout.pageKey(oldest.first()), null);
-      if (pages.isEmpty()) {
-        rows.put(LogLayout.pageKey(oldest.end()), new byte[] {LogLayout.FORMAT});
-      }
-    }
+    droppedBelow = number;
+    pool.dropBelow(number);
   }
 
-  private void onClosed() {
-    pages.add(new Page(firstOfOpen, next));
-    firstOfOpen = next;
+  /**
+   * Work that blocks, for another thread, or null. It must be run, and end, before the next is
+   * asked for. Ask at least every few seconds. Thread-safe.
+   */
+  @Nullable Runnable chore(long nanoTime) {
+    if (former instanceof FormerPages old && droppedBelow >= old.end()) {
+      former = null;
+      return () -> {
+        var rows = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
+        old.addDeletionsTo(rows);
+        table.commit(rows);
+      };
+    }
+    return pool.chore(nanoTime);
+  }
+
+  private void keepFrom(long number) {
+    var row = ByteBuffer.allocate(1 + 2 * Long.BYTES).put(LogLayout.FORMAT);
+    var rows = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
+    rows.put(LogLayout.journalKey(), row.putLong(identity).putLong(number).array());
+    table.commit(rows);
+    keptFrom = number;
   }
 }

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * {@link StorageException} it must be made anew.
  */
 public final class OpenStore {
-  /** The first byte of the keys of the journal. */
+  /** The first byte of the keys of the {@link FormerPages}. */
   public static final byte SHORT_LIVED = LogLayout.PAGES;
 
   private final Table table;
@@ -93,6 +93,10 @@ public final class OpenStore {
 
   public int stripeOf(int shard) {
     return shard % stripes.size();
+  }
+
+  Journal journal() {
+    return journal;
   }
 
   HeadMemory memory() {

@@ -38,6 +38,7 @@ public final class RowJobs {
   private final StoreThreads threads;
   private final Lookups lookups;
   private final RowSyncs syncs;
+  private final JournalChores chores;
   private final List<Stripe> stripes;
   private long lastCommitAt;
   private long stageOfLastLook = -1;
@@ -48,6 +49,7 @@ public final class RowJobs {
     threads = new StoreThreads(host, gate);
     lookups = new Lookups(host, threads, gate);
     syncs = new RowSyncs(host, threads, this::onPassesEnded);
+    chores = new JournalChores(host, threads);
     stripes = IntStream.range(0, STRIPES).mapToObj(Stripe::new).toList();
     lastCommitAt = host.nanoTime() - QUIET_AFTER_NANOS;
   }
@@ -128,6 +130,7 @@ public final class RowJobs {
   /** A batch of the writing thread is synced, and nothing has failed. */
   void onCommitted(OpenStore store, boolean hadCommits) {
     threads.start(store);
+    chores.runNext();
     lastCommitAt = hadCommits ? host.nanoTime() : lastCommitAt;
     long stage = store.memory().stage();
     if (stage != stageOfLastLook || store.memory().isFull()) {
@@ -165,6 +168,7 @@ public final class RowJobs {
   /** Only once it has stopped. */
   void failAll() {
     stageOfLastLook = -1;
+    chores.onStopped();
     syncs.failAll();
     lookups.failAll();
     stripes.forEach(Stripe::failAll);

@@ -47,7 +47,6 @@ final class SegmentPool {
   private @Nullable Segment open;
 
   private long droppedBelow;
-  private long liveBytes;
 
   /** The pool's own clock. It moves whenever a chore is asked for. */
   private long now;
@@ -66,16 +65,11 @@ final class SegmentPool {
   synchronized void onFound(Page page) {
     if (live.isEmpty() || live.getLast().number != page.segment()) {
       var segment = new Segment(page.segment());
-      segment.first = page.first();
       segment.dirtyBytes = Integer.MAX_VALUE;
       numbers.set(segment.number);
       live.add(segment);
     }
-    Segment last = live.getLast();
-    int used = page.offset() + Page.padded(page.length(), files.sectorBytes());
-    liveBytes += used - last.used;
-    last.used = used;
-    last.end = page.end();
+    live.getLast().end = page.end();
   }
 
   /**
@@ -108,7 +102,6 @@ final class SegmentPool {
     open.end = end;
     open.used += bytes;
     open.dirtyBytes = Math.max(open.dirtyBytes, open.used);
-    liveBytes += bytes;
     return place;
   }
 
@@ -122,16 +115,13 @@ final class SegmentPool {
     droppedBelow = Math.max(droppedBelow, number);
   }
 
-  /** What the segments take that have a change which is not dropped. */
-  synchronized long bytes() {
-    long bytes = liveBytes;
-    for (Segment segment : live) {
-      if (segment.end > droppedBelow) {
-        break;
-      }
-      bytes -= segment.used;
-    }
-    return bytes;
+  /** Where the live segments end that are older than so many, or 0 if there are none. */
+  synchronized long endOfAllBut(int newest) {
+    return live.stream()
+        .limit(Math.max(0, live.size() - newest))
+        .mapToLong(segment -> segment.end)
+        .max()
+        .orElse(0);
   }
 
   /** The most urgent work in the background, if there is any. It blocks, and must be run. */
@@ -177,7 +167,6 @@ final class SegmentPool {
     keepFrom.accept(below);
     synchronized (this) {
       while (live.peek() instanceof Segment oldest && oldest.end <= below) {
-        liveBytes -= oldest.used;
         oldest.since = now;
         dirty.add(live.remove());
       }

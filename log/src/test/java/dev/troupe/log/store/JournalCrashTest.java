@@ -72,7 +72,7 @@ class JournalCrashTest {
     boolean runs(int commits, int writes) {
       writesLeft = writes;
       try {
-        var journal = new PagedJournal(new CutSegments(rig.files), new CutTable(rig.table));
+        var journal = new Journal(new CutSegments(rig.files), new CutTable(rig.table));
         check(journal);
         for (int i = 0; i < commits; i++) {
           commit(journal);
@@ -89,7 +89,7 @@ class JournalCrashTest {
       }
     }
 
-    private void check(PagedJournal journal) {
+    private void check(Journal journal) {
       assertThat(journal.first()).isLessThanOrEqualTo(dropped);
       assertThat((int) journal.next()).isIn(confirmed, added.size());
       confirmed = (int) journal.next();
@@ -98,7 +98,7 @@ class JournalCrashTest {
           .isEqualTo(added.subList((int) journal.first(), confirmed));
     }
 
-    private void commit(PagedJournal journal) {
+    private void commit(Journal journal) {
       for (int left = steps.nextInt(1, 4); left > 0; left--) {
         added.add(rig.change(added.size(), steps.nextDouble(1.8), steps.nextLong()));
         JournalRig.add(journal, added.getLast());

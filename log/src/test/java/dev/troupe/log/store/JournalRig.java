@@ -67,12 +67,12 @@ final class JournalRig implements AutoCloseable {
     restart();
   }
 
-  PagedJournal open() {
+  Journal open() {
     return open(UnaryOperator.identity());
   }
 
-  PagedJournal open(UnaryOperator<Segments> spy) {
-    return new PagedJournal(spy.apply(files), table);
+  Journal open(UnaryOperator<Segments> spy) {
+    return new Journal(spy.apply(files), table);
   }
 
   /** A change of about so many sectors, whose bytes follow from the seed. */
@@ -84,13 +84,13 @@ final class JournalRig implements AutoCloseable {
     return new Found(number, random.nextInt(512), name, Bytes.copyOf(entry));
   }
 
-  static void add(PagedJournal journal, Found change) {
+  static void add(Journal journal, Found change) {
     assertThat(journal.add(change.shard(), change.name(), change.entry()))
         .isEqualTo(change.number());
   }
 
   /** Commits pages of one change and one sector. */
-  List<Found> commit(PagedJournal journal, int pages) {
+  List<Found> commit(Journal journal, int pages) {
     List<Found> all = new ArrayList<>();
     for (int i = 0; i < pages; i++) {
       all.add(change(journal.next(), 1, journal.next()));
@@ -100,13 +100,13 @@ final class JournalRig implements AutoCloseable {
     return all;
   }
 
-  static List<Found> replay(PagedJournal journal) {
+  static List<Found> replay(Journal journal) {
     List<Found> all = new ArrayList<>();
     journal.replay((number, shard, name, entry) -> all.add(new Found(number, shard, name, entry)));
     return all;
   }
 
-  void runChores(PagedJournal journal, Duration after) {
+  void runChores(Journal journal, Duration after) {
     now += after.toNanos();
     while (journal.chore(now) instanceof Runnable chore) {
       chore.run();

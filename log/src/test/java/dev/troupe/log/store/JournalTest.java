@@ -45,7 +45,7 @@ class JournalTest {
 
   @Test
   void aStoreWithoutChangesHasNoSegment() {
-    PagedJournal journal = rig.open();
+    Journal journal = rig.open();
     assertThat(journal.commit()).isFalse();
     rig.runChores(journal, ofMinutes(5));
 
@@ -55,7 +55,7 @@ class JournalTest {
 
   @Test
   void aPageMayBeLargerThanASegment() {
-    PagedJournal journal = rig.open();
+    Journal journal = rig.open();
     List<Found> all = rig.commit(journal, 1);
     all.add(rig.change(1, 1_500, 1));
     JournalRig.add(journal, all.getLast());
@@ -66,7 +66,7 @@ class JournalTest {
 
   @Test
   void stalePagesInASegmentThatIsUsedAgainAreIgnored() {
-    PagedJournal journal = rig.open();
+    Journal journal = rig.open();
     rig.commit(journal, 4);
     List<Found> kept = rig.commit(journal, 4);
     journal.dropBelow(4);
@@ -83,7 +83,7 @@ class JournalTest {
     rig.flipBit(rig.pageOf(5), Page.HEADER_BYTES);
     rig.files.mark(5);
 
-    PagedJournal journal = reopen();
+    Journal journal = reopen();
     assertThat(replay(journal)).isEqualTo(all.subList(0, 5));
     all.set(5, rig.change(5, 2, -1));
     JournalRig.add(journal, all.getLast());
@@ -157,7 +157,7 @@ class JournalTest {
     rig.restart();
     List<Long> marksAtWrites = new ArrayList<>();
 
-    PagedJournal journal =
+    Journal journal =
         rig.open(
             real ->
                 new SpiedSegments(real) {
@@ -176,7 +176,7 @@ class JournalTest {
 
   @Test
   void aTableThatIsOlderThanTheSegmentsIsDamage() {
-    PagedJournal journal = rig.open();
+    Journal journal = rig.open();
     byte[] old = requireNonNull(rig.table.get(LogLayout.journalKey()));
     rig.commit(journal, 8);
     journal.dropBelow(4);
@@ -202,13 +202,11 @@ class JournalTest {
 
   @Test
   void aCalmNodeSoonClearsAllThatIsDroppedAndKeepsItsNumbers() {
-    PagedJournal journal = rig.open();
+    Journal journal = rig.open();
     rig.runChores(journal, ZERO);
     rig.commit(journal, 18);
-    assertThat(journal.bytes()).isEqualTo(18L * rig.files.sectorBytes());
 
     journal.dropBelow(18);
-    assertThat(journal.bytes()).isZero();
     rig.runChores(journal, ofSeconds(10));
     assertThat(rig.files.list()).allMatch(it -> isAllZeros(rig.files.read(it)));
     rig.runChores(journal, ofMinutes(2));
@@ -222,7 +220,7 @@ class JournalTest {
   @Test
   void aBusyNodeUsesItsSegmentsAgainWithoutClearingThem() {
     List<Integer> cleared = new ArrayList<>();
-    PagedJournal journal =
+    Journal journal =
         rig.open(
             real ->
                 new SpiedSegments(real) {
@@ -243,8 +241,18 @@ class JournalTest {
   }
 
   @Test
+  void itsOldestChangesAreDueOnceItHasManySegments() {
+    Journal journal = rig.open();
+    for (int number = 0; number < 130; number++) {
+      assertThat(journal.tooOldBelow()).isEqualTo(Math.max(0, number - 128));
+      JournalRig.add(journal, rig.change(number, 3, number));
+      journal.commit();
+    }
+  }
+
+  @Test
   void aSpareThatFindsNoRoomFailsNoCommit() {
-    PagedJournal journal =
+    Journal journal =
         rig.open(
             real ->
                 new SpiedSegments(real) {
@@ -269,7 +277,7 @@ class JournalTest {
     putFormerPage(all, 42, 3);
 
     assertThat(replay(reopen())).isEqualTo(all);
-    PagedJournal journal = reopen();
+    Journal journal = reopen();
     all.addAll(rig.commit(journal, 2));
     journal.dropBelow(44);
     rig.runChores(journal, ofMinutes(5));
@@ -307,7 +315,7 @@ class JournalTest {
     rig.table.commit(rows);
   }
 
-  private PagedJournal reopen() {
+  private Journal reopen() {
     rig.restart();
     return rig.open();
   }
