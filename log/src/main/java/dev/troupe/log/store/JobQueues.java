@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The jobs that wait for the writing thread, and which of them each batch takes.
+ * The jobs that wait for the writing thread, and which of them each batch takes. Thread-safe.
  *
  * <p><b>Invariant:</b> jobs of one priority run in order, and none runs before a commit that came
  * earlier.
@@ -58,7 +58,7 @@ final class JobQueues {
   }
 
   /** Returns false if there is no room. */
-  <T> boolean add(
+  synchronized <T> boolean add(
       JobPriority priority,
       @Nullable NodeId asker,
       Function<Heads, T> work,
@@ -76,31 +76,44 @@ final class JobQueues {
   }
 
   /** Its jobs fail, unless they have begun. */
-  void abandon(NodeId asker) {
+  synchronized void abandon(NodeId asker) {
     for (Queue queue : queues) {
       queue.jobs.forEach(it -> it.job().abandonIfOf(asker));
     }
   }
 
-  boolean isEmpty() {
+  synchronized boolean isEmpty() {
     return queues.stream().allMatch(queue -> queue.jobs.isEmpty());
   }
 
-  /** Thread-safe. */
   QueueLoad loadOf(JobPriority priority) {
     Queue queue = queueOf(priority);
     return queue.gauge.load(nanoTime.getAsLong());
   }
 
   /** How long jobs that no batch would take now have yet to wait. */
-  Duration pause() {
+  synchronized Duration pause() {
     long until = queueOf(JobPriority.COMMIT).jobs.isEmpty() ? pausedUntil : gathersUntil;
     return Duration.ofNanos(Math.max(0, until - nanoTime.getAsLong()));
   }
 
-  /** Null if no job may run now. The jobs stay here until {@link #onRun}. */
-  @Nullable Offer nextOffer() {
+  /** Whether any job waits for no more than the {@link #gathering}. */
+  synchronized boolean isAnyDue() {
+    return !ready(nanoTime.getAsLong()).isEmpty();
+  }
+
+  /** How long the next batch waits for more commits. */
+  synchronized Duration gathering() {
     long now = nanoTime.getAsLong();
+    return Duration.ofNanos(gathers(ready(now), now) ? gathersUntil - now : 0);
+  }
+
+  private boolean gathers(List<Queue> ready, long now) {
+    return now - gathersUntil < 0
+        && (ready.isEmpty() || ready.getLast().priority == JobPriority.COMMIT);
+  }
+
+  private List<Queue> ready(long now) {
     boolean isQuiet = now - lastCommitAt >= QUIET_AFTER_NANOS;
     if (isQuiet || now - pausedUntil > LONGEST_SLICE_NANOS) {
       pausedUntil = isQuiet ? now : now - LONGEST_SLICE_NANOS;
@@ -111,8 +124,14 @@ final class JobQueues {
         ready.add(queue);
       }
     }
-    if (ready.isEmpty()
-        || (ready.getLast().priority == JobPriority.COMMIT && now - gathersUntil < 0)) {
+    return ready;
+  }
+
+  /** Null if no job may run now. The jobs stay here until {@link #onRun}. */
+  synchronized @Nullable Offer nextOffer() {
+    long now = nanoTime.getAsLong();
+    List<Queue> ready = ready(now);
+    if (ready.isEmpty() || gathers(ready, now)) {
       return null;
     }
     List<Slice> slices = ready.stream().map(queue -> sliceOf(queue, now)).toList();
@@ -142,7 +161,7 @@ final class JobQueues {
   }
 
   /** Takes the jobs that have run off their queues. */
-  void onRun(Offer offer) {
+  synchronized void onRun(Offer offer) {
     for (Slice slice : offer.slices) {
       for (int i = 0; i < slice.jobsRun; i++) {
         slice.queue.jobs.remove();
@@ -152,7 +171,7 @@ final class JobQueues {
     }
   }
 
-  void failAll() {
+  synchronized void failAll() {
     for (Queue queue : queues) {
       while (queue.jobs.poll() instanceof Numbered next) {
         next.job().failed.run();
