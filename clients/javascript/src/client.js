@@ -2,16 +2,18 @@ import {Connection} from "./connection.js";
 import {Interests} from "./interests.js";
 import {OpenPost} from "./open-post.js";
 import {Positions} from "./positions.js";
-import {Requests} from "./requests.js";
+import {Reads} from "./reads.js";
+import {RequestError, Requests} from "./requests.js";
 import {keepFresh} from "./tokens.js";
 
-/** @import {Accepted, Draft, Ending, Events, History, Json, Members, Message, Options, Source} from "./protocol.js" */
+/** @import {Accepted, Conversations, Draft, Ending, Events, History, Json, Mark, Members, Message, Options, Source} from "./protocol.js" */
 
 const FIRST_BACKOFF_MILLIS = 200;
 const LONGEST_BACKOFF_MILLIS = 5000;
 const SOURCES_MILLIS = 30_000;
 const BAD_TOKEN = 4001;
 const DISCONNECTED = 4007;
+const POSITION = /^[0-9a-f]{16}-[0-9]+$/;
 
 /**
  * One user's place in the chat. It stays signed in to some node, and tells every post of the user's
@@ -23,6 +25,7 @@ export class Tidewire {
   #WebSocket;
   #positions;
   #requests;
+  #reads;
   #interests = new Interests();
   /** @type {Set<OpenPost>} */
   #openPosts = new Set();
@@ -54,6 +57,7 @@ export class Tidewire {
       throw new TypeError("The options url and token are required");
     this.#positions = new Positions(options.resume);
     this.#requests = new Requests(options.patienceMs ?? 20_000);
+    this.#reads = new Reads(this.#requests);
     this.#connect();
   }
 
@@ -67,6 +71,7 @@ export class Tidewire {
   on(type, listener) {
     const listeners = this.#listeners.get(type) ?? new Set();
     this.#listeners.set(type, listeners.add(listener));
+    if (type === "read") this.#interests.watchReads();
     return () => listeners.delete(listener);
   }
 
@@ -111,9 +116,41 @@ export class Tidewire {
     );
   }
 
-  /** @param {string} room */
-  async members(room) {
-    return /** @type {Members} */ (await this.#requests.retrying({type: "members", room}));
+  /**
+   * A page of the room's members: the first, or those after a user.
+   * @param {string} room
+   * @param {{after?: string, limit?: number}} [page]
+   */
+  async members(room, {after, limit} = {}) {
+    return /** @type {Members} */ (await this.#requests.retrying({type: "members", room, after, limit}));
+  }
+
+  /**
+   * A page of the user's rooms, the one with the latest post first.
+   * @param {{after?: string, limit?: number}} [page] `after` is the `next` of the page before.
+   */
+  async conversations({after, limit} = {}) {
+    return /** @type {Conversations<Data>} */ (
+      await this.#requests.retrying({type: "conversations", after, limit})
+    );
+  }
+
+  /**
+   * Marks the room as read up to a post's position. A mark never goes back.
+   * @param {string} room
+   * @param {string} position
+   */
+  async read(room, position) {
+    if (!POSITION.test(position)) throw new RequestError("invalid", false, "Pass the position of a post");
+    await this.#reads.mark(room, position);
+  }
+
+  /**
+   * How far each member has read, in a room of up to 100.
+   * @param {string} room
+   */
+  async reads(room) {
+    return /** @type {{reads: Mark[]}} */ (await this.#requests.retrying({type: "reads", room})).reads;
   }
 
   /**
@@ -127,7 +164,7 @@ export class Tidewire {
   }
 
   /**
-   * Asks for the room's `signal` events, whenever the user is a member. At most 32 rooms.
+   * Asks for the room's `signal` events, and its other members' `read`, whenever the user is a member. At most 32 rooms.
    * @param {string} room
    */
   listen(room) {

@@ -6,6 +6,7 @@ export {RequestError} from "./requests.js";
 /** @typedef {import("./protocol.js").Snapshot} Snapshot */
 /** @typedef {import("./protocol.js").Accepted} Accepted */
 /** @typedef {import("./protocol.js").Members} Members */
+/** @typedef {import("./protocol.js").Mark} Mark */
 /** @typedef {import("./protocol.js").Ending} Ending */
 /**
  * @template [Data=Json]
@@ -22,4 +23,12 @@ export {RequestError} from "./requests.js";
 /**
  * @template [Data=Json]
  * @typedef {import("./protocol.js").Events<Data>} Events
+ */
+/**
+ * @template [Data=Json]
+ * @typedef {import("./protocol.js").Conversation<Data>} Conversation
+ */
+/**
+ * @template [Data=Json]
+ * @typedef {import("./protocol.js").Conversations<Data>} Conversations
  */

@@ -17,11 +17,13 @@ export class Interests {
   #rooms = new Set();
   /** @type {Connection | undefined} */
   #connection;
+  #watchesReads = false;
 
   /** @param {Connection | undefined} signedIn */
   use(signedIn) {
     this.#connection = signedIn;
     this.#users.forEach(user => this.#sendWatch(user));
+    if (this.#watchesReads) this.#sendWatchReads();
   }
 
   /** @param {Message} notice */
@@ -30,6 +32,11 @@ export class Interests {
     if (type === "watch_refused" && reason !== "forbidden") {
       this.#connection?.after(WATCH_AGAIN_MILLIS, () => this.#sendWatch(user));
     }
+  }
+
+  watchReads() {
+    if (!this.#watchesReads) this.#sendWatchReads();
+    this.#watchesReads = true;
   }
 
   /** @param {string} user */
@@ -55,6 +62,13 @@ export class Interests {
   /** @param {string} user */
   #sendWatch(user) {
     if (this.#users.has(user)) this.#connection?.tell({type: "watch", user});
+  }
+
+  async #sendWatchReads() {
+    const connection = this.#connection;
+    if (!connection) return;
+    const delay = retryDelay(await connection.ask({type: "watch_reads"}));
+    if (delay !== undefined) connection.after(delay, () => this.#sendWatchReads());
   }
 
   /** @param {string} room */

@@ -45,6 +45,8 @@ export interface Draft<Data = Json> {
 export interface Post<Data = Json> {
   number: number;
   position: string;
+  /** Milliseconds since 1970. It never goes back within a room. */
+  time: number;
   author: string;
   /** Empty if the post has only data. */
   text: string;
@@ -65,6 +67,35 @@ export interface Members {
   total: number;
   /** False during and just after a fault, when some may be missing. */
   complete: boolean;
+  /** Whether others follow the last of these. */
+  more: boolean;
+}
+
+/** How far a user has read. Of two marks, that with the higher number is further. */
+export interface Mark {
+  user: string;
+  number: number;
+  /** The position of the last post that it has read. */
+  through: string;
+}
+
+export interface Conversation<Data = Json> {
+  room: string;
+  /** How many of the posts that the room keeps follow both the user's mark and its join. */
+  unread: number;
+  /** That of the room's last post, if it has had one. */
+  time?: number;
+  /** The position of the user's mark. */
+  read?: string;
+  /** Missing if that post has expired, or the user may not read it. */
+  last?: Post<Data>;
+}
+
+export interface Conversations<Data = Json> {
+  /** The latest first. */
+  conversations: Conversation<Data>[];
+  /** The `after` of the next page. The last has none. */
+  next?: string;
 }
 
 export interface History<Data = Json> {
@@ -103,6 +134,8 @@ export interface Events<Data = Json> {
   /** Unless it is `forbidden`, the client asks again by itself. */
   watch_refused: {user: string; reason: string};
   signal: {room: string; author: string; data: Json};
+  /** Of the user's other devices, and of the members of a small room to which the client listens. */
+  read: Mark & {room: string};
   /** There is no connection, and the client will try again. */
   reconnecting: Ending;
   /** The client has ended for good. */

@@ -100,7 +100,9 @@ export class Requests {
         await this.#wait(Math.min(deadline - Date.now(), LONGEST_TIMER_MILLIS), true);
         continue;
       }
-      const answer = await this.once({...request, after: post?.after(mayTakeEffect, this.#isDurable)});
+      const answer = await this.once(
+        post ? {...request, after: post.after(mayTakeEffect, this.#isDurable)} : request,
+      );
       const {type, id, ...fields} = answer;
       if (answer.reason === undefined) return fields;
       if (post?.accepted) return post.accepted;

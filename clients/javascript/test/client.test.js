@@ -471,3 +471,48 @@ test("listening goes on after a new connection, but a signal does not wait for o
     [["listen", "hall"]],
   );
 });
+
+const place = number => `9f3c2a7b10e4d586-${number}`;
+
+test("marks that come while one is open share a request, which has the furthest", async context => {
+  const stage = new Stage(context);
+  await settle();
+  stage.answer = () => undefined;
+  const marks = [1, 10, 9, 1].map(number => outcome(stage.chat.read("hall", place(number))));
+  await settle();
+  stage.answer = () => ({type: "done"});
+  stage.tell({type: "done", id: stage.sentOf("read")[0].id});
+
+  assert.deepEqual(await Promise.all(marks), ["ok", "ok", "ok", "ok"]);
+  await stage.chat.read("hall", place(11));
+  assert.deepEqual(
+    stage.sentOf("read").map(it => it.position),
+    [place(1), place(10), place(11)],
+  );
+  assert.equal(await outcome(stage.chat.read("hall", "7")), "invalid");
+});
+
+test("marks are watched only for a listener, on each connection, and move no position", async context => {
+  const stage = new Stage(context);
+  await settle();
+  assert.equal(stage.sentOf("watch_reads").length, 0);
+  const heard = [];
+  stage.chat.on("read", mark => heard.push(mark.user));
+  stage.tell({type: "live", room: "hall", position: place(1)});
+  stage.tell({type: "read", room: "hall", user: "bob", number: 5, through: place(5)});
+  stage.drop();
+  await stage.pass(300);
+
+  assert.deepEqual(heard, ["bob"]);
+  assert.equal(stage.sentOf("watch_reads").length, 2);
+  assert.deepEqual(stage.sentOf("sign_in")[1].positions, {hall: place(1)});
+});
+
+test("a page of conversations or members is asked for after the last one", async context => {
+  const stage = new Stage(context);
+  await stage.chat.conversations({after: "5.aGFsbA", limit: 3});
+  await stage.chat.members("hall", {after: "bob"});
+
+  assert.equal(stage.sentOf("conversations")[0].after, "5.aGFsbA");
+  assert.equal(stage.sentOf("members")[0].after, "bob");
+});

@@ -24,7 +24,7 @@ export function token(sub, secs = 3600) {
 export function start(i) {
   const out = fs.openSync(`${DIR}/n${i}.log`, "a");
   nodes[i] = spawn(`${ROOT}/bin/tidewire`, ["serve", `c/n${i}/troupe.properties`, "--listen", `127.0.0.1:${8080 + i}`, "--api", `127.0.0.1:${8180 + i}`, ...extra],
-    {cwd: DIR, gid: canCut ? 5000 + i : undefined, stdio: ["ignore", out, out], env: {...process.env, JAVA_OPTS: "-Xmx600m -XX:TieredStopAtLevel=1", TROUPE_PREBUILT: "1", NODE_NUMBER: String(i)}});
+    {cwd: DIR, gid: canCut ? 5000 + i : undefined, stdio: ["ignore", out, out], env: {...process.env, JAVA_OPTS: process.env.NODE_JAVA_OPTS ?? "-Xmx600m -XX:TieredStopAtLevel=1", TROUPE_PREBUILT: "1", NODE_NUMBER: String(i)}});
 }
 export const stop = (i, sig = "SIGKILL") => new Promise(r => { nodes[i].once("exit", r); if (!nodes[i].kill(sig)) r(); });
 export async function until(f, ms = 20000) {

@@ -86,11 +86,11 @@ public record JsonProtocol(UnaryOperator<String> tokens) implements Protocol {
           typed("history", tag, room)
               .put("before", Objects.toString(before, null))
               .put("limit", limit);
-      case Request.ListMembers(long tag, var room) -> typed("members", tag, room);
+      case Request.ListMembers(long tag, var room, _, _) -> typed("members", tag, room);
       case Request.Watch(var user) -> typed("watch").put("user", user);
       case Request.Unwatch(var user) -> typed("unwatch").put("user", user);
-      case Request.Signal _, Request.Listen _, Request.Unlisten _ ->
-          throw new IllegalArgumentException("No workload has signals");
+      case Request.Signal _, Request.Listen _, Request.Unlisten _, Request.OfReading _ ->
+          throw new IllegalArgumentException("No workload has signals or read marks");
       case Request.Close _ -> throw new IllegalArgumentException("Close the socket instead");
     };
   }

@@ -40,6 +40,7 @@ final class Causes {
   static Answer answer(Notice.Answer notice) {
     return switch (notice) {
       case Notice.Accepted _, Notice.Done _, Notice.Members _, Notice.History _ -> Answer.ACCEPTED;
+      case Notice.Reads _, Notice.Conversations _ -> Answer.ACCEPTED;
       case Notice.Unconfirmed _ -> Answer.UNCONFIRMED;
       case Notice.Refused refused ->
           switch (refused.why()) {
@@ -47,6 +48,7 @@ final class Causes {
             case NOT_IN_ROOM -> Answer.NOT_IN_ROOM;
             case TOO_LATE -> Answer.TOO_LATE;
             case UNAVAILABLE, BAD_NAME, TOO_MANY_ROOMS, FORBIDDEN -> Answer.UNAVAILABLE;
+            case INVALID_POSITION, TOO_MANY_MEMBERS, NOT_DURABLE -> Answer.UNAVAILABLE;
           };
     };
   }

@@ -72,7 +72,7 @@ final class Requests {
         .thenAccept(
             notice -> {
               if (notice.orElse(null)
-                  instanceof Notice.Members(long _, var names, int total, boolean complete)) {
+                  instanceof Notice.Members(long _, var names, int total, boolean complete, _)) {
                 hasHadAListing = true;
                 List<Integer> users = names.stream().map(Ids::number).toList();
                 long now = stage.clock().micros();

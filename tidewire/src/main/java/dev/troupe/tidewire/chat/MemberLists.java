@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each room's members, in the shared set {@code members/ROOM}. That is an index of the users'
@@ -20,9 +21,13 @@ final class MemberLists {
   private static final Duration FOR_AGREEMENT = Duration.ofSeconds(1);
 
   /** Thousands of requests may share one list, so a session makes its copy only to pass it on. */
-  record Members(List<String> first, int total, boolean isComplete) {
+  record Members(List<String> first, int total, boolean isComplete, boolean hasMore) {
+    Members(List<String> first, int total, boolean isComplete) {
+      this(first, total, isComplete, total > first.size());
+    }
+
     Notice.Members toNotice(long tag) {
-      return new Notice.Members(tag, first, total, isComplete);
+      return new Notice.Members(tag, first, total, isComplete, hasMore);
     }
   }
 
@@ -56,6 +61,19 @@ final class MemberLists {
     }
     read(room, List.of(request));
     return request;
+  }
+
+  /** Once the homes have agreed, any of them has each change that was done before. */
+  CompletableFuture<Members> page(String room, @Nullable String after, int limit) {
+    if (after == null && limit >= Chat.MAX_LISTED) {
+      return list(room);
+    }
+    return list(room)
+        .thenCompose(
+            all ->
+                (after == null ? of(room).page(limit) : of(room).page(after, limit))
+                    .thenApply(
+                        it -> new Members(it.items(), all.total(), all.isComplete(), it.more())));
   }
 
   private void read(String room, List<CompletableFuture<Members>> requests) {

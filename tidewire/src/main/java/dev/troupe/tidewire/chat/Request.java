@@ -1,5 +1,7 @@
 package dev.troupe.tidewire.chat;
 
+import dev.troupe.tidewire.conversation.Conversations;
+import dev.troupe.tidewire.conversation.Place;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +65,54 @@ public sealed interface Request extends SessionMessage {
   /** Ends a membership. Done means that this is on disk. */
   record Leave(long tag, String room) implements Request {}
 
-  /** Asks for the members that a room is serving. Just after a fault some may be missing. */
-  record ListMembers(long tag, String room) implements Request {}
+  /**
+   * Asks for a page of a room's members. Just after a fault some may be missing.
+   *
+   * @param after the last user of the page before, or null for the first
+   */
+  record ListMembers(long tag, String room, @Nullable String after, int limit) implements Request {
+    /** Refuses a limit that is out of range. */
+    public ListMembers {
+      if (limit < 1 || limit > Chat.MAX_LISTED) {
+        throw new IllegalArgumentException("Ask for 1 to " + Chat.MAX_LISTED + " members");
+      }
+    }
+
+    /** The first page, as long as it may be. */
+    public ListMembers(long tag, String room) {
+      this(tag, room, null, Chat.MAX_LISTED);
+    }
+  }
+
+  /** A request about how far users have read. */
+  sealed interface OfReading extends Request {}
+
+  /** Raises the user's mark in a room. Done means that it is on disk, or was further already. */
+  record Read(long tag, String room, Position position) implements OfReading {}
+
+  /**
+   * Asks for {@link Notice.Read} until the session ends: of the user's other sessions, and of the
+   * other members of each small room to which it {@linkplain Listen listens}.
+   */
+  record WatchReads(long tag) implements OfReading {}
+
+  /** Asks for the marks of a room that has at most {@link Chat#MAX_SHARING_READS} members. */
+  record ListReads(long tag, String room) implements OfReading {}
+
+  /**
+   * Asks for a page of the user's rooms, the one with the latest post first.
+   *
+   * @param after the {@code next} of the page before, or null for the first
+   */
+  record ListConversations(long tag, @Nullable Place after, int limit) implements OfReading {
+    /** Refuses a limit that is out of range. */
+    public ListConversations {
+      if (limit < 1 || limit > Conversations.MAX_LIMIT) {
+        throw new IllegalArgumentException(
+            "Ask for 1 to " + Conversations.MAX_LIMIT + " conversations");
+      }
+    }
+  }
 
   /** Asks for {@link Notice.Online} now and at every change, until the session ends or restarts. */
   record Watch(String user) implements Request {}

@@ -9,6 +9,7 @@ public sealed interface SessionMessage
         Change.Expired,
         Change.Retry,
         LateRooms.Due,
+        Receipts.Told,
         Remainders.Next,
         SignIn.Look,
         Signals.Heard,

@@ -26,8 +26,16 @@ import org.jspecify.annotations.Nullable;
  * missed is never fetched.
  */
 final class Signals {
-  /** What the topic carries. */
-  record Signal(String author, String data) {}
+  /** What the topic carries: a member's data, or else how far it has {@code read}. */
+  record Signal(String author, String data, @Nullable Position read) {
+    Signal(String author, String data) {
+      this(author, data, null);
+    }
+
+    static Signal ofReading(String user, Position read) {
+      return new Signal(user, "", read);
+    }
+  }
 
   record Heard(Update<Signal> update) implements SessionMessage {}
 
@@ -109,12 +117,16 @@ final class Signals {
     }
   }
 
-  void onHeard(Heard heard) throws Exception {
+  void onHeard(Heard heard, boolean watchesReads) throws Exception {
     if (heard.update() instanceof Event.Published<Signal>(var room, var position, _, var signal, _)
         && isOpen.test(room)
         && rooms.get(room) instanceof Listening listening
         && listening.advanceTo(position)) {
-      client.onNotice(new Notice.Signalled(room, signal.author(), signal.data()));
+      if (!(signal.read() instanceof Position read)) {
+        client.onNotice(new Notice.Signalled(room, signal.author(), signal.data()));
+      } else if (watchesReads && !signal.author().equals(client.user())) {
+        client.onNotice(new Notice.Read(room, signal.author(), read));
+      }
     }
   }
 }

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Cursor;
 import dev.troupe.tidewire.chat.Request;
+import dev.troupe.tidewire.conversation.Conversations;
+import dev.troupe.tidewire.conversation.Place;
 import dev.troupe.topics.Position;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -212,8 +214,12 @@ final class Inbound {
       case "join" -> new Request.Join(tag(), name("room"));
       case "leave" -> new Request.Leave(tag(), name("room"));
       case "post" -> post(now);
-      case "history" -> history();
-      case "members" -> new Request.ListMembers(tag(), name("room"));
+      case "history" -> history(tag(), name("room"), optional("before"), limit());
+      case "members" -> members(tag(), name("room"), optional("after"), limit());
+      case "conversations" -> conversations(tag(), optional("after"), limit());
+      case "read" -> new Request.Read(tag(), name("room"), position());
+      case "reads" -> new Request.ListReads(tag(), name("room"));
+      case "watch_reads" -> new Request.WatchReads(tag());
       case "watch" -> new Request.Watch(name("user"));
       case "unwatch" -> new Request.Unwatch(name("user"));
       case "signal" -> new Request.Signal(tag(), name("room"), requiredData());
@@ -221,7 +227,7 @@ final class Inbound {
       case "unlisten" -> new Request.Unlisten(name("room"));
       default ->
           throw new Invalid(
-              "'type' must be join, leave, post, history, members, watch, unwatch, signal, listen, unlisten, refresh or ping");
+              "'type' must be join, leave, post, history, members, conversations, read, reads, watch_reads, watch, unwatch, signal, listen, unlisten, refresh or ping");
     };
   }
 
@@ -237,19 +243,50 @@ final class Inbound {
     return new Request.Say(tag(), name("room"), text(), data(), key(), after(), now);
   }
 
-  private Request.History history() throws Invalid {
-    String before = json.hasNonNull("before") ? string("before") : null;
-    String limit = json.hasNonNull("limit") ? json.path("limit").toString() : null;
-    return history(tag(), name("room"), before, limit);
+  private @Nullable String optional(String field) throws Invalid {
+    return json.hasNonNull(field) ? string(field) : null;
+  }
+
+  private @Nullable String limit() {
+    return json.hasNonNull("limit") ? json.path("limit").toString() : null;
+  }
+
+  private static int count(@Nullable String limit, int usual, int most) throws Invalid {
+    int count = limit == null ? usual : limit.matches("[0-9]{1,9}") ? Integer.parseInt(limit) : 0;
+    if (count < 1 || count > most) {
+      throw new Invalid("'limit' must be a whole number from 1 to " + most);
+    }
+    return count;
+  }
+
+  static Request.ListMembers members(
+      long tag, String room, @Nullable String after, @Nullable String limit) throws Invalid {
+    int count = count(limit, Chat.MAX_LISTED, Chat.MAX_LISTED);
+    return new Request.ListMembers(
+        tag, room, after == null ? null : checkName("after", after), count);
+  }
+
+  static Request.ListConversations conversations(
+      long tag, @Nullable String after, @Nullable String limit) throws Invalid {
+    int count = count(limit, USUAL_PAGE, Conversations.MAX_LIMIT);
+    try {
+      return new Request.ListConversations(tag, after == null ? null : Place.parse(after), count);
+    } catch (IllegalArgumentException _) {
+      throw new Invalid("'after' must be the 'next' of the page before");
+    }
+  }
+
+  Position position() throws Invalid {
+    try {
+      return Position.parse(string("position"));
+    } catch (IllegalArgumentException _) {
+      throw new Invalid("'position' must be as a post of the room gave it");
+    }
   }
 
   static Request.History history(
       long tag, String room, @Nullable String before, @Nullable String limit) throws Invalid {
-    int count =
-        limit == null ? USUAL_PAGE : limit.matches("[0-9]{1,9}") ? Integer.parseInt(limit) : 0;
-    if (count < 1 || count > Request.History.MAX_LIMIT) {
-      throw new Invalid("'limit' must be a whole number from 1 to " + Request.History.MAX_LIMIT);
-    }
+    int count = count(limit, USUAL_PAGE, Request.History.MAX_LIMIT);
     try {
       return new Request.History(tag, room, before == null ? null : Position.parse(before), count);
     } catch (IllegalArgumentException _) {

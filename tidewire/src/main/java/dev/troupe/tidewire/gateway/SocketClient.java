@@ -90,10 +90,15 @@ final class SocketClient implements Client {
       brought = Resumption.NONE; // The session has its own copy.
     } else if (notice instanceof Notice.Refused refusal && refusal.retryAfterMillis() > 0) {
       outbox.onToldToWait(refusal.retryAfterMillis());
-    } else if (notice instanceof Notice.Signalled && outbox.isBehind()) {
+    } else if (isPassing(notice) && outbox.isBehind()) {
       return; // It would come late, and must not cost a slow client its connection.
     }
     outbox.send(Outbound.notice(notice, user, service.node().id().name(), service.chat()));
+  }
+
+  private boolean isPassing(Notice notice) {
+    return notice instanceof Notice.Signalled
+        || (notice instanceof Notice.Read read && !read.user().equals(user));
   }
 
   @Override

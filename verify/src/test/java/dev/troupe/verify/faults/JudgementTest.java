@@ -202,6 +202,32 @@ class JudgementTest {
     assertThat(violated()).isEqualTo(holds ? List.of() : List.of("P4 posts"));
   }
 
+  /** Three posts have the numbers 101 to 103, and the first is marked, with the time 5. */
+  @ParameterizedTest
+  @CsvSource({
+    "101, 2, 103, 3, 6, true",
+    "101, 1, 103, 3, 6, false",
+    "0, 3, 103, 3, 6, false",
+    "102, 1, 103, 3, 6, false",
+    "101, 1, 102, 2, 6, false",
+    "101, 2, 103, 2, 6, false",
+    "101, 2, 103, 3, 4, false",
+    "101, 0, 0, 0, 0, false"
+  })
+  void aListHasEachConfirmedPostAndMark(
+      long read, long unread, long last, long post, long millis, boolean holds) {
+    for (int each = 1; each <= 3; each++) {
+      record(10_000 + 10 * each, A, new Fact.Posting(1, each, "hall"));
+      record(10_005 + 10 * each, A, new Fact.Answered(1, each, "accepted", 100 + each));
+    }
+    record(11_000, A, new Fact.Marking("ada", "hall", 101, 5));
+    record(11_010, A, new Fact.Marked("ada", "hall", 101));
+    record(
+        20_000, B, new Fact.Conversed("ada", "hall", 19_000_000, read, unread, last, post, millis));
+
+    assertThat(violated()).isEqualTo(holds ? List.of() : List.of("Unread"));
+  }
+
   @Test
   void nothingExcusesAGapInARoom() {
     record(10_000, A, new Fact.NotLive(1, "hall", "gap new_epoch"));

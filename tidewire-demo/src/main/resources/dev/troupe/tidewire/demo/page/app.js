@@ -48,11 +48,13 @@ const notices = {
     names.forEach(enter);
     if (!names.length && sessionStorage.welcomed !== me) suggested.forEach(join);
     sessionStorage.welcomed = me;
+    countUnread();
     refresh();
   },
   live({room}) {
     enter(room).regain();
     listMembers(rooms.get(room));
+    listReaders(rooms.get(room));
   },
   // A room that `signed_in` did not list begins with its missed posts or a gap, before its `live`.
   post(post) {
@@ -72,6 +74,7 @@ const notices = {
   },
   presence: ({user, sessions}) => presence.has(user) && presence.set(user, sessions),
   watch_refused: ({user}) => presence.has(user) && presence.set(user, null),
+  read: mark => (mark.user === me ? countUnread() : rooms.get(mark.room)?.readBy(mark)),
   signal: ({room, author, data}) => author !== me && data.typing && rooms.get(room)?.typing(author, showHeader),
 };
 for (const [type, handle] of Object.entries(notices)) {
@@ -133,6 +136,19 @@ async function listMembers(room) {
   show();
 }
 
+/** The counts come from the server, so they last through a reload and agree between tabs. */
+async function countUnread() {
+  const page = await chat.conversations({limit: 100}).catch(() => null);
+  page?.conversations.forEach(each => rooms.get(each.room)?.count(each));
+  show();
+}
+
+async function listReaders(room) {
+  if (!room?.live || room !== chosen()) return;
+  (await chat.reads(room.name).catch(() => [])).forEach(mark => room.readBy(mark));
+  showHeader();
+}
+
 /** Fetches older posts while the reader is near the top. The log is reversed, so it scrolls to below zero. */
 async function loadHistory() {
   const room = shown;
@@ -144,6 +160,8 @@ async function loadHistory() {
   room.isLoading = false;
   if (!page) return;
   if (before === room.oldest()) room.prepend(page);
+  markRead();
+  showHeader();
   loadHistory();
 }
 
@@ -156,7 +174,9 @@ function show() {
     if (shown) chat.unlisten(shown.name);
     if (room) chat.listen(room.name);
     shown = room;
+    listReaders(room);
   }
+  markRead();
   loadHistory();
   find("#connection").textContent = signedIn ? `Connected to ${cluster.mine}` : "Reconnecting…";
   find("#connection").classList.toggle("away", !signedIn);
@@ -167,13 +187,18 @@ function show() {
   showPeople(room?.members ?? []);
 }
 
+function markRead() {
+  const position = shown?.takeMark();
+  if (position) chat.read(shown.name, position).catch(() => {}); // The next mark makes up for it.
+}
+
 function showHeader() {
   const room = chosen();
   const home = room && cluster.homeOf(room.name);
   const here = home && room.live;
   find("#room-name").textContent = room ? `#${room.name}` : signedIn && !wanted.size ? "Join a room" : "Connecting…";
   find("#room-state").textContent = !room ? "" : here ? `runs on ${home}` : "waiting for the room…";
-  find("#typing").textContent = room?.whoIsTyping() ?? "";
+  find("#typing").textContent = room ? room.whoIsTyping() || room.whoHasSeenAll(me) : "";
   find("#room-state").classList.toggle("away", !here);
 }
 

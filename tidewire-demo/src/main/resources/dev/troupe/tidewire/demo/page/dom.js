@@ -16,4 +16,6 @@ export function tinted(made, name) {
 
 export const avatar = name => tinted(element("span", "avatar", [...name][0].toUpperCase()), name);
 
-export const now = timeStyle => element("time", "", new Date().toLocaleTimeString([], {timeStyle}));
+export const timeOf = (millis, timeStyle) => element("time", "", new Date(millis).toLocaleTimeString([], {timeStyle}));
+
+export const now = timeStyle => timeOf(Date.now(), timeStyle);

@@ -1,12 +1,12 @@
 // One room as this page has seen it.
-import {avatar, element, now, tinted} from "./dom.js";
+import {avatar, element, timeOf, tinted} from "./dom.js";
 
 const MOST_LINES = 300;
 const TYPING_MILLIS = 4000;
 const LOSSES = {new_epoch: "It has started afresh, so its last posts before that may be missing.", other: "Some posts may be missing here."};
 
-function lineOf({author, text, position}, lastAuthor, time) {
-  const heading = element("div", "clipped", element("b", "", author), time);
+function lineOf({author, text, position, time}, lastAuthor) {
+  const heading = element("div", "clipped", element("b", "", author), timeOf(time, "short"));
   const line = element("li", author === lastAuthor ? "post more" : "post", avatar(author), heading, element("p", "", text));
   line.dataset.position = position;
   return line;
@@ -14,7 +14,6 @@ function lineOf({author, text, position}, lastAuthor, time) {
 
 export class Room {
   live = false;
-  unread = 0;
   members = [];
   isListing = false;
   hasOlder = true;
@@ -26,6 +25,13 @@ export class Room {
   #replayed = null;
   #lastAuthor = null;
   #lastNumber = -Infinity;
+  /** The newest post that the page knows of, and the number of the last one that the user has marked. */
+  #newest = null;
+  #marked = -Infinity;
+  /** The server's count of unread posts, the number up to which it has counted, and the numbers of later posts. */
+  #counted = {unread: 0, through: -Infinity, later: []};
+  /** The number up to which each other member has read. */
+  #readers = new Map();
   #start;
   /** The timer that ends each user's typing. */
   #typists = new Map();
@@ -41,10 +47,11 @@ export class Room {
 
   post(post) {
     if (post.number <= this.#lastNumber) return; // It has come with the history.
-    this.#add(lineOf(post, this.#lastAuthor, now("short")));
+    this.#add(lineOf(post, this.#lastAuthor));
     this.#typists.delete(post.author);
     this.#lastAuthor = post.author;
-    this.unread++;
+    this.#note(post);
+    if (post.number > this.#counted.through) this.#counted.later.push(post.number);
     if (this.#replayed !== null) this.#replayed++;
   }
 
@@ -54,10 +61,33 @@ export class Room {
   }
 
   prepend({posts, more}) {
-    this.log.prepend(...posts.map((post, index) => lineOf(post, posts[index - 1]?.author, "")));
+    this.log.prepend(...posts.map((post, index) => lineOf(post, posts[index - 1]?.author)));
+    posts.forEach(post => this.#note(post));
     this.#lastNumber = Math.max(this.#lastNumber, ...posts.map(post => post.number));
     this.hasOlder = more;
     if (!more) this.log.prepend(this.#start);
+  }
+
+  /** Takes the room's entry in the list of conversations. */
+  count({unread, last}) {
+    const through = last?.number ?? -Infinity;
+    if (through > this.#marked) this.#counted = {unread, through, later: this.#counted.later.filter(number => number > through)};
+  }
+
+  /** The position to mark as read, once for each newer post. */
+  takeMark() {
+    if (!(this.#newest?.number > this.#marked)) return undefined;
+    this.#marked = this.#newest.number;
+    return this.#newest.position;
+  }
+
+  readBy({user, number}) {
+    this.#readers.set(user, Math.max(number, this.#readers.get(user) ?? number));
+  }
+
+  whoHasSeenAll(me) {
+    const users = [...this.#readers].filter(([user, number]) => user !== me && number >= this.#newest?.number).map(([user]) => user);
+    return users.length ? `Seen by ${users.sort().join(", ")}` : "";
   }
 
   typing(user, onEnd) {
@@ -106,11 +136,16 @@ export class Room {
   }
 
   draw(chosen) {
-    if (chosen) this.unread = 0;
+    if (chosen) this.#counted = {unread: 0, through: this.#counted.through, later: []};
+    const unread = this.#counted.unread + this.#counted.later.length;
     this.button.ariaCurrent = chosen;
     this.button.classList.toggle("away", !this.live);
-    this.#badge.hidden = !this.unread;
-    this.#badge.textContent = this.unread;
+    this.#badge.hidden = !unread;
+    this.#badge.textContent = unread;
+  }
+
+  #note(post) {
+    if (!(this.#newest?.number >= post.number)) this.#newest = post;
   }
 
   #add(line) {

@@ -36,6 +36,7 @@ public record Judgement(List<Verdict> verdicts, String summary) {
             disasters.judgeFloods(),
             disasters.judgeLongCuts(weather),
             new ChatCheck(history).judge(),
+            new UnreadCheck(history).judge(),
             new TopicCheck(history, circumstances, weather).judge(),
             new KeptCheck(history, circumstances).judge(),
             new JobCheck(history, circumstances).judge(),

@@ -315,4 +315,28 @@ public sealed interface Fact {
    */
   record Recalled(long connection, String room, long askedAt, long before, long first, String posts)
       implements Chat {}
+
+  /** A user is about to mark a room as read through a post, which has this time. */
+  record Marking(String user, String room, long number, long millis) implements Fact {}
+
+  /** That mark was answered with {@code done}. */
+  record Marked(String user, String room, long number) implements Fact {}
+
+  /**
+   * A room as a user's list of conversations showed it.
+   *
+   * @param read the number of the user's mark, or 0
+   * @param last the number of the last post, or 0. Its id is {@code post} and its time {@code
+   *     millis}
+   */
+  record Conversed(
+      String user,
+      String room,
+      long askedAt,
+      long read,
+      long unread,
+      long last,
+      long post,
+      long millis)
+      implements Fact {}
 }

@@ -35,6 +35,11 @@ final class ChatConnection implements WebSocket.Listener {
   private final StringBuilder partial = new StringBuilder();
   private final Map<Long, String> joining = new HashMap<>();
   private final Map<Long, Recall> recalling = new HashMap<>();
+  private final Map<Long, Fact.Marked> marking = new HashMap<>();
+
+  /** When each open list of conversations was asked for. */
+  private final Map<Long, Long> listing = new HashMap<>();
+
   private CompletableFuture<WebSocket> socket = new CompletableFuture<>();
   private @Nullable WebSocket opened;
   private long lastFrame;
@@ -67,6 +72,10 @@ final class ChatConnection implements WebSocket.Listener {
           post(room);
           if (Pulse.draw(50) == 0) {
             recall(room, 0, Map.of());
+          }
+          if (Pulse.draw(20) == 0) {
+            listing.put(++requests, recorder.now());
+            send(Map.of("type", "conversations", "id", requests));
           }
         }
       } else if (!joining.containsValue(room)) {
@@ -140,6 +149,40 @@ final class ChatConnection implements WebSocket.Listener {
     }
   }
 
+  private void mark(String room, JsonNode post) {
+    long number = post.path("number").asLong();
+    recorder.record(new Fact.Marking(chatter.name, room, number, post.path("time").asLong()));
+    marking.put(++requests, new Fact.Marked(chatter.name, room, number));
+    send(
+        Map.of(
+            "type",
+            "read",
+            "id",
+            requests,
+            "room",
+            room,
+            "position",
+            post.path("position").asString()));
+  }
+
+  private void onConversations(JsonNode page) {
+    long askedAt = Objects.requireNonNull(listing.remove(page.path("id").asLong()));
+    for (JsonNode each : page.path("conversations")) {
+      String read = each.path("read").asString("-0");
+      JsonNode last = each.path("last");
+      recorder.record(
+          new Fact.Conversed(
+              chatter.name,
+              each.path("room").asString(),
+              askedAt,
+              Long.parseLong(read.substring(read.indexOf('-') + 1)),
+              each.path("unread").asLong(),
+              last.path("number").asLong(0),
+              Long.parseLong(last.path("text").asString("0")),
+              last.path("time").asLong(0)));
+    }
+  }
+
   private void hear(JsonNode frame) {
     String type = frame.path("type").asString();
     String room = frame.path("room").asString("*");
@@ -155,9 +198,13 @@ final class ChatConnection implements WebSocket.Listener {
           recorder.record(
               new Fact.NotLive(id, room, type + " " + frame.path("reason").asString("")));
       case "history" -> onPage(frame);
+      case "conversations" -> onConversations(frame);
       case "post" -> {
         long post = Long.parseLong(frame.path("text").asString());
         recorder.record(new Fact.Delivered(id, room, number, post));
+        if (Pulse.draw(100) == 0) {
+          mark(room, frame);
+        }
       }
       default -> {
         if (ANSWERS.contains(type)) {
@@ -169,7 +216,13 @@ final class ChatConnection implements WebSocket.Listener {
   }
 
   private void answered(long request, String answer, long number) {
-    if (recalling.remove(request) != null) {
+    if (recalling.remove(request) != null || listing.remove(request) != null) {
+      return;
+    }
+    if (marking.remove(request) instanceof Fact.Marked marked) {
+      if (answer.equals("done")) {
+        recorder.record(marked);
+      }
       return;
     }
     String room = joining.remove(request);

@@ -23,6 +23,7 @@ public final class Chatter {
   private static final int WANDERERS = 18;
 
   final int seat;
+  final String name;
   final List<String> rooms;
 
   /** A join that was confirmed is never sent again, so a lost membership shows as silence. */
@@ -41,7 +42,8 @@ public final class Chatter {
     this.http = http;
     this.recorder = recorder;
     int user = isWanderer() ? seat - SEATS + USERS : seat % USERS;
-    token = tokens.sign(users().get(user), Duration.ofDays(365));
+    name = users().get(user);
+    token = tokens.sign(name, Duration.ofDays(365));
     rooms =
         List.of("room" + user % ROOMS, "room" + (user + 1 + user / ROOMS % (ROOMS - 1)) % ROOMS);
   }

@@ -1,0 +1,21 @@
+package dev.troupe.tidewire.conversation;
+
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One room in a user's list.
+ *
+ * @param timeMillis that of the room's last post, or 0 if it has had none
+ * @param last null if that post has expired, or is from before what the user may read
+ * @param read the user's mark, or null if it has made none since it joined
+ * @param unread how many of the posts that the room keeps follow both the mark and the join
+ * @param <E> the type of a post
+ */
+public record Conversation<E>(
+    String room,
+    long timeMillis,
+    Event.@Nullable Published<E> last,
+    @Nullable Position read,
+    long unread) {}

@@ -1,0 +1,292 @@
+package dev.troupe.tidewire.conversation;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.troupe.log.RecordFencedException;
+import dev.troupe.log.RecordPromise;
+import dev.troupe.log.RecordStore;
+import dev.troupe.node.Node;
+import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
+import dev.troupe.topics.Position;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the marks that one node has taken. A user's first is written at once, and those that
+ * follow share a write. All users share a budget, so more marks make each write take more of them,
+ * and do not slow posts down. Thread-safe.
+ */
+final class MarkWriter {
+  private static final Duration TO_ANSWER = Duration.ofSeconds(10);
+  private static final Duration BETWEEN_WRITES = Duration.ofSeconds(1);
+  private static final Duration TICK = Duration.ofMillis(20);
+
+  /** A promise is kept for so long after a write, which spares the next a round trip and a sync. */
+  private static final Duration PROMISE_KEPT = Duration.ofSeconds(30);
+
+  private static final int WRITES_A_CORE_AND_TICK = 10;
+  private static final int MOST_OPEN = 1024;
+  private static final int MOST_FAILURES = 20;
+
+  /** So many marks in a record cost as much as a write. */
+  private static final int MARKS_A_WRITE = 128;
+
+  private sealed interface Message {}
+
+  private record Due() implements Message {}
+
+  private record Tick() implements Message {}
+
+  private record Rested(String user) implements Message {}
+
+  private record Unused(String user, long writes) implements Message {}
+
+  /** The marks that share one write. */
+  private static final class Batch {
+    final Map<String, Position> marks = HashMap.newHashMap(2);
+    final CompletableFuture<Void> written = new CompletableFuture<>();
+    @Nullable Pid<?> origin;
+    int failures;
+  }
+
+  private static final class Account {
+    final String user;
+
+    // The writer's lock guards these three.
+    @Nullable Batch waiting;
+    @Nullable Batch writing;
+
+    /** It is in the line, is being written, or rests. */
+    boolean isBusy;
+
+    // These belong to the process.
+    @Nullable RecordPromise<Marks> promise;
+    Marks stored = Marks.NONE;
+    long writes;
+
+    Account(String user) {
+      this.user = user;
+    }
+  }
+
+  private final RecordStore<Marks> records;
+  private final Function<String, CompletableFuture<Set<String>>> roomsOf;
+  private final ReadMarks.Listener listener;
+  private final Pid<Message> process;
+  private final int writesATick =
+      WRITES_A_CORE_AND_TICK * Runtime.getRuntime().availableProcessors();
+
+  private final Object lock = new Object();
+  private final Map<String, Account> accounts = new HashMap<>();
+
+  /** An account is here at most once. */
+  private final Queue<Account> line = new ArrayDeque<>();
+
+  /** The process will look at the line without being told. */
+  private boolean isLookDue;
+
+  private int budget = writesATick;
+  private int open;
+
+  MarkWriter(
+      Node node,
+      RecordStore<Marks> records,
+      Function<String, CompletableFuture<Set<String>>> roomsOf,
+      ReadMarks.Listener listener) {
+    this.records = records;
+    this.roomsOf = roomsOf;
+    this.listener = listener;
+    process = node.spawn(this::onMessage);
+  }
+
+  CompletableFuture<Void> add(
+      String user, String room, Position position, @Nullable Pid<?> origin) {
+    Batch batch;
+    boolean wakes = false;
+    synchronized (lock) {
+      Account account = accounts.computeIfAbsent(user, Account::new);
+      batch = account.waiting;
+      if (batch == null) {
+        batch = account.waiting = new Batch();
+        batch.origin = origin;
+      } else if (origin == null || !origin.equals(batch.origin)) {
+        batch.origin = null;
+      }
+      batch.marks.merge(room, position, Marks::later);
+      if (!account.isBusy) {
+        account.isBusy = true;
+        wakes = enqueue(account);
+      }
+    }
+    if (wakes) {
+      process.send(new Due());
+    }
+    return batch.written.copy().orTimeout(TO_ANSWER.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  Map<String, Position> unwrittenOf(String user) {
+    var marks = new HashMap<String, Position>();
+    synchronized (lock) {
+      if (accounts.get(user) instanceof Account account) {
+        for (Batch batch : new Batch[] {account.writing, account.waiting}) {
+          if (batch != null) {
+            batch.marks.forEach((room, position) -> marks.merge(room, position, Marks::later));
+          }
+        }
+      }
+    }
+    return marks;
+  }
+
+  /** Under the lock. Returns whether the process must be told. */
+  private boolean enqueue(Account account) {
+    line.add(account);
+    boolean wakes = !isLookDue;
+    isLookDue = true;
+    return wakes;
+  }
+
+  private void onMessage(Context<Message> self, Message message) {
+    switch (message) {
+      case Due _ -> look(self);
+      case Tick _ -> {
+        budget = Math.min(writesATick, budget + writesATick);
+        look(self);
+      }
+      case Rested(var user) -> onRested(self, user);
+      case Unused(var user, long writes) -> {
+        synchronized (lock) {
+          accounts.computeIfPresent(user, (_, it) -> !it.isBusy && it.writes == writes ? null : it);
+        }
+      }
+    }
+  }
+
+  private void look(Context<Message> self) {
+    while (budget > 0 && open < MOST_OPEN) {
+      Account account;
+      synchronized (lock) {
+        account = line.poll();
+        if (account == null) {
+          isLookDue = false;
+          return;
+        }
+        if (account.writing == null) {
+          account.writing = account.waiting;
+          account.waiting = null;
+        }
+      }
+      write(self, account, requireNonNull(account.writing));
+    }
+    self.sendAfter(TICK, new Tick());
+  }
+
+  private void write(Context<Message> self, Account account, Batch batch) {
+    budget -= 1 + account.stored.byRoom().size() / MARKS_A_WRITE;
+    open++;
+    Context.Callback<Throwable> onFailure = failure -> onFailed(self, account, batch, failure);
+    if (account.promise instanceof RecordPromise<Marks> kept) {
+      commit(self, account, batch, kept, onFailure);
+    } else {
+      budget--;
+      self.onComplete(
+          records.promise(account.user),
+          promise -> {
+            account.stored = promise.value();
+            commit(self, account, batch, promise, onFailure);
+          },
+          onFailure);
+    }
+  }
+
+  private void commit(
+      Context<Message> self,
+      Account account,
+      Batch batch,
+      RecordPromise<Marks> promise,
+      Context.Callback<Throwable> onFailure) {
+    self.onComplete(
+        withoutLeftRooms(account.user, account.stored, account.stored.with(batch.marks))
+            .thenCompose(next -> promise.commit(next).thenApply(_ -> next)),
+        next -> {
+          account.promise = promise;
+          account.stored = next;
+          onWritten(self, account, batch);
+        },
+        onFailure);
+  }
+
+  /**
+   * A mark follows its join, so the rooms that are read now include those of all standing marks.
+   */
+  private CompletableFuture<Marks> withoutLeftRooms(String user, Marks before, Marks next) {
+    return next.byRoom().size() / MARKS_A_WRITE == before.byRoom().size() / MARKS_A_WRITE
+        ? completedFuture(next)
+        : roomsOf.apply(user).thenApply(next::onlyIn);
+  }
+
+  private void onWritten(Context<Message> self, Account account, Batch batch) {
+    Map<String, Position> stored = account.stored.byRoom();
+    end(self, account, BETWEEN_WRITES.plusMillis(stored.size() / 2), true);
+    var standing = new HashMap<>(batch.marks);
+    standing.entrySet().removeIf(mark -> !mark.getValue().equals(stored.get(mark.getKey())));
+    if (!standing.isEmpty()) {
+      listener.onMarked(account.user, Map.copyOf(standing), batch.origin);
+    }
+    batch.written.complete(null);
+  }
+
+  /** The user's device on another node may be writing too, so the two must not keep in step. */
+  private void onFailed(Context<Message> self, Account account, Batch batch, Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    account.promise = null;
+    boolean givesUp = ++batch.failures >= MOST_FAILURES;
+    Duration pause =
+        cause instanceof RecordFencedException
+            ? Duration.ofMillis(ThreadLocalRandom.current().nextLong(1, 10L * batch.failures))
+            : BETWEEN_WRITES;
+    end(self, account, pause, givesUp);
+    if (givesUp) {
+      batch.written.completeExceptionally(failure);
+    }
+  }
+
+  private void end(Context<Message> self, Account account, Duration rest, boolean isBatchOver) {
+    open--;
+    account.writes++;
+    if (isBatchOver) {
+      synchronized (lock) {
+        account.writing = null;
+      }
+    }
+    self.sendAfter(rest, new Rested(account.user));
+  }
+
+  private void onRested(Context<Message> self, String user) {
+    boolean looks = false;
+    synchronized (lock) {
+      Account account = requireNonNull(accounts.get(user));
+      account.isBusy = account.writing != null || account.waiting != null;
+      if (account.isBusy) {
+        looks = enqueue(account);
+      } else {
+        self.sendAfter(PROMISE_KEPT, new Unused(user, account.writes));
+      }
+    }
+    if (looks) {
+      look(self);
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.troupe.tidewire.conversation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.troupe.log.RecordRead;
+import dev.troupe.log.RecordStore;
+import dev.troupe.node.Node;
+import dev.troupe.process.Pid;
+import dev.troupe.topics.Position;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far each user has read in each of its rooms: one record for each user, which any node writes.
+ * Thread-safe.
+ */
+public final class ReadMarks {
+  /** Hears of marks that are on disk. It must not block. */
+  public interface Listener {
+    /**
+     * It may hear of a mark twice.
+     *
+     * @param origin the session that has made them all, if one has
+     */
+    void onMarked(String user, Map<String, Position> marks, @Nullable Pid<?> origin);
+  }
+
+  /** A read that meets a write waits for it, since to settle the record would undo its promise. */
+  private static final int READS_BEFORE_SETTLING = 4;
+
+  private static final Executor AFTER_A_WRITE =
+      CompletableFuture.delayedExecutor(15, TimeUnit.MILLISECONDS);
+
+  private final RecordStore<Marks> records;
+  private final MarkWriter writer;
+
+  /** {@code roomsOf} must have every join that was done before it is called. */
+  public ReadMarks(
+      Node node, Function<String, CompletableFuture<Set<String>>> roomsOf, Listener listener) {
+    records = node.recordStore("marks", Marks.class, Marks.NONE);
+    writer = new MarkWriter(node, records, roomsOf, listener);
+  }
+
+  /**
+   * Raises a mark, unless it is further already.
+   *
+   * @return completes once it is on disk. It fails after 10 s, and may take effect all the same
+   */
+  public CompletableFuture<Void> mark(
+      String user, String room, Position position, @Nullable Pid<?> origin) {
+    return writer.add(user, room, position, origin);
+  }
+
+  /**
+   * By room. It has each mark that was done before this call, and each that this node has taken.
+   */
+  public CompletableFuture<Map<String, Position>> of(String user) {
+    Map<String, Position> unwritten = writer.unwrittenOf(user);
+    return read(user, READS_BEFORE_SETTLING)
+        .thenApply(marks -> (unwritten.isEmpty() ? marks : marks.with(unwritten)).byRoom());
+  }
+
+  private CompletableFuture<Marks> read(String user, int readsLeft) {
+    return records
+        .read(user)
+        .thenCompose(
+            found -> {
+              if (found instanceof RecordRead.Settled<Marks> settled) {
+                return completedFuture(settled.value());
+              }
+              return completedFuture(readsLeft - 1)
+                  .thenComposeAsync(
+                      left -> left > 0 ? read(user, left) : settle(user), AFTER_A_WRITE);
+            });
+  }
+
+  /** A mark was true when it was made, so one of a write that has failed may be shown too. */
+  private CompletableFuture<Marks> settle(String user) {
+    return records
+        .promise(user)
+        .thenCompose(promise -> promise.commit(promise.value()).handle((_, _) -> promise.value()));
+  }
+}
