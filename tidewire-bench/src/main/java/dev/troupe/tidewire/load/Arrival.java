@@ -15,7 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Takes in the clients that one kill or drain sends to this node. Those of a drained node come one
@@ -57,29 +62,49 @@ final class Arrival {
     for (int node : fault.nodes()) {
       sources.add(log(new Route(move, node, stage.index())));
     }
+    // Taking a crowd in takes seconds, which real clients do not need. The first must not wait.
+    try (ExecutorService connector = Executors.newSingleThreadExecutor()) {
+      List<Future<?>> connects = new ArrayList<>();
+      takeInAll(
+          sources,
+          users,
+          isDraining,
+          client -> connects.add(connector.submit(() -> connect(client))));
+      for (Future<?> connect : connects) {
+        connect.get();
+      }
+    } catch (ExecutionException failure) {
+      throw new IllegalStateException(failure.getCause().getMessage(), failure.getCause());
+    }
+    window.finish();
+  }
+
+  private Recorder connect(Recorder client) throws InterruptedException {
+    window.run(() -> crowd.connect(client));
+    return client;
+  }
+
+  private void takeInAll(
+      List<SavedClients> sources, int[] users, BooleanSupplier isDraining, Consumer<Recorder> come)
+      throws IOException, InterruptedException {
     boolean isLast = false;
     while (!isLast && !isDraining.getAsBoolean()) {
       Thread.sleep(POLL);
       isLast = stage.clock().seconds() >= deadline();
-      List<Recorder> come = new ArrayList<>();
       for (SavedClients source : sources) {
         for (long client : source.readOn()) {
-          come.add(takeIn(Popularity.user(client), Popularity.device(client)));
+          come.accept(takeIn(Popularity.user(client), Popularity.device(client)));
         }
       }
       isLast |= sources.stream().allMatch(SavedClients::hasEnded);
       for (int user : isLast ? users : new int[0]) {
         for (int device = 0; device < stage.world().sessions(user); device++) {
           if (!arrived.contains(Popularity.session(user, device))) {
-            come.add(takeIn(user, device));
+            come.accept(takeIn(user, device));
           }
         }
       }
-      for (Recorder client : come) {
-        window.run(() -> crowd.connect(client));
-      }
     }
-    window.finish();
   }
 
   private double deadline() {
