@@ -694,3 +694,4 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N1284](N1284-slow-look-ups-ask-every-replica.md). Slow look-ups ask every replica, and a crowd retries as often as one
 - [T1285](T1285-a-stop-in-a-cut-passes-for-a-death.md). The fault run takes a subscriber's own stop in a cut for a death
 - [W1201](W1201-spreading-feeds-itself.md). Spreading revisions feeds itself (*open*)
+- [T1580](T1580-a-slow-node-refuses-its-own-posts-for-good.md). A slow node that has seen no calm refuses its own posts for good

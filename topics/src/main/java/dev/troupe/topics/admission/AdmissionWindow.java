@@ -12,6 +12,10 @@ import java.time.Duration;
  * So the limits that the user gives hold only for more than that. For usual traffic a probe is late
  * after half a second, and its target is an eighth of a second.
  *
+ * <p>So is up to twice what the node {@linkplain #onServedForOthers serves for others}. That work
+ * waits in the same queues, and no refusal here lessens it. Without this, a slow node that had seen
+ * no calm would refuse its own requests for good to make room for its peers'.
+ *
  * <p>All is admitted until probes have been late for a quarter of a second, or for 2,048 requests
  * of a flood. From then on it is <i>shedding</i>: a round admits only a <i>window</i> of requests,
  * which widens or narrows until a probe takes the target time. So no burst can pile up work, and
@@ -74,6 +78,11 @@ public final class AdmissionWindow {
   /** Requests in a nanosecond, as of the last time without shedding. */
   private double calmRate;
 
+  /** What other nodes have admitted: requests in a nanosecond, and those of this round. */
+  private double othersRate;
+
+  private long servedForOthers;
+
   private long askedAt;
   private long lull;
 
@@ -109,6 +118,11 @@ public final class AdmissionWindow {
   /** So many requests are always admitted in a round, and in calm no fewer are worth a probe. */
   public void setNarrowest(int requests) {
     narrowest = requests;
+  }
+
+  /** So many more requests of other nodes have gone through this node's queues. */
+  void onServedForOthers(long requests) {
+    servedForOthers += requests;
   }
 
   /** Whether to take on one request. After this, see whether to {@link #beginProbe}. */
@@ -157,6 +171,8 @@ public final class AdmissionWindow {
     } else if (lastProbeTook <= late) {
       calmRate += (asked - calmRate * age) / Math.max(USUAL_OVER, age);
     }
+    othersRate += (servedForOthers - othersRate * age) / Math.max(USUAL_OVER, age);
+    servedForOthers = 0;
     isProbeOut = true;
     probeBegan = now;
     lullBeforeRound = lull;
@@ -209,7 +225,7 @@ public final class AdmissionWindow {
     boolean isLate = wasLastProbeLate || (isProbeOut && isLate(now - probeBegan, now));
     lateFor = isLate ? lateFor + Math.max(isFlood(now) ? SHORTEST_STEP : 0, step) : 0;
     if (lateFor >= HICCUP) {
-      double carriedInCalm = Math.max(narrowest, calmRate * aim(now));
+      double carriedInCalm = Math.max(narrowest, usualRate() * aim(now));
       window = isShedding ? Math.min(window, carriedInCalm) : carriedInCalm;
       isShedding = true;
       lateFor = 0;
@@ -232,6 +248,10 @@ public final class AdmissionWindow {
 
   /** Up to how many requests are usual for this round so far. */
   private double usual(long now) {
-    return USUAL_RISE * calmRate * (lullBeforeRound + now - probeBegan);
+    return USUAL_RISE * usualRate() * (lullBeforeRound + now - probeBegan);
+  }
+
+  private double usualRate() {
+    return Math.max(calmRate, othersRate);
   }
 }

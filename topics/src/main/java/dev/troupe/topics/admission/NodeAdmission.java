@@ -79,6 +79,7 @@ public final class NodeAdmission implements AdmissionControl {
 
   private final RefusedRequests refused = new RefusedRequests();
   private long round;
+  private long servedForOthers;
 
   /** When this round's first ping left. Null unless a pong is awaited. */
   private @Nullable Long firstPingAt;
@@ -207,6 +208,9 @@ public final class NodeAdmission implements AdmissionControl {
   private void end(long now, long way) {
     round++;
     firstPingAt = null;
+    long served = submissions.answeredToOthers();
+    window.onServedForOthers(served - servedForOthers);
+    servedForOthers = served;
     window.endProbe(now, way + forgiven);
   }
 

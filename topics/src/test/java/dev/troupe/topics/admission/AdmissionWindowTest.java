@@ -26,6 +26,11 @@ class AdmissionWindowTest {
   /** Added to each probe, whatever is admitted. */
   private long behindOtherWork;
 
+  /** The requests of other nodes that are served for each that is offered here, or admitted. */
+  private int othersForEachOffered;
+
+  private int othersForEachAdmitted;
+
   private long probeEndsAt = NEVER;
 
   @ParameterizedTest
@@ -120,6 +125,26 @@ class AdmissionWindowTest {
     assertThat(offer(0.75, 2, ofSeconds(5)).refused()).isZero();
   }
 
+  /** T1580. */
+  @Test
+  void aSlowNodeThatHasSeenNoCalmAdmitsAsMuchAsItServesForItsPeers() {
+    othersForEachOffered = 1;
+    behindOtherWork = ofMillis(60).toNanos();
+    idleAt = now + ofSeconds(1).toNanos();
+    assertThat(offer(0.5, ofSeconds(1)).refused()).isPositive();
+    offer(0.5, ofSeconds(5));
+
+    assertThat(offer(0.5, ofSeconds(5)).refused()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {3, 40})
+  void whatThePeersAdmitInTheSameOverloadDoesNotMakeItUsual(double load) {
+    othersForEachAdmitted = 1;
+
+    overloadKeepsTheQueueBusyAndShort(load);
+  }
+
   @Test
   void anOverloadThatCreepsUpIsShedToo() {
     offer(0.9, ofSeconds(20));
@@ -149,7 +174,9 @@ class AdmissionWindowTest {
       }
       idleAt = Math.max(idleAt, now);
       boolean isRetry = retries > 0 && random.nextDouble(load) < retries;
+      window.onServedForOthers(othersForEachOffered);
       if (window.admits(isRetry, now)) {
+        window.onServedForOthers(othersForEachAdmitted);
         admitted++;
         idleAt += COST;
         longestWait = Math.max(longestWait, idleAt - now);
