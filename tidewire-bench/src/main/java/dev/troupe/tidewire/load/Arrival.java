@@ -74,7 +74,7 @@ final class Arrival {
         connect.get();
       }
     } catch (ExecutionException failure) {
-      throw new IllegalStateException(failure.getCause().getMessage(), failure.getCause());
+      throw new IllegalStateException("Displaced clients could not connect", failure);
     }
     window.finish();
   }
