@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param backoff how long a failed process stays down
  * @param idleTimeout stop one that has handled nothing for this long, or up to half as long again;
  *     null for never
- * @param rebalance hand a share to each node that joins the cluster
+ * @param rebalance hand a share to each node that joins the cluster or restarts
  * @param owner is told of each {@link Escalation} on this node; null to only log them
  * @param mailbox null for the node's default
  * @param stopTimeout how long the work of one that is moved or stopped may go without shrinking.
@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *     once the process has run without a failure for as long as it last rested, and for the period
  *     of its limit.
  * @param revives one that was given up stays kept, and starts by itself after its rest
+ * @param onDemand one whose node is lost, or whose cluster restarts, waits for its next use
  */
 public record KeepAliveOptions(
     Placement placement,
@@ -41,7 +42,8 @@ public record KeepAliveOptions(
     @Nullable MailboxLimit mailbox,
     Duration stopTimeout,
     Backoff rest,
-    boolean revives) {
+    boolean revives,
+    boolean onDemand) {
   /**
    * Placed by load and shared with new nodes; restarted at once, each up to 3 times in 5 s and all
    * together 10,000 times in 10 s; never stopped for being idle; given 30 s to finish their work;
@@ -59,6 +61,7 @@ public record KeepAliveOptions(
           null,
           Duration.ofSeconds(30),
           new Backoff(Duration.ofSeconds(5), Duration.ofMinutes(5), 0),
+          false,
           false);
 
   /** Checks here what would otherwise fail later, inside the node. */
@@ -90,7 +93,8 @@ public record KeepAliveOptions(
         mailbox,
         stopTimeout,
         rest,
-        revives);
+        revives,
+        onDemand);
   }
 
   /** These options, and a limit for each process. */
@@ -106,7 +110,8 @@ public record KeepAliveOptions(
         mailbox,
         stopTimeout,
         rest,
-        revives);
+        revives,
+        onDemand);
   }
 
   /** These options, and a limit for all on one node. */
@@ -122,7 +127,8 @@ public record KeepAliveOptions(
         mailbox,
         stopTimeout,
         rest,
-        revives);
+        revives,
+        onDemand);
   }
 
   /**
@@ -145,7 +151,8 @@ public record KeepAliveOptions(
         mailbox,
         stopTimeout,
         rest,
-        revives);
+        revives,
+        onDemand);
   }
 
   /**
@@ -168,11 +175,12 @@ public record KeepAliveOptions(
         mailbox,
         stopTimeout,
         rest,
-        revives);
+        revives,
+        onDemand);
   }
 
   /**
-   * These options, but a process stays where it is when a node joins.
+   * These options, but a process stays where it is when a node joins or restarts.
    *
    * <p>It spares the moves; that gain was not measured. It is not the default because a new node
    * would get no share of what already runs. Use it for processes that are placed on purpose, or
@@ -190,7 +198,8 @@ public record KeepAliveOptions(
         mailbox,
         stopTimeout,
         rest,
-        revives);
+        revives,
+        onDemand);
   }
 
   /** These options, and an owner. */
@@ -206,7 +215,8 @@ public record KeepAliveOptions(
         mailbox,
         stopTimeout,
         rest,
-        revives);
+        revives,
+        onDemand);
   }
 
   /** These options, and a time in which to finish the work before a move or a stop. */
@@ -222,7 +232,8 @@ public record KeepAliveOptions(
         mailbox,
         stopTimeout,
         rest,
-        revives);
+        revives,
+        onDemand);
   }
 
   /** These options, and a rest for a process that was given up. */
@@ -238,7 +249,8 @@ public record KeepAliveOptions(
         mailbox,
         stopTimeout,
         rest,
-        revives);
+        revives,
+        onDemand);
   }
 
   /**
@@ -262,6 +274,31 @@ public record KeepAliveOptions(
         mailbox,
         stopTimeout,
         rest,
+        true,
+        onDemand);
+  }
+
+  /**
+   * These options, but a process that is lost with its node, or in a restart of the whole cluster,
+   * starts again only when it is used. Its topic serves subscribers meanwhile.
+   *
+   * <p>Its start then needs no write, and a recovery spends next to nothing on it. It is off by
+   * default because a process that works unasked would stay down. Use it for a large kind that only
+   * answers messages ({@code journal/quiet-rooms.md}).
+   */
+  public KeepAliveOptions withStartOnDemand() {
+    return new KeepAliveOptions(
+        placement,
+        limit,
+        limitForAll,
+        backoff,
+        idleTimeout,
+        rebalance,
+        owner,
+        mailbox,
+        stopTimeout,
+        rest,
+        revives,
         true);
   }
 
@@ -278,6 +315,7 @@ public record KeepAliveOptions(
         mailbox,
         stopTimeout,
         rest,
-        revives);
+        revives,
+        onDemand);
   }
 }

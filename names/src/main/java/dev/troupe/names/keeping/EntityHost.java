@@ -355,7 +355,7 @@ public final class EntityHost {
         activation.onMovingIn();
         directory.hurry(activation);
       }
-      activation.doubtIfDormant();
+      activation.doubt();
     }
   }
 

@@ -70,7 +70,11 @@ public final class EntityKind {
   }
 
   boolean storesStarts() {
-    return resources == null || resources.storesStarts();
+    return !startsOnDemand() && (resources == null || resources.storesStarts());
+  }
+
+  boolean startsOnDemand() {
+    return options.onDemand();
   }
 
   void onGivenUp(String id, Reason reason) {

@@ -320,7 +320,12 @@ public final class EntityLocator {
       Placement placement,
       LookupResult lookupResult) {
     if (lookupResult instanceof LookupResult.Vacant vacant) {
-      askToHold(retryLoop, hostFor(name, placement, vacant), name);
+      // A crowd's searches come from all nodes at once, and should meet and not race.
+      boolean isOfACrowd = !retryLoop.isLive() && placement == Placement.NEAR_CALLER;
+      askToHold(
+          retryLoop,
+          isOfACrowd ? hostSelector.nextOwner(name) : hostFor(name, placement, vacant),
+          name);
     } else if (lookupResult instanceof LookupResult.Busy(NodeId node, _)) {
       askToHold(retryLoop, node, name); // It may not have won yet.
     } else {

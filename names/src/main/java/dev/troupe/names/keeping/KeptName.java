@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * both is one member. In a calm cluster, a start that no majority remembers must also pass {@link
  * ForgottenStarts}. With none of these reasons it gives up the name, or is {@link Dormant} if the
  * name's resource needs it.
+ *
+ * <p>A kind that {@linkplain EntityKind#startsOnDemand starts on demand} needs somebody who waits,
+ * or a move. It asks the ledger only if that is said to have a start, as from an earlier release.
  */
 abstract class KeptName extends ActivationRecord {
   /** Somebody who waits to hear that the process runs, or that the name has its resource. */
@@ -48,6 +51,9 @@ abstract class KeptName extends ActivationRecord {
   @Nullable Succession succession;
   private boolean remembered;
   private boolean partlyRemembered;
+
+  /** Whether somebody has found reason to think that the process should run. */
+  private boolean isDoubted;
 
   KeptName(EntityHost entityHost, EntityKind kind, String name) {
     super(entityHost, name);
@@ -92,6 +98,9 @@ abstract class KeptName extends ActivationRecord {
       answerLocators();
       if (!ready) {
         phase = new Preparing(memory);
+        if (!staysAsleep(memory)) {
+          var _ = resourceHold.wake();
+        }
         return;
       }
     }
@@ -120,9 +129,19 @@ abstract class KeptName extends ActivationRecord {
   }
 
   /** Somebody has found reason to think that the process should run. */
-  void doubtIfDormant() {
-    if (phase == Dormant.CERTAIN) {
+  void doubt() {
+    isDoubted = true;
+    boolean sleepsOnPurpose = kind.startsOnDemand() && isProven();
+    if (phase == Dormant.CERTAIN && !sleepsOnPurpose && isAwake(Memory.NONE)) {
       stayDown(Dormant.IN_DOUBT, Plain.UNSURE);
+    }
+  }
+
+  /** Somebody waits for a process that is dormant. */
+  void rouse(Summons summons) {
+    if (isAwake(Memory.NONE)) {
+      phase = Simple.VERIFYING;
+      inquire(summons);
     }
   }
 
@@ -217,7 +236,31 @@ abstract class KeptName extends ActivationRecord {
     return true;
   }
 
+  /** If not, it decides anew once the resource is ready. */
+  private boolean isAwake(Memory memory) {
+    boolean isAwake = resourceHold == null || resourceHold.wake();
+    if (!isAwake) {
+      phase = new Preparing(memory);
+    }
+    return isAwake;
+  }
+
+  private boolean staysAsleep(Memory memory) {
+    return kind.startsOnDemand()
+        && waiting == null
+        && !isAwaited()
+        && (memory == Memory.SURE || !isDoubted);
+  }
+
   private void decide(Memory memory) {
+    if (staysAsleep(memory)) {
+      // The replicas go on remembering it, so a next owner gets its name before anybody asks.
+      stayDown(Dormant.CERTAIN, Plain.NO);
+      return;
+    }
+    if (!isAwake(memory)) {
+      return;
+    }
     remembered = memory == Memory.FADED || memory == Memory.SURE;
     partlyRemembered = memory == Memory.PARTIAL;
     if (memory == Memory.SURE) {

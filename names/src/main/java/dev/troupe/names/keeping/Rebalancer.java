@@ -1,5 +1,8 @@
 package dev.troupe.names.keeping;
 
+import static java.util.stream.Collectors.toSet;
+
+import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.wire.NamesQuestion;
@@ -17,7 +20,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands kept processes to other nodes, a few at a time: all in a drain, a share after a join.
+ * Hands kept processes to other nodes, a few at a time: all in a drain, a share after a join or a
+ * restart.
  *
  * <p>A drain stops processes no faster than their next owners start them, since what waits for a
  * process that runs nowhere expires in the end. See {@link DrainWindow}.
@@ -54,28 +58,21 @@ final class Rebalancer {
   /**
    * What a new member gets, once it has declared the kind.
    *
-   * @param fair how many it should have in all
-   * @param ours the part of that which this node gives
+   * @param ours the part of what it lacks that this node gives
    * @param tried the names that its rounds have picked so far
    */
   private record Share(
-      String member,
-      EntityKind kind,
-      double fair,
-      double ours,
-      int round,
-      long due,
-      Set<String> tried) {
-    Share(String member, EntityKind kind, double fair, double ours, long due) {
-      this(member, kind, fair, ours, 1, due, new HashSet<>());
+      NodeId member, EntityKind kind, double ours, int round, long due, Set<String> tried) {
+    Share(NodeId member, EntityKind kind, double ours, long due) {
+      this(member, kind, ours, 1, due, new HashSet<>());
     }
 
     Share anew(long later) {
-      return new Share(member, kind, fair, ours, later);
+      return new Share(member, kind, ours, later);
     }
 
     Share inRound(int next, long later) {
-      return new Share(member, kind, fair, ours, next, later, tried);
+      return new Share(member, kind, ours, next, later, tried);
     }
   }
 
@@ -103,7 +100,7 @@ final class Rebalancer {
   private final List<Share> owed = new ArrayList<>();
   private final List<Consumer<Optional<String>>> awaitingDrain = new ArrayList<>();
 
-  private Set<String> members = Set.of();
+  private Set<NodeId> members = Set.of();
   private int moving;
 
   /** Those that a drain has handed over, and that have not been seen on another node yet. */
@@ -141,19 +138,18 @@ final class Rebalancer {
     owed.replaceAll(share -> share.anew(restUntil));
   }
 
-  /** A node that restarts is not new, and gets back nothing: its processes have a home already. */
+  /**
+   * A node that has restarted is as empty as a new one. In a rolling restart each stop puts the
+   * shares off, so they mostly move once, at its end.
+   */
   void onView(View view) {
-    Set<String> next = view.members().keySet();
+    Set<NodeId> next = view.members().values().stream().map(Member::id).collect(toSet());
     owed.removeIf(share -> !next.contains(share.member()));
-    for (String member : next) {
+    for (Member each : view.members().values()) {
+      NodeId member = each.id();
       for (EntityKind kind : entityHost.kinds()) {
         if (!members.contains(member) && kind.options.rebalance() && kind.running() > 0) {
-          double own = kind.running();
-          double all =
-              own
-                  + entityHost.hostSelector.load(
-                      kind.name, node -> !node.equals(entityHost.rpc.self()));
-          owed.add(new Share(member, kind, all / next.size(), own / all, restUntil));
+          owed.add(new Share(member, kind, kind.running() / runningAnywhere(kind), restUntil));
         }
       }
     }
@@ -174,18 +170,21 @@ final class Rebalancer {
     }
   }
 
+  private double runningAnywhere(EntityKind kind) {
+    return kind.running()
+        + entityHost.hostSelector.load(kind.name, node -> !node.equals(entityHost.rpc.self()));
+  }
+
   private boolean isReady(Share share) {
-    NodeId nextOwner = entityHost.rpc.reachable(share.member());
     return entityHost.rpc.now() >= share.due()
-        && nextOwner != null
-        && entityHost.hostSelector.hosts(nextOwner, share.kind().name);
+        && entityHost.hostSelector.hosts(share.member(), share.kind().name);
   }
 
   private void planShare(Share share) {
     owed.remove(share);
-    NodeId nextOwner = entityHost.rpc.reachable(share.member());
+    NodeId nextOwner = share.member();
     double missing =
-        share.fair()
+        runningAnywhere(share.kind()) / members.size()
             - entityHost.hostSelector.load(share.kind().name, node -> node.equals(nextOwner));
     // Rounded at random, so that many nodes with few processes each still give their part.
     long count =

@@ -23,7 +23,7 @@ final class ResourceHold implements Ownership {
   private final Hold hold;
 
   /** The resources of a lost node become ready by the thousand, and must not hold up look-ups. */
-  private final boolean isLive;
+  private volatile boolean isLive;
 
   private KeptName activation;
 
@@ -45,6 +45,12 @@ final class ResourceHold implements Ownership {
   boolean open(Resource.Factory<?> factory, @Nullable NodeId previous) {
     resource = factory.onHeld(this, previous);
     return ready;
+  }
+
+  /** See {@link Resource#wake}. */
+  boolean wake() {
+    isLive |= activation.isAwaited();
+    return resource().wake();
   }
 
   Resource resource() {

@@ -15,8 +15,8 @@ public interface Ownership {
   boolean isLost();
 
   /**
-   * The resource can be used, so the process may run. It calls this once, within a bounded time,
-   * and may do so before {@link Resource.Factory#onHeld} returns.
+   * The resource can be used, so the process may run. It calls this within a bounded time, and may
+   * do so before {@link Resource.Factory#onHeld} returns. See also {@link Resource#wake}.
    */
   void onReady();
 

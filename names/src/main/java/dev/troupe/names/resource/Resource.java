@@ -31,6 +31,14 @@ public interface Resource {
   }
 
   /**
+   * The process is about to run. Returns false if the resource must first load what only the
+   * process needs, and then calls {@link Ownership#onReady} once more. It may be asked again.
+   */
+  default boolean wake() {
+    return true;
+  }
+
+  /**
    * Whether the name is to be kept although no process runs under it. Once that is no longer so,
    * the resource calls {@link Ownership#onUnused}. An answer of false is final: {@link #onReleased}
    * follows at once.

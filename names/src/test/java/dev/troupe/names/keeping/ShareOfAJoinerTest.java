@@ -52,6 +52,21 @@ class ShareOfAJoinerTest {
     story.assertThatItGetsItsShare(story.join());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aNodeThatHasRestartedGetsItsShareAgain(int secondsDown) {
+    var story = new Story(1, _ -> false);
+    Machine fourth = story.join();
+    story.assertThatItGetsItsShare(fourth);
+
+    fourth.kill();
+    story.hosts.values().removeIf(fourth.name()::equals);
+    story.cluster.simulation().runFor(ofSeconds(secondsDown));
+    fourth.start();
+
+    story.assertThatItGetsItsShare(fourth);
+  }
+
   private static final class Story {
     private final Map<Integer, String> hosts = new HashMap<>();
     private final IntPredicate isBusy;

@@ -42,6 +42,7 @@ class RetryKeysTest {
   @SuppressWarnings("NullAway.Init")
   private TopicCluster cluster;
 
+  private KeepAliveOptions durableOptions = KeepAliveOptions.DEFAULT;
   private int others;
 
   /** T660. */
@@ -93,6 +94,21 @@ class RetryKeysTest {
     chatFor(65);
 
     assertThat(post(1, KEY, "rent")).isEqualTo(first);
+  }
+
+  @Test
+  void aTopicWhoseEntitySleepsAfterADeathTellsItsHeadAndKnowsARetry() {
+    durableOptions = durableOptions.withStartOnDemand();
+    startDurable(BRIEF, Durability.DEFAULT, Duration.ZERO);
+    Position first = post(1, KEY, "rent");
+
+    cluster.machine(0).kill();
+    cluster.simulation().runFor(ofSeconds(30));
+
+    assertThat(cluster.await(halls.get(1).head())).isEqualTo(first);
+    assertThat(cluster.await(halls.get(1).entity().whereIs())).isEmpty();
+    assertThat(post(1, KEY, "rent")).isEqualTo(first);
+    assertThat(cluster.await(halls.get(1).head())).isEqualTo(first);
   }
 
   /** T1021. */
@@ -279,9 +295,7 @@ class RetryKeysTest {
     cluster.simulation().machines().forEach(Machine::kill);
     cluster.simulation().machines().forEach(Machine::start);
     declare(
-        it ->
-            it.durableTopics(
-                "hall", String.class, RetryKeysTest::hall, KeepAliveOptions.DEFAULT, kept));
+        it -> it.durableTopics("hall", String.class, RetryKeysTest::hall, durableOptions, kept));
   }
 
   private void declare(Function<PubSub, EntityTopics<Say, String>> kind) {

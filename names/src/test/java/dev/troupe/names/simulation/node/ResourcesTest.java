@@ -209,6 +209,72 @@ class ResourcesTest {
   }
 
   @Test
+  void aKindThatStartsOnDemandGetsItsResourceBackAfterEachDeathAndSleepsUntilItIsUsed() {
+    options = options.withStartOnDemand();
+    begin();
+    start(1);
+    idle();
+
+    for (int deaths = 1; deaths <= 2; deaths++) {
+      cluster.machine(indexOf(last().node)).kill();
+      idle();
+      assertThat(probes).hasSize(1 + deaths);
+      assertThat(last().wasWoken).isFalse();
+      assertThat(last().runs).isZero();
+    }
+
+    assertThat(use(indexOf(last().node)).node()).isEqualTo(last().node);
+    assertThat(last().runs).isOne();
+  }
+
+  @Test
+  void aKindThatStartsOnDemandSleepsThroughARestartOfAll() {
+    options = options.withStartOnDemand();
+    begin();
+    start(1);
+    restartAll();
+
+    assertThat(probes).hasSize(1);
+    locate(2);
+    idle();
+    assertThat(last().wasWoken).isFalse();
+    assertThat(use(3).node()).isEqualTo(last().node);
+  }
+
+  @Test
+  void aStartThatWasStoredBeforeAKindBeganToStartOnDemandIsHonouredOnceAndRemoved() {
+    begin();
+    start(1);
+    options = options.withStartOnDemand().withIdleTimeout(ofSeconds(2));
+
+    restartAll();
+    assertThat(last().runs).isOne();
+    restartAll();
+
+    assertThat(probes).hasSize(2);
+  }
+
+  @Test
+  void aProcessWaitsForItsResourceToWakeAndASleeperLeavesInADrain() {
+    options = options.withStartOnDemand();
+    begin();
+    NodeId first = locate(0);
+    cluster.await(cluster.node(indexOf(first)).drain());
+    idle();
+    assertThat(probes).hasSize(2);
+    last().isLoaded = false;
+
+    var reached = room(indexOf(last().node)).reach();
+    cluster.simulation().runFor(ofSeconds(2));
+    assertThat(last().wasWoken).isTrue();
+    assertThat(last().runs).isZero();
+    last().isLoaded = true;
+    last().ownership.onReady();
+
+    assertThat(cluster.await(reached).node()).isEqualTo(last().node);
+  }
+
+  @Test
   void aMoveWaitsUntilTheResourceMayMove() {
     begin();
     start(1);
@@ -375,6 +441,14 @@ class ResourcesTest {
     cluster.simulation().runFor(LONG_ENOUGH);
   }
 
+  private void restartAll() {
+    idle();
+    IntStream.range(0, NODES).forEach(index -> cluster.machine(index).kill());
+    IntStream.range(0, NODES).forEach(index -> cluster.machine(index).start());
+    idle();
+    idle();
+  }
+
   private void awaitRuns(int runs) {
     cluster.simulation().runUntil(PATIENCE, () -> last().runs == runs);
   }
@@ -406,6 +480,8 @@ class ResourcesTest {
     final @Nullable NodeId previous;
     boolean needsName = true;
     boolean mayMove = true;
+    boolean isLoaded = true;
+    boolean wasWoken;
     int runs;
     @Nullable Release release;
     boolean wasValidAtRelease;
@@ -426,6 +502,12 @@ class ResourcesTest {
     void setUnused() {
       needsName = false;
       ownership.onUnused();
+    }
+
+    @Override
+    public boolean wake() {
+      wasWoken = true;
+      return isLoaded;
     }
 
     @Override

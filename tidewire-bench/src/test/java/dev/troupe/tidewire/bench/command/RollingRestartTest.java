@@ -60,7 +60,7 @@ class RollingRestartTest {
     for (int node = 0; node < NODES; node++) {
       String log = Files.readString(out.resolve("n" + node).resolve("log"));
       assertThat(log).doesNotContain("Draining took", "cannot be read", "Dropped");
-      // Nothing moves back to a restarted node, so the last never sees a post.
+      // Rooms move back only after a rest, so the last node may never see a post.
       if (node < NODES - 1) {
         assertThat(log).containsOnlyOnce("Posts have a language");
       }
