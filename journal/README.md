@@ -10,6 +10,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Running processes](running-processes.md): as cheap as an object, yet free to block or spin.
 - [Handlers that compute for long](busy-handlers.md), and a node that cannot go on.
 - [Classes of work](classes-of-work.md): how recovery gives way, and what else bystanders waited for.
+- [Quiet rooms](quiet-rooms.md): entities that start on demand after a death, and a restarted node's share.
 - [Workers serve the sockets](workers-serve-the-sockets.md): event loops that belong to no thread, against NATS, Pekko and Erlang.
 - [Bounding mailboxes](bounding-mailboxes.md): why the receiver dies, and not the message.
 - [Supervising many children](supervising-many-children.md): why there are two types of supervisor.
