@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Loop;
 import dev.troupe.process.schedule.OwnThreads;
+import dev.troupe.process.schedule.ThreadPriorities;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.NavigableSet;
@@ -13,6 +14,7 @@ import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -45,7 +47,12 @@ final class ProtocolThread {
 
   ProtocolThread(String name, Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
-    thread = Thread.ofPlatform().daemon().name(name).unstarted(OwnThreads.marked(this::loop));
+    thread =
+        Thread.ofPlatform()
+            .daemon()
+            .name(name)
+            .unstarted(goingFirst(OwnThreads.marked(this::loop)));
+    ThreadFactory helping = Thread.ofPlatform().daemon().name(name + "-helper-", 1).factory();
     // Platform threads, since storage blocks in native code. The protocol bounds the queue.
     helpers =
         new ThreadPoolExecutor(
@@ -54,9 +61,16 @@ final class ProtocolThread {
             10,
             SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name(name + "-helper-", 1).factory(),
+            body -> helping.newThread(goingFirst(body)),
             new ThreadPoolExecutor.DiscardPolicy());
     helpers.allowCoreThreadTimeOut(true);
+  }
+
+  private static Runnable goingFirst(Runnable body) {
+    return () -> {
+      ThreadPriorities.wakeCallerFirst();
+      body.run();
+    };
   }
 
   /** Until now, steps have only been queued. */

@@ -16,6 +16,10 @@ final class StreamInbox {
   }
 
   private static final int KEPT_BUFFER_BYTES = 16 << 10;
+
+  /** A group commit's frames are often this large, and counting all streams' takes long. */
+  private static final int UNCOUNTED_BYTES = 64 << 10;
+
   private static final byte[] EMPTY = {};
 
   private final Sink sink;
@@ -70,7 +74,7 @@ final class StreamInbox {
     if (partialLength + count > partial.length) {
       // Memory follows the bytes that have come, not the length that the peer announced.
       partial = Arrays.copyOf(partial, (int) Math.min(wanted, 8L * (partialLength + count)));
-      if (partial.length > KEPT_BUFFER_BYTES) {
+      if (partial.length > UNCOUNTED_BYTES) {
         onGrowth.run();
       }
     }

@@ -102,6 +102,9 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
     }
   }
 
+  /** Whether it is a node's one loop, and not one of a group. */
+  private final boolean isCentral;
+
   private volatile @Nullable SharedLoop shared;
 
   SharedEventLoop(String name, IoHandlerFactory handlers) {
@@ -117,6 +120,7 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MILLIS);
+    isCentral = group == null;
   }
 
   /** So many loops for NIO channels, which are shared with {@code workers}. */
@@ -145,7 +149,7 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
 
   private void share(Scheduler workers, int file) {
     try {
-      shared = new SharedLoop(workers, file, new Rounds());
+      shared = new SharedLoop(workers, file, isCentral, new Rounds());
     } catch (IOException failure) {
       LOG.info("Sockets keep a thread of their own, which is slower: {}", failure.getMessage());
     }

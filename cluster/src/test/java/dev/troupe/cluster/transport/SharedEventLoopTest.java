@@ -17,6 +17,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -114,6 +115,35 @@ class SharedEventLoopTest {
     until(() -> isServedByAWorker(loop));
   }
 
+  /** O1521. */
+  @Test
+  void aNodesOneLoopHasItsOwnThreadWhileSeveralWorkersAreBusy() {
+    var several = new Scheduler("several", 4);
+    var central = new SharedEventLoop("central", NioIoHandler.newFactory());
+    try {
+      central.shareWith(several);
+      until(() -> isServedByAWorker(central));
+      for (int task = 0; task < 1024; task++) {
+        several.submit(
+            new Task() {
+              @Override
+              public void run(TaskThread worker) {
+                if (!end.isDone()) {
+                  several.submit(this);
+                }
+              }
+            });
+      }
+
+      until(() -> keepsItsOwnThread(central));
+      end.complete(true);
+      until(() -> isServedByAWorker(central));
+    } finally {
+      assertThat(central.shutdownGracefully(0, 0, MILLISECONDS)).succeedsWithin(PATIENCE);
+      several.close();
+    }
+  }
+
   @Test
   void theyAreServedBesideACrowdThatSpinsAndByWorkersAfterIt() throws IOException {
     var spinning = new AtomicInteger();
@@ -202,6 +232,15 @@ class SharedEventLoopTest {
 
   private static boolean isServedByAWorker(EventLoop loop) throws Exception {
     return loop.submit(() -> Thread.currentThread().isVirtual()).get();
+  }
+
+  private static boolean keepsItsOwnThread(EventLoop loop) throws Exception {
+    for (int look = 0; look < 200; look++) {
+      if (isServedByAWorker(loop)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static void assertServed(EventLoop loop) throws IOException {

@@ -11,6 +11,9 @@ import java.util.concurrent.locks.LockSupport;
  * <p>Invariant: one thread at a time holds the loop, and none runs a task of the scheduler while it
  * does. So no handler can keep the loop from others, and its own thread serves it whenever the
  * workers do not.
+ *
+ * <p>A loop that all of a node's traffic passes is lent only while the workers have little to do.
+ * Busy ones need no waking, and would hold the loop while they wait for a core.
  */
 public final class SharedLoop implements AutoCloseable {
   /** The event loop itself. */
@@ -36,6 +39,8 @@ public final class SharedLoop implements AutoCloseable {
   final int file;
 
   private final SharedLoops loops;
+  private final Load load;
+  private final boolean isCentral;
   private final Rounds rounds;
   private final LoopThread ownThread = LoopThread.ofCaller();
   private final WorkPermit<LoopThread> permit = new WorkPermit<>(ownThread);
@@ -49,9 +54,13 @@ public final class SharedLoop implements AutoCloseable {
    * For the loop's own thread, which must be a platform thread. It holds the loop for now.
    *
    * @param file the number of the epoll file that is ready whenever one of the loop's sockets is
+   * @param isCentral whether all of the node's traffic passes it
    * @throws IOException if no file can be opened, or the workers have stopped
    */
-  public SharedLoop(Scheduler scheduler, int file, Rounds rounds) throws IOException {
+  public SharedLoop(Scheduler scheduler, int file, boolean isCentral, Rounds rounds)
+      throws IOException {
+    this.load = scheduler.load;
+    this.isCentral = isCentral;
     this.loops = scheduler.loops;
     this.file = file;
     this.rounds = rounds;
@@ -118,7 +127,7 @@ public final class SharedLoop implements AutoCloseable {
   }
 
   private boolean mayBeLent() {
-    return loops.areWelcome() && !rounds.isEnding();
+    return loops.areWelcome() && !rounds.isEnding() && !(isCentral && load.isHigh());
   }
 
   private void standBy() {

@@ -8,8 +8,9 @@ import org.slf4j.LoggerFactory;
  * Tells Linux which threads should get a core first. After a fault about a dozen want one, and the
  * network's thread, which most messages pass, would wait twice as long as it runs.
  *
- * <p>None of this needs a privilege. On other systems, and without native access, it does nothing.
- * Nor does it on a single core, which is never idle in a recovery: the compiler would starve.
+ * <p>Only a larger share needs a privilege. On other systems, and without native access, it does
+ * nothing. Nor does it on a single core, which is never idle in a recovery: the compiler would
+ * starve.
  */
 public final class ThreadPriorities {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriorities.class);
@@ -19,6 +20,9 @@ public final class ThreadPriorities {
    * because its code is not compiled yet stays so (journal/a-posts-way-in.md).
    */
   private static final int COMPILERS_NICENESS = 1;
+
+  /** This gives nine times an ordinary thread's share. */
+  private static final int SERIAL_NICENESS = -10;
 
   private static final long SHORTEST_SLICE_NANOS = 100_000;
   private static final AtomicBoolean COMPILERS_LOWERED = new AtomicBoolean();
@@ -43,11 +47,20 @@ public final class ThreadPriorities {
   }
 
   /**
-   * Lets the calling platform thread go ahead of others whenever it wakes, for no larger a share.
-   * It asks for short time slices, which kernels before 6.12 ignore.
+   * For a platform thread whose work no other can take over, so that its wait for a core is that of
+   * all. It asks for short time slices, which let it go ahead whenever it wakes, and which kernels
+   * before 6.12 ignore. With {@code CAP_SYS_NICE} it also gets most of a core that it has to share.
+   * Threads that it starts inherit neither.
    */
   public static void wakeCallerFirst() {
-    ifSupported(() -> LinuxThreads.setSliceOfCaller(SHORTEST_SLICE_NANOS));
+    ifSupported(
+        () -> {
+          int id = LinuxThreads.idOfCaller();
+          LinuxThreads.setSliceOfCaller(SHORTEST_SLICE_NANOS);
+          if (LinuxThreads.niceness(id) == 0) { // Any other was asked for by the operator.
+            LinuxThreads.setNiceness(id, SERIAL_NICENESS);
+          }
+        });
   }
 
   private static void ifSupported(Runnable change) {

@@ -96,6 +96,7 @@ final class Watchdog {
       LockSupport.parkNanos(this, ticks * TICK_NANOS);
       refillSlots();
       boolean worked = scheduler.awake() > 0;
+      scheduler.load.onLook(scheduler.awake(), ticks);
       boolean heldUp = false;
       boolean amiss = false;
       // Among handlers that take the cores themselves, the next such one lacks a core too.
@@ -140,6 +141,7 @@ final class Watchdog {
       hasFoundOneBlocked = false;
       looksUntilCalm = hurries ? LOOKS_UNTIL_CALM : Math.max(0, looksUntilCalm - 1);
       if (quietTicks >= QUIET_TICKS_BEFORE_REST) {
+        scheduler.load.onRest();
         quietTicks = rest() ? 0 : QUIET_TICKS_BEFORE_REST;
       }
     }

@@ -184,10 +184,15 @@ final class Relay extends Upstream {
    * From the thread that has the frame. If too many are queued, it asks the owner to leave some
    * out.
    */
-  void onFrame(long number, TopicEntry entry) {
+  void onFrame(long number, TopicEntry entry, boolean isForAWorker) {
     long cost = isIdle() ? 0 : COST_OF_A_FRAME + size + entry.weight() / BYTES_A_DELIVERY;
     boolean full = cost > 0 && QUEUED.addAndGet(this, cost) > MOST_QUEUED;
-    execute(new FrameStep(number, entry, cost));
+    var step = new FrameStep(number, entry, cost);
+    if (isForAWorker) {
+      executeOnAWorker(step);
+    } else {
+      execute(step);
+    }
     if (full && !paused && link() instanceof Link owner) {
       paused = true;
       owner.send(new TopicMessage.Pause(name(), number));

@@ -52,9 +52,9 @@ public final class RelayTable {
     pagesOfTheProven = new PageBudget(engine, 64);
   }
 
-  public void onFrame(long attachment, TopicEntry entry) {
+  public void onFrame(long attachment, TopicEntry entry, boolean isForAWorker) {
     if (find(attachment) instanceof Relay relay) {
-      relay.onFrame(attachment, entry);
+      relay.onFrame(attachment, entry, isForAWorker);
     }
   }
 

@@ -62,7 +62,11 @@ abstract class SerialExecutor {
 
   /** For work that may take long. It keeps its place in the order, but the caller never runs it. */
   final void executeOnAWorker(Runnable work) {
-    if (enqueue(stepOf(work))) {
+    executeOnAWorker(stepOf(work));
+  }
+
+  final void executeOnAWorker(Step step) {
+    if (enqueue(step)) {
       runSteps(0);
     }
   }

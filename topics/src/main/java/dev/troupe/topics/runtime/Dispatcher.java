@@ -21,8 +21,8 @@ record Dispatcher(
     OwedLists lists)
     implements Link.Listener {
   @Override
-  public void onFrame(long attachment, TopicEntry entry) {
-    relays.onFrame(attachment, entry);
+  public void onFrame(long attachment, TopicEntry entry, boolean isForAWorker) {
+    relays.onFrame(attachment, entry, isForAWorker);
   }
 
   @Override

@@ -58,7 +58,8 @@ public interface Link {
 
   /** Takes what links bring. It may be called on the network's thread, so it must be brief. */
   interface Listener {
-    void onFrame(long attachment, TopicEntry entry);
+    /** If it {@code isForAWorker}, the caller does not hand it to the subscribers itself. */
+    void onFrame(long attachment, TopicEntry entry, boolean isForAWorker);
 
     void onToRelay(TopicMessage.ToRelay message);
 

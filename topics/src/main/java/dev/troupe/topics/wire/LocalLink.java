@@ -58,7 +58,7 @@ final class LocalLink implements Link {
 
   @Override
   public boolean offer(long attachment, Frame frame) {
-    listener.onFrame(attachment, frame.entry());
+    listener.onFrame(attachment, frame.entry(), false);
     return true;
   }
 

@@ -74,6 +74,9 @@ final class StreamLink implements Link, Receiver {
   /** What all links of this node are about to queue, so that they cannot count on the same room. */
   private final AtomicLong bytesPromised;
 
+  /** The attachments of the latest frames, each in the place that its low bits name. */
+  private final long[] latest = new long[16];
+
   private volatile long nextOwnerAnsweredAt;
   private volatile @Nullable Long endedAt;
   private volatile boolean peerIsDraining;
@@ -210,7 +213,7 @@ final class StreamLink implements Link, Receiver {
           long attachment = in.readLong();
           var position = new Position(in.readLong(), in.readLong());
           byte[] entry = Arrays.copyOfRange(bytes, offset + Frame.HEADER_BYTES, offset + length);
-          listener.onFrame(attachment, new TopicEntry(position, entry));
+          listener.onFrame(attachment, new TopicEntry(position, entry), isQuiet(attachment));
         }
         case ACCEPTED_TAG -> {
           long ticket = in.readLong();
@@ -222,6 +225,17 @@ final class StreamLink implements Link, Receiver {
     } finally {
       in.release();
     }
+  }
+
+  /**
+   * A quiet topic's subscribers are in no cache, and the network's one loop must not wait for them.
+   * A busy one's are, and a burst of its frames would outrun a worker and pause its relay.
+   */
+  private boolean isQuiet(long attachment) {
+    int place = (int) attachment & (latest.length - 1);
+    boolean isNew = latest[place] != attachment;
+    latest[place] = attachment;
+    return isNew;
   }
 
   @Override
