@@ -54,6 +54,15 @@ public interface Saved<S> {
    */
   CompletableFuture<S> save(S next);
 
+  /**
+   * Like {@link #save}, but the process goes on at once, unless the same handler saves in another
+   * way too. So later handlers see state that may yet be lost, and must not reveal it. That suits a
+   * process that serves many callers, each of which needs a save.
+   *
+   * @param then runs in the process once {@code next} or a later state is on three disks
+   */
+  void saveAside(Context<?> self, S next, Context.Callback<S> then);
+
   /** Like {@link #save}, but drops whatever only another version knows. */
   CompletableFuture<S> overwrite(S next);
 

@@ -39,6 +39,9 @@ final class SavedRun<S> extends Pause implements Saved<S> {
     final Value<S> before;
     final Queue<Save<S>> saves = new ConcurrentLinkedQueue<>();
 
+    /** How many of the saves let the process go on. */
+    int aside;
+
     /** Null if only reminders have changed. */
     @Nullable Bytes bytes;
 
@@ -88,6 +91,12 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   }
 
   @Override
+  public void saveAside(Context<?> self, S state, Context.Callback<S> then) {
+    self.onComplete(save(state), then);
+    Objects.requireNonNull(staged).aside++;
+  }
+
+  @Override
   public CompletableFuture<S> overwrite(S state) {
     S next = kind.immutable(state);
     return stage(new Value<>(next, null), kind.encode(next));
@@ -132,7 +141,15 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   @Override
   public CompletionStage<?> begin() {
     List<Reminder> next = reminders instanceof Reminders some ? some.toCommit() : List.of();
-    return log.commit(Objects.requireNonNull(staged).bytes, next);
+    Staged<S> batch = Objects.requireNonNull(staged);
+    CompletableFuture<Boolean> commit = log.commit(batch.bytes, next);
+    if (batch.aside == 0 || batch.aside < batch.saves.size()) {
+      return commit;
+    }
+    List<Save<S>> saves = List.copyOf(batch.saves);
+    batch.saves.clear();
+    var _ = commit.thenRun(() -> saves.forEach(save -> save.future().complete(save.state())));
+    return CompletableFuture.completedFuture(true);
   }
 
   @Override

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 class SavedStoriesTest {
   private static final Duration TIMEOUT = ofSeconds(30);
 
-  /** A sum of 0 only reads. */
+  /** A sum of 0 only reads. One below 0 is saved aside. */
   record Add(long sum, Pid<Long> reply) {}
 
   record Total(long sum, Bytes ballast) {}
@@ -66,6 +66,30 @@ class SavedStoriesTest {
 
     assertThat(outcomes)
         .isEqualTo(LongStream.rangeClosed(2, 31).mapToObj(Outcome.Replied::new).toList());
+  }
+
+  @Test
+  void savesAsideHoldNoMessageUpAndAreConfirmedOnceTheyLast() {
+    start(5);
+    add(0, "ada", 10);
+    List<Outcome<Long>> outcomes = new ArrayList<>();
+    Behavior<Long> sender =
+        (self, sum) ->
+            self.<Add, Long>ask(counter(0, "ada"), it -> new Add(sum, it), TIMEOUT, outcomes::add);
+    simulation.machines().forEach(machine -> machine.slowDisk(ofMinutes(2)));
+
+    Pid<Long> pid = cluster.node(0).processes().spawn(sender);
+    List.of(-1L, -2L, -3L, 0L, 100L, -4L).forEach(pid::send);
+    simulation.runFor(TIMEOUT);
+
+    assertThat(outcomes)
+        .startsWith(new Outcome.Replied<>(4L))
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.of(4, 9, 7, 4, 104, 100).mapToObj(Outcome.Replied::new).toList());
+    simulation.machines().forEach(Machine::crash);
+    simulation.machines().forEach(Machine::start);
+    cluster.awaitReady();
+    assertThat(add(0, "ada", 0)).isEqualTo(new Outcome.Replied<>(100L));
   }
 
   @Test
@@ -342,6 +366,9 @@ class SavedStoriesTest {
     return (self, add) -> {
       if (add.sum() == 0) {
         add.reply().send(total.get().sum());
+      } else if (add.sum() < 0) {
+        var next = new Total(total.get().sum() + add.sum(), Bytes.EMPTY);
+        total.saveAside(self, next, saved -> add.reply().send(saved.sum()));
       } else {
         var next = new Total(total.get().sum() + add.sum(), Bytes.copyOf(new byte[ballastBytes]));
         self.onComplete(total.save(next), saved -> add.reply().send(saved.sum()));
