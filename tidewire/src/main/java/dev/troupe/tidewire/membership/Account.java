@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 
@@ -116,6 +117,19 @@ final class Account {
   boolean isOverdue() {
     long now = clock.getAsLong();
     return rounds.stream().anyMatch(it -> it.unwritten > 0 && now - it.committedAt > OVERDUE);
+  }
+
+  /** What has kept an answer back for seconds, if anything has. */
+  Optional<String> obstacle() {
+    long now = clock.getAsLong();
+    Optional<Round> late =
+        rounds.stream().skip(answered).findFirst().filter(it -> now - it.committedAt > OVERDUE);
+    if (late.isPresent()) {
+      return late.map(it -> it.unwritten > 0 ? "the write of a list" : "a node's lease");
+    }
+    return waiting.isEmpty() || now - waiting.getFirst().since <= OVERDUE
+        ? Optional.empty()
+        : Optional.of(isInDoubt ? "the note or the commit of a record" : "a record's promise");
   }
 
   boolean hasAnsweredAll() {

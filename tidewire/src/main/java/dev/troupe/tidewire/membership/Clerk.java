@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * </ol>
  *
  * <p>Users go through these steps each at its own pace, so a record that is out of reach holds up
- * no other. All that reach a step while the mailbox turns over once share its writes.
+ * no other. All that reach a step while its last write is open share the next.
  *
  * <p>Invariant: a change is in the note from before it is committed until it is spread and listed.
  */
@@ -48,6 +48,7 @@ final class Clerk implements Behavior<ClerkMessage> {
   static final Duration LINGER = Duration.ofSeconds(5);
 
   private static final Logger LOG = LoggerFactory.getLogger(Clerk.class);
+  private static final Seldom WARNINGS = new Seldom();
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
   private static final String RESUME = "resume";
   private static final Duration BETWEEN_REMINDERS = Duration.ofSeconds(10);
@@ -69,6 +70,10 @@ final class Clerk implements Behavior<ClerkMessage> {
 
   private Context<ClerkMessage> self;
   private Listing listing;
+
+  /** One save is due or open at most, and those who come meanwhile share the next. */
+  private boolean isSaving;
+
   private boolean isFlushDue;
   private boolean isAdmitting;
   private long busyAt;
@@ -222,7 +227,12 @@ final class Clerk implements Behavior<ClerkMessage> {
       Account account, RecordPromise<Stays> promise, Stays stays, boolean isRebuilt) {
     account.onPromised(stays, isRebuilt);
     promised.add(new Promised(account, promise, stays));
-    if (promised.size() == 1) {
+    saveNoteSoon();
+  }
+
+  private void saveNoteSoon() {
+    if (!isSaving) {
+      isSaving = true;
       afterTheMailbox(this::saveNote);
     }
   }
@@ -233,7 +243,16 @@ final class Clerk implements Behavior<ClerkMessage> {
     if (isClosed()) {
       var _ = note.remindEvery(self, RESUME, BETWEEN_REMINDERS, new ClerkMessage.Resume());
     }
-    self.onComplete(note.save(presentNote()), _ -> batch.forEach(this::commit));
+    note.saveAside(
+        self,
+        presentNote(),
+        _ -> {
+          isSaving = false;
+          if (!promised.isEmpty()) {
+            saveNoteSoon();
+          }
+          batch.forEach(this::commit);
+        });
   }
 
   private Note presentNote() {
@@ -338,16 +357,28 @@ final class Clerk implements Behavior<ClerkMessage> {
     steps.forEach(Runnable::run);
     listing.retry();
     joins.expire();
+    warnOfDelay();
     admitJoins();
     if (accounts.isEmpty() && !note.get().unfinished().isEmpty()) {
-      var _ = note.save(presentNote());
+      saveNoteSoon();
     } else if (mayStop()) {
       self.idleTimeout(Duration.ZERO); // Only a stop in onIdle loses no message.
     }
   }
 
+  private void warnOfDelay() {
+    accounts.values().stream()
+        .limit(1)
+        .flatMap(oldest -> oldest.obstacle().stream())
+        .filter(_ -> WARNINGS.admits(office.nanoTime()))
+        .forEach(it -> LOG.warn("A change of membership has waited for 2 s for {}", it));
+  }
+
   private boolean mayStop() {
-    return accounts.isEmpty() && joins.isEmpty() && office.nanoTime() - busyAt >= LINGER.toNanos();
+    return accounts.isEmpty()
+        && joins.isEmpty()
+        && !isSaving
+        && office.nanoTime() - busyAt >= LINGER.toNanos();
   }
 
   /** Whether no run has saved a note since the last one that stopped for being idle. */

@@ -30,6 +30,11 @@ final class Run {
   private final Context<ClerkMessage> context = World.stub(Context.class, this::onContext);
   private final Deque<Step> mailbox = new ArrayDeque<>();
   private final List<CompletableFuture<Note>> saves = new ArrayList<>();
+  private @Nullable Callback<Note> aside;
+
+  /** Of those that it has waited for. Each includes all earlier saves. */
+  private int stores;
+
   private Note note;
   private boolean hasReminder;
   private boolean isAlive = true;
@@ -87,6 +92,10 @@ final class Run {
     } catch (Exception failure) {
       throw new AssertionError("The clerk has crashed", failure);
     }
+    if (aside != null) {
+      storeAside(aside);
+      aside = null;
+    }
     if (saves.isEmpty()) {
       isBusy = false;
       wake();
@@ -96,8 +105,23 @@ final class Run {
     world.afterAStepOf(this);
   }
 
+  private void storeAside(Callback<Note> then) {
+    Note next = note;
+    boolean withReminder = hasReminder;
+    int before = stores;
+    world.agenda.later(
+        () -> {
+          if (stores > before || world.store(this, next, withReminder)) {
+            world.agenda.later(() -> post(() -> then.accept(next)));
+          } else {
+            die();
+          }
+        });
+  }
+
   private void store() {
     if (world.store(this, note, hasReminder)) {
+      stores++;
       world.agenda.later(this::confirm);
     } else {
       die();
@@ -120,11 +144,17 @@ final class Run {
     return saves.getLast();
   }
 
-  private Object onSaved(String method, Object[] arguments) {
+  @SuppressWarnings("unchecked") // The arguments are those of the method of that name.
+  private @Nullable Object onSaved(String method, Object[] arguments) {
     return switch (method) {
       case "get" -> note;
       case "reminders" -> hasReminder ? Map.of("resume", Instant.EPOCH) : Map.of();
       case "save" -> stage((Note) arguments[0], hasReminder);
+      case "saveAside" -> {
+        note = (Note) arguments[1];
+        aside = (Callback<Note>) arguments[2];
+        yield null;
+      }
       case "clear" -> stage(Note.NONE, hasReminder);
       case "remindEvery" -> stage(note, true);
       case "cancelReminder" -> stage(note, false);
