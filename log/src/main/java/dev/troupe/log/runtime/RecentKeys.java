@@ -16,7 +16,7 @@ final class RecentKeys {
     CompletableFuture<List<LogRecord>> between(long after, long through);
   }
 
-  /** Most logs have few recent records, so pages grow. One is enough for a quiet log. */
+  /** Most logs have few recent records, so this is enough for a quiet one. */
   private static final int FIRST_PAGE = 16;
 
   private static final int LARGEST_PAGE = 8192;
@@ -28,6 +28,7 @@ final class RecentKeys {
   private final List<LogRecord> newestFirst = new ArrayList<>();
   private @Nullable LogRecord later;
   private long ageMillis;
+  private long records;
 
   RecentKeys(Pages pages, long spanMillis, int enough, IntPredicate hasRoom) {
     this.spanMillis = spanMillis;
@@ -48,8 +49,14 @@ final class RecentKeys {
         .thenCompose(
             page ->
                 take(page) && page.size() == count
-                    ? read(after, Math.min(4 * count, LARGEST_PAGE))
+                    ? read(after, nextCount())
                     : CompletableFuture.completedFuture(newestFirst.reversed()));
+  }
+
+  /** A little more than the rest of the span has at the rate so far, which one burst may feign. */
+  private int nextCount() {
+    double expected = (double) records * (spanMillis - ageMillis) / Math.max(1, ageMillis);
+    return Math.clamp((long) (1.25 * expected) + 8, FIRST_PAGE, (int) Math.min(32 * records, LARGEST_PAGE));
   }
 
   /** Returns whether older keys may be needed too. */
@@ -63,6 +70,7 @@ final class RecentKeys {
         break;
       }
       later = record;
+      records++;
       if (record.key() != 0) {
         newestFirst.add(record);
       }

@@ -11,8 +11,11 @@ import java.util.List;
 final class Lookups {
   private static final int THREADS = 3;
 
-  /** So many wait before a further thread is worth waking, and one batch takes no more. */
-  private static final int JOBS_AT_ONCE = 16;
+  /** A batch takes its part of the jobs that wait, and at least so many. */
+  private static final int LEAST_JOBS = 8;
+
+  /** It ends once it has read so much. */
+  private static final int BATCH_BYTES = 4 << 20;
 
   private final Host<?> host;
   private final StoreThreads threads;
@@ -55,20 +58,30 @@ final class Lookups {
     isDue = false;
     while (threads.store() != null && running.size() < THREADS && !waiting.isEmpty()) {
       List<Job<SyncedHeads, ?>> batch = new ArrayList<>();
-      while (batch.size() < JOBS_AT_ONCE && !waiting.isEmpty()) {
+      int jobs = Math.max(LEAST_JOBS, Math.ceilDiv(waiting.size(), THREADS - running.size()));
+      while (batch.size() < jobs && !waiting.isEmpty()) {
         batch.add(waiting.remove());
       }
       running.add(batch);
       threads.run(
-          store -> batch.stream().map(job -> job.run(store.syncedHeads())).toList(),
+          store -> run(batch, store.syncedHeads()),
           results -> {
-            running.remove(batch);
+            running.removeIf(it -> it == batch);
+            batch.subList(results.size(), batch.size()).reversed().forEach(waiting::addFirst);
             runNext();
             owner.onServed();
             results.forEach(result -> result.done().run());
           });
     }
     publish();
+  }
+
+  private static List<Job.Result> run(List<Job<SyncedHeads, ?>> batch, SyncedHeads heads) {
+    List<Job.Result> results = new ArrayList<>(batch.size());
+    while (results.size() < batch.size() && heads.bytesRead() < BATCH_BYTES) {
+      results.add(batch.get(results.size()).run(heads));
+    }
+    return results;
   }
 
   void failAll() {

@@ -25,7 +25,6 @@ public final class OpenStore {
   private final Journal journal;
   private final HeadMemory memory;
   private final Heads heads;
-  private final SyncedHeads syncedHeads;
   private final List<Entries> stripes;
 
   /**
@@ -38,7 +37,6 @@ public final class OpenStore {
     journal = Journal.open(storage, table);
     memory = new HeadMemory(memoryBytes, seed);
     heads = new Heads(table, journal, memory);
-    syncedHeads = new SyncedHeads(table, memory);
     var usedBytes =
         new AtomicLong(numbersUnder(LogLayout.USAGE).values().stream().reduce(0L, Long::sum));
     stripes =
@@ -83,8 +81,9 @@ public final class OpenStore {
     return heads;
   }
 
+  /** A new one. */
   public SyncedHeads syncedHeads() {
-    return syncedHeads;
+    return new SyncedHeads(table, memory);
   }
 
   public Entries stripe(int stripe) {

@@ -31,7 +31,7 @@ public final class RowJobs {
     void afterEarlierCommits(Runnable task);
   }
 
-  private record Batch(Ran ran, boolean maySealMore, Entries.Written written) {}
+  private record Batch(Ran ran, boolean maySealMore, Entries.Written written, long endedAt) {}
 
   private final Host<?> host;
   private final Gate gate;
@@ -209,12 +209,12 @@ public final class RowJobs {
         host.execute(
             () -> {
               isDue = false;
-              runNext();
+              runNext(host.nanoTime());
             });
       }
     }
 
-    private void runNext() {
+    private void runNext(long readySince) {
       if (isRunning || threads.store() == null) {
         return;
       }
@@ -223,22 +223,36 @@ public final class RowJobs {
       if (seals || !offer.isEmpty()) {
         maySeal = false;
         isRunning = true;
-        threads.run(store -> run(store.stripe(number), offer, seals), this::onRun);
+        threads.run(store -> run(store.stripe(number), offer, seals, readySince), this::onRun);
       } else if (!queues.isEmpty() && !isTimed) {
         isTimed = true;
         host.schedule(
             queues.pause(),
             () -> {
               isTimed = false;
-              runNext();
+              runNext(host.nanoTime());
             });
       }
     }
 
-    private Batch run(Entries entries, List<List<Queued>> offer, boolean seals) {
+    private Batch run(Entries entries, List<List<Queued>> offer, boolean seals, long readySince) {
+      long sliceNanos = queues.sliceNanos(readySince);
       entries.advance();
-      Ran ran = queues.run(offer, entries);
-      return new Batch(ran, seals && entries.sealer().sealSome(), entries.writeChanges());
+      Ran ran = queues.run(offer, entries, sliceNanos);
+      boolean maySealMore = seals && sealFor(entries, sliceNanos);
+      return new Batch(ran, maySealMore, entries.writeChanges(), host.nanoTime());
+    }
+
+    /** A clock that does not move gives it one step. */
+    private boolean sealFor(Entries entries, long nanos) {
+      long began = host.nanoTime();
+      while (entries.sealer().sealSome()) {
+        long used = host.nanoTime() - began;
+        if (used == 0 || used >= nanos / 2) {
+          return true;
+        }
+      }
+      return false;
     }
 
     private void onRun(Batch batch) {
@@ -246,7 +260,7 @@ public final class RowJobs {
       maySeal |= batch.maySealMore();
       queues.onRun(batch.ran());
       syncs.onWritten(batch.written());
-      runNext();
+      runNext(batch.endedAt());
       for (StripeQueues.Done done : batch.ran().jobs()) {
         if (done.priority() == JobPriority.MERGE) {
           gate.onServed();

@@ -24,8 +24,9 @@ final class StripeQueues {
   /** In place of the shard of a job that concerns all of its stripe. */
   static final int ANY_SHARD = -1;
 
-  private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
-  private static final int JOBS_A_SLICE = 256;
+  private static final long SHORTEST_SLICE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long LONGEST_SLICE_NANOS = Duration.ofMillis(20).toNanos();
+  private static final int JOBS_A_SLICE = 2048;
 
   /** Merges and repairs may run for one part of so many. */
   private static final int REST = 4;
@@ -104,13 +105,22 @@ final class StripeQueues {
     return offer;
   }
 
+  /**
+   * The slices of a batch are as long as the way to it from the one before, which leads through
+   * the protocol's thread. So a stripe that is behind gets as much done on a full node.
+   */
+  long sliceNanos(long lastBatchEnded) {
+    long way = nanoTime.getAsLong() - lastBatchEnded;
+    return Math.clamp(way, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
+  }
+
   /** On the stripe's thread. */
-  Ran run(List<List<Queued>> offer, Entries entries) {
+  Ran run(List<List<Queued>> offer, Entries entries, long sliceNanos) {
     List<Done> done = new ArrayList<>();
     long backgroundNanos = 0;
     for (List<Queued> slice : offer) {
       boolean isRead = slice.getFirst().priority() == JobPriority.READ;
-      long enough = isRead ? 2 * SLICE_NANOS : SLICE_NANOS;
+      long enough = isRead ? 2 * sliceNanos : Math.max(SHORTEST_SLICE_NANOS, sliceNanos / 2);
       long began = nanoTime.getAsLong();
       long before = entries.leastNanos();
       long used = 0;

@@ -6,7 +6,7 @@ import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
 
 /**
- * Reads the entry of any name, on any thread and beside all others. It blocks, and throws {@link
+ * Reads the entry of any name, for one thread and beside all others. It blocks, and throws {@link
  * StorageException}.
  *
  * <p><b>Invariant:</b> it gives nothing that is not synced, and all that was synced when it began.
@@ -14,6 +14,7 @@ import dev.troupe.state.disk.Table;
 public final class SyncedHeads {
   private final Table table;
   private final HeadMemory memory;
+  private long bytesRead;
 
   SyncedHeads(Table table, HeadMemory memory) {
     this.table = table;
@@ -22,6 +23,16 @@ public final class SyncedHeads {
 
   /** A name that is unknown here has no promise and no head. */
   public SeatEntry get(int shard, Bytes name) {
+    SeatEntry entry = find(shard, name);
+    bytesRead += entry.weight();
+    return entry;
+  }
+
+  long bytesRead() {
+    return bytesRead;
+  }
+
+  private SeatEntry find(int shard, Bytes name) {
     ShardHeads heads = memory.find(shard);
     if (heads != null && heads.latest(name, memory.synced()) instanceof SeatEntry unsealed) {
       return unsealed;

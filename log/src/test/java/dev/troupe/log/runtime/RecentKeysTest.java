@@ -1,5 +1,6 @@
 package dev.troupe.log.runtime;
 
+import java.util.stream.LongStream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +22,26 @@ class RecentKeysTest {
   @Test
   void andBehindSeven() {
     assertThat(keysFoundBehind(7)).hasSize(POSTS);
+  }
+
+  @Test
+  void aLogWithASteadyRateTakesTwoReadsAndLittleMoreThanItsKeys() {
+    var log =
+        LongStream.rangeClosed(1, 1_000)
+            .mapToObj(post -> new LogRecord(post, 500 * post, post, Bytes.EMPTY))
+            .toList();
+    List<Long> pages = new ArrayList<>();
+    RecentKeys.Pages counted =
+        (after, through) -> {
+          pages.add(through - after);
+          return completedFuture(log.subList((int) after, (int) through));
+        };
+
+    var keys =
+        new RecentKeys(counted, NEEDED_MILLIS, Integer.MAX_VALUE, _ -> true).readBackFrom(1_000);
+
+    assertThat(keys.join()).hasSize(151);
+    assertThat(pages).hasSize(2).allMatch(count -> count < 200);
   }
 
   private static List<LogRecord> keysFoundBehind(int steps) {
