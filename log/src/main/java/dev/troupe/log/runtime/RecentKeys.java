@@ -56,7 +56,8 @@ final class RecentKeys {
   /** A little more than the rest of the span has at the rate so far, which one burst may feign. */
   private int nextCount() {
     double expected = (double) records * (spanMillis - ageMillis) / Math.max(1, ageMillis);
-    return Math.clamp((long) (1.25 * expected) + 8, FIRST_PAGE, (int) Math.min(32 * records, LARGEST_PAGE));
+    return Math.clamp(
+        (long) (1.25 * expected) + 8, FIRST_PAGE, (int) Math.min(32 * records, LARGEST_PAGE));
   }
 
   /** Returns whether older keys may be needed too. */

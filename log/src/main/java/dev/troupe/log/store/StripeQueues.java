@@ -106,8 +106,8 @@ final class StripeQueues {
   }
 
   /**
-   * The slices of a batch are as long as the way to it from the one before, which leads through
-   * the protocol's thread. So a stripe that is behind gets as much done on a full node.
+   * The slices of a batch are as long as the way to it from the one before, which leads through the
+   * protocol's thread. So a stripe that is behind gets as much done on a full node.
    */
   long sliceNanos(long lastBatchEnded) {
     long way = nanoTime.getAsLong() - lastBatchEnded;

@@ -1,12 +1,12 @@
 package dev.troupe.log.runtime;
 
-import java.util.stream.LongStream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.process.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** T661. A topic has had a keyed post each second for 55 s, so every key is still promised. */
