@@ -72,7 +72,7 @@ class FolderUpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"653a2c09", "fd9fed19", "54a85b3e"})
+  @ValueSource(strings = {"653a2c09", "fd9fed19", "54a85b3e", "b09d7e51", "9946d3e8"})
   void aNodeThatFindsNoClusterLeavesItsFormatViewAndStoreAlone(String commit) throws IOException {
     OldFolders.unpack(commit, folder);
     Map<Path, Bytes> before = filesOfFirst();
@@ -85,6 +85,7 @@ class FolderUpgradeTest {
 
     assertThat(filesOfFirst()).containsAllEntriesOf(before);
     assertThat(data(0).resolve("state/converted-7")).doesNotExist();
+    assertThat(data(0).resolve("logs/JOURNALED")).doesNotExist();
   }
 
   /** Each folder is as a crash leaves it at another step. */

@@ -22,6 +22,9 @@ import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.state.disk.MemoryStorage.Condition;
+import dev.troupe.state.disk.Segments;
+import dev.troupe.state.disk.Storage;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,6 +146,24 @@ class SavedStoriesTest {
 
     assertThat(add(0, "ada", 1)).isEqualTo(new Outcome.Replied<>(2L));
     assertThat(cluster.await(cluster.node(0).state().flag("on").read())).isTrue();
+  }
+
+  @Test
+  void aSeatWithADamagedPageInItsJournalFetchesItsLogsAgain() {
+    start(3);
+    add(0, "ada", 1);
+    add(0, "ada", 1);
+    Machine harmed = cluster.machine(1);
+    harmed.kill();
+    Segments segments = LogDisk.of(harmed).segments();
+    segments.list().forEach(it -> segments.write(it, 0, ByteBuffer.allocate(64)));
+
+    harmed.start();
+    simulation.runFor(ofSeconds(20));
+
+    assertThat(LogDisk.of(harmed).lastSetAside()).isEqualTo(Storage.SetAside.AS_DAMAGED);
+    assertThat(LogDisk.of(harmed).entries()).hasSize(1);
+    assertThat(add(0, "ada", 1)).isEqualTo(new Outcome.Replied<>(3L));
   }
 
   @Test
