@@ -695,3 +695,4 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T1285](T1285-a-stop-in-a-cut-passes-for-a-death.md). The fault run takes a subscriber's own stop in a cut for a death
 - [W1201](W1201-spreading-feeds-itself.md). Spreading revisions feeds itself (*open*)
 - [T1580](T1580-a-slow-node-refuses-its-own-posts-for-good.md). A slow node that has seen no calm refuses its own posts for good
+- [W1550](W1550-a-slow-check-collapses-its-room.md). A check of 200 ms collapses its room

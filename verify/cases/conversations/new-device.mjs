@@ -5,7 +5,7 @@ import fs from "node:fs";
 import {DIR, client, cluster, each, log, must, range, ready, sleep, start, stop, troupe, until, verdict} from "../clients/rig.mjs";
 
 const ROOMS = Number(process.env.ROOMS ?? 2000), LIMIT_MILLIS = 1000, SLEEPING = process.argv.includes("--sleeping");
-const all = await cluster(5, ["--keep-posts", "86400"]);
+const all = await cluster(5, ["--keep-posts", "86400"], "retention-s=15");
 const admin = (i, ...args) => troupe(...args, "-c", `c/n${i}/troupe.properties`);
 const faults = [];
 
@@ -58,7 +58,7 @@ async function newDevice(what) {
 async function awake() {
   const counts = await Promise.all(nodes.map(async i => {
     const link = new URL((await admin(i, "page")).out.match(/http\S+/)[0]);
-    const headers = {authorization: `Bearer ${link.href.match(/token=([^&]+)/)[1]}`};
+    const headers = {authorization: `Bearer ${fs.readFileSync(`${DIR}/c/n${i}/admin.token`, "utf8").trim()}`};
     return Number((await (await fetch(`${link.origin}/metrics`, {headers})).text()).match(/^troupe_topics_owned\S* (\S+)/m)[1]);
   }));
   return counts.reduce((sum, count) => sum + count);

@@ -41,6 +41,7 @@ final class Causes {
     return switch (notice) {
       case Notice.Accepted _, Notice.Done _, Notice.Members _, Notice.History _ -> Answer.ACCEPTED;
       case Notice.Reads _, Notice.Conversations _ -> Answer.ACCEPTED;
+      case Notice.Forbidden _ -> Answer.UNAVAILABLE;
       case Notice.Unconfirmed _ -> Answer.UNCONFIRMED;
       case Notice.Refused refused ->
           switch (refused.why()) {

@@ -3,40 +3,35 @@ package dev.troupe.tidewire.chat;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
 import dev.troupe.topics.Position;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/**
- * Passes durable posts to the hooks' own exporter, if any, and then to {@link Hooks#onPublished}.
- */
-record HookedExporter(Optional<Exporter<Post>> own, Hooks hooks) implements Exporter<Post> {
+/** Passes durable posts to each of the hooks that want them, one after another. */
+record HookedExporter(List<Exporter<Post>> parts) implements Exporter<Post> {
   /** None if the hooks want no posts, since an export costs each room a second write. */
-  static Optional<Exporter<Post>> of(Hooks hooks) {
-    Optional<Exporter<Post>> own = hooks.exporter();
-    return hearsOfPosts(hooks) ? Optional.of(new HookedExporter(own, hooks)) : own;
+  static Optional<Exporter<Post>> of(Chat chat) {
+    Hooks hooks = chat.hooks();
+    var parts = new ArrayList<Exporter<Post>>();
+    hooks.exporter().ifPresent(parts::add);
+    if (chat.keepsPosts()
+        && Verdicts.overrides(hooks, "onPublished", String.class, Position.class, Post.class)) {
+      parts.add(events -> events.forEach(event -> tell(hooks, event)));
+    }
+    hooks.notifier().ifPresent(notifier -> parts.add(new Absences(chat, notifier)));
+    return parts.isEmpty() ? Optional.empty() : Optional.of(new HookedExporter(List.copyOf(parts)));
   }
 
   @Override
   public void export(List<Event<Post>> events) throws Exception {
-    if (own.isPresent()) {
-      own.get().export(events);
-    }
-    for (Event<Post> event : events) {
-      if (event instanceof Event.Published<Post> post) {
-        hooks.onPublished(post.topic(), post.position(), post.message());
-      }
+    for (Exporter<Post> part : parts) {
+      part.export(events);
     }
   }
 
-  private static boolean hearsOfPosts(Hooks hooks) {
-    try {
-      return hooks
-              .getClass()
-              .getMethod("onPublished", String.class, Position.class, Post.class)
-              .getDeclaringClass()
-          != Hooks.class;
-    } catch (NoSuchMethodException impossible) {
-      throw new LinkageError("Hooks has no onPublished", impossible);
+  private static void tell(Hooks hooks, Event<Post> event) {
+    if (event instanceof Event.Published<Post> post) {
+      hooks.onPublished(post.topic(), post.position(), post.message());
     }
   }
 }

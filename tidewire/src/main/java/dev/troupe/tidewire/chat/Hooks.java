@@ -44,9 +44,30 @@ public interface Hooks {
     return mayPost(room, new Post(user, "", data, 0));
   }
 
-  /** Whether a member may make this post. It runs in the room, whose other posts wait meanwhile. */
+  /**
+   * The same for a check that takes its time, which is asked if {@link #maySignal} has allowed it.
+   * It must not block. By default it asks {@link #checkPost} about that data.
+   */
+  default CompletableFuture<Boolean> checkSignal(String user, String room, String data) {
+    return checkPost(room, new Post(user, "", data, 0)).thenApply(Ruling::isAllowed);
+  }
+
+  /**
+   * Whether this post may be made. It runs in a process of its own, so it may block. Otherwise it
+   * is like {@link #checkPost}, which is asked next.
+   */
   default boolean mayPost(String room, Post post) {
     return true;
+  }
+
+  /**
+   * Whether this post may be made, and if not, why. It runs in the room and must not block. Only
+   * the author's later posts wait for the result. A retry with the same key is not checked again,
+   * unless the room has changed its node. If it fails or takes 30 s, the post is refused as
+   * unavailable.
+   */
+  default CompletableFuture<Ruling> checkPost(String room, Post post) {
+    return CompletableFuture.completedFuture(Ruling.ALLOWED);
   }
 
   /**
@@ -63,6 +84,14 @@ public interface Hooks {
    * node starts, and needs posts to be kept on disk.
    */
   default Optional<Exporter<Post>> exporter() {
+    return Optional.empty();
+  }
+
+  /**
+   * Learns at least once which members were offline for each post. It is part of the export, and is
+   * asked for once, as the node starts.
+   */
+  default Optional<Missed.Notifier> notifier() {
     return Optional.empty();
   }
 }

@@ -72,16 +72,13 @@ final class Receipts implements ReadMarks.Listener {
   }
 
   private CompletableFuture<Map<String, Position>> marksOf(List<String> users, String room) {
-    var asked = new HashMap<String, CompletableFuture<Optional<Position>>>();
-    for (String user : users) {
-      asked.put(
-          user, chat.readMarks().of(user).thenApply(all -> Optional.ofNullable(all.get(room))));
-    }
-    return CompletableFuture.allOf(asked.values().toArray(CompletableFuture[]::new))
+    return InChunks.each(
+            users,
+            user -> chat.readMarks().of(user).thenApply(all -> Optional.ofNullable(all.get(room))))
         .thenApply(
-            _ -> {
+            marks -> {
               var found = new HashMap<String, Position>();
-              asked.forEach((user, mark) -> mark.resultNow().ifPresent(it -> found.put(user, it)));
+              marks.forEach((user, mark) -> mark.ifPresent(it -> found.put(user, it)));
               return Map.copyOf(found);
             });
   }
@@ -107,7 +104,7 @@ final class Receipts implements ReadMarks.Listener {
   }
 
   @SuppressWarnings("unchecked") // Only sessions are made present.
-  private static Pid<SessionMessage> asSession(Pid<?> present) {
+  static Pid<SessionMessage> asSession(Pid<?> present) {
     return (Pid<SessionMessage>) present;
   }
 }

@@ -42,6 +42,9 @@ final class Signals {
   /** One object, so that a node's listeners share each message. */
   private static final Function<Update<Signal>, Heard> HEARD = Heard::new;
 
+  /** Signals that wait for their checks. */
+  private static final int MOST_CHECKING = 16;
+
   private static final class Listening {
     final Feed feed;
     @Nullable Position last;
@@ -65,6 +68,7 @@ final class Signals {
   private final Client client;
   private final Predicate<String> isOpen;
   private final Map<String, Listening> rooms = HashMap.newHashMap(1);
+  private int checking;
 
   /** {@code isOpen} says whether a room is live, and the user surely still in it. */
   Signals(Context<SessionMessage> self, Chat chat, Client client, Predicate<String> isOpen) {
@@ -76,20 +80,41 @@ final class Signals {
 
   /** The user must be a member. */
   void send(Request.Signal request) throws Exception {
+    if (checking >= MOST_CHECKING) {
+      client.onNotice(new Refused(request.tag(), Refusal.OVERLOADED));
+      return;
+    }
+    CompletableFuture<Boolean> verdict = Verdicts.inTime(() -> check(request));
+    if (verdict.isDone()) {
+      onChecked(request, verdict);
+      return;
+    }
+    checking++;
+    self.onComplete(
+        verdict.handle((_, _) -> true),
+        _ -> {
+          checking--;
+          onChecked(request, verdict);
+        });
+  }
+
+  private CompletableFuture<Boolean> check(Request.Signal request) {
+    Hooks hooks = chat.hooks();
+    return hooks.maySignal(client.user(), request.room(), request.data())
+        ? hooks.checkSignal(client.user(), request.room(), request.data())
+        : CompletableFuture.completedFuture(false);
+  }
+
+  private void onChecked(Request.Signal request, CompletableFuture<Boolean> verdict)
+      throws Exception {
     long tag = request.tag();
-    String room = request.room();
-    var verdict =
-        Verdicts.of(
-            () ->
-                CompletableFuture.completedFuture(
-                    chat.hooks().maySignal(client.user(), room, request.data())));
-    if (!isOpen.test(room) || verdict.isCompletedExceptionally()) {
+    if (!isOpen.test(request.room()) || verdict.isCompletedExceptionally()) {
       client.onNotice(new Refused(tag, Refusal.UNAVAILABLE));
     } else if (!verdict.resultNow()) {
       client.onNotice(new Refused(tag, Refusal.FORBIDDEN));
     } else {
       self.onComplete(
-          chat.backend().signal(room, client.user(), request.data()),
+          chat.backend().signal(request.room(), client.user(), request.data()),
           receipt -> {
             Answer answer = Room.answer(tag, receipt);
             client.onNotice(answer instanceof Notice.Accepted ? new Done(tag) : answer);

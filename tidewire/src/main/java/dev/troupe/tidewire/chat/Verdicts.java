@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks the {@link Hooks} from a session, which must survive them. */
+/** Asks the {@link Hooks} from a session or a room, which must survive them. */
 final class Verdicts {
   private static final Logger LOG = LoggerFactory.getLogger(Verdicts.class);
 
@@ -17,7 +17,7 @@ final class Verdicts {
    * Clients choose the names that a hook is given. So however it fails, by throwing or with a null,
    * that is a failed future, and makes no noise in the log.
    */
-  static CompletableFuture<Boolean> of(Supplier<CompletableFuture<Boolean>> hook) {
+  static <T> CompletableFuture<T> of(Supplier<CompletableFuture<T>> hook) {
     return CompletableFuture.completedFuture(hook)
         .thenCompose(Supplier::get)
         .thenApply(allowed -> Objects.requireNonNull(allowed, "The hook has answered null"))
@@ -29,7 +29,16 @@ final class Verdicts {
             });
   }
 
-  /** The same, and it also fails if the hook takes too long. */
+  /** Whether the hooks have their own version of a method. Work is spared where they have not. */
+  static boolean overrides(Hooks hooks, String method, Class<?>... parameters) {
+    try {
+      return hooks.getClass().getMethod(method, parameters).getDeclaringClass() != Hooks.class;
+    } catch (NoSuchMethodException impossible) {
+      throw new LinkageError("Hooks has no " + method, impossible);
+    }
+  }
+
+  /** Like {@link #of}, and it also fails if the hook takes too long. */
   static CompletableFuture<Boolean> inTime(Supplier<CompletableFuture<Boolean>> hook) {
     return of(hook).orTimeout(Change.ANSWER_WITHIN.toMillis(), TimeUnit.MILLISECONDS);
   }

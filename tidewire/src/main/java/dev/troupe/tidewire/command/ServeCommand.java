@@ -13,6 +13,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,7 @@ final class ServeCommand implements Callable<Integer> {
 
   @Mixin final Console console = new Console();
   @Mixin final TokenOptions tokens = new TokenOptions();
+  @Mixin final WebhookOptions webhooks = new WebhookOptions();
 
   @Parameters(paramLabel = "FILE", description = "The node's settings, from 'bin/troupe init'.")
   Path settings = Path.of("");
@@ -123,8 +125,12 @@ final class ServeCommand implements Callable<Integer> {
   }
 
   private Hooks hooks() throws MalformedURLException {
+    Optional<Hooks> overHttp = webhooks.hooks(keepPostsSeconds == null || keepPostsSeconds > 0);
     if (hooksJar == null) {
-      return Hooks.none();
+      return overHttp.orElseGet(Hooks::none);
+    }
+    if (overHttp.isPresent()) {
+      throw new IllegalArgumentException("Give --hooks or --webhook, but not both");
     }
     var loader =
         new URLClassLoader(new URL[] {hooksJar.toUri().toURL()}, Hooks.class.getClassLoader());

@@ -43,6 +43,11 @@ final class JsonObject {
     return putArray(field, objects, json::append);
   }
 
+  /** About how many characters it has. */
+  int length() {
+    return json.length();
+  }
+
   byte[] toBytes() {
     return toString().getBytes(UTF_8);
   }

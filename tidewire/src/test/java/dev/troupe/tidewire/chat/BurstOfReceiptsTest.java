@@ -20,8 +20,11 @@ class BurstOfReceiptsTest {
   private final Hooks hooks =
       new Hooks() {
         @Override
-        public boolean mayPost(String room, Post post) {
-          return post.text().equals("first") || roomMayGoOn.join();
+        public CompletableFuture<Ruling> checkPost(String room, Post post) {
+          if (!post.text().equals("first")) {
+            roomMayGoOn.join(); // It holds up the room.
+          }
+          return CompletableFuture.completedFuture(Ruling.ALLOWED);
         }
       };
 

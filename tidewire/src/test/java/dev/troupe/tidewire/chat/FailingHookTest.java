@@ -9,6 +9,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,12 +48,11 @@ class FailingHookTest implements Hooks {
   }
 
   @Override
-  public boolean mayPost(String room, Post post) {
+  public void onPublished(String room, Position position, Post post) {
     if (post.text().equals("poison")) {
       poisoned.incrementAndGet();
       throw new IllegalArgumentException(post.text());
     }
-    return true;
   }
 
   @AfterEach

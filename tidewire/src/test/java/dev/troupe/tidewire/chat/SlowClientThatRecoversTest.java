@@ -28,8 +28,11 @@ class SlowClientThatRecoversTest {
   private final Hooks hooks =
       new Hooks() {
         @Override
-        public boolean mayPost(String room, Post post) {
-          return !post.text().equals("takes a moment") || roomMayGoOn.join();
+        public CompletableFuture<Ruling> checkPost(String room, Post post) {
+          if (post.text().equals("takes a moment")) {
+            roomMayGoOn.join(); // It holds up the room.
+          }
+          return CompletableFuture.completedFuture(Ruling.ALLOWED);
         }
       };
 

@@ -73,9 +73,10 @@ class SlowPostInACutTest {
     var hooks =
         new Hooks() {
           @Override
-          public boolean mayPost(String room, Post post) {
+          public CompletableFuture<Ruling> checkPost(String room, Post post) {
             isHeld.complete(true);
-            return goesOn.join();
+            goesOn.join(); // It holds up the room.
+            return CompletableFuture.completedFuture(Ruling.ALLOWED);
           }
         };
     nodes.at(proxies::addressOf).init(folder, NODES);

@@ -8,6 +8,7 @@ import dev.troupe.node.Node;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.Ruling;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -26,8 +27,9 @@ class ImpatientClientTest implements Hooks {
   private final CompletableFuture<Boolean> roomGoesOn = new CompletableFuture<>();
 
   @Override
-  public boolean mayPost(String room, Post post) {
-    return roomGoesOn.join();
+  public CompletableFuture<Ruling> checkPost(String room, Post post) {
+    roomGoesOn.join(); // It holds up the room.
+    return CompletableFuture.completedFuture(Ruling.ALLOWED);
   }
 
   @Test

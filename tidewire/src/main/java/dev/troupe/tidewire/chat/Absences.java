@@ -1,0 +1,110 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.state.SharedSet;
+import dev.troupe.tidewire.stays.Stay;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Exporter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds the members who were offline for each post of an export, and so for none on a post's path.
+ *
+ * <p>Invariant: a member is left out only if it had a session after the post was stored, or is not
+ * owed the post. So one who has come back meanwhile is left out, and one in doubt is told of.
+ */
+record Absences(Chat chat, Missed.Notifier notifier) implements Exporter<Post> {
+  @Override
+  public void export(List<Event<Post>> events) throws Exception {
+    var byRoom = new LinkedHashMap<String, List<Event.Published<Post>>>();
+    for (Event<Post> event : events) {
+      if (event instanceof Event.Published<Post> post) {
+        byRoom.computeIfAbsent(post.topic(), _ -> new ArrayList<>()).add(post);
+      }
+    }
+    Map<String, List<String>> members = InChunks.each(byRoom.keySet(), this::membersOf).get();
+    var offline = new HashSet<String>();
+    members.values().forEach(offline::addAll);
+    offline.removeAll(chat.witnesses().sessionsOf(offline).get().keySet());
+    Map<String, Map<String, Long>> joins =
+        InChunks.each(offline, user -> joinsOf(user, byRoom.keySet())).get();
+    var missed = new ArrayList<Missed>();
+    byRoom.forEach(
+        (room, posts) -> {
+          var joined = new LinkedHashMap<String, Long>();
+          for (String user : members.getOrDefault(room, List.of())) {
+            if (joins.getOrDefault(user, Map.of()).get(room) instanceof Long offset) {
+              joined.put(user, offset);
+            }
+          }
+          missed.addAll(inRuns(room, posts, joined));
+        });
+    if (!missed.isEmpty()) {
+      notifier.onMissed(List.copyOf(missed));
+    }
+  }
+
+  private CompletableFuture<List<String>> membersOf(String room) {
+    SharedSet<String> list = chat.memberLists().of(room);
+    return chat.memberLists()
+        .list(room)
+        .thenCompose(
+            found -> {
+              if (found.total() > Missed.MAX_MEMBERS) {
+                return CompletableFuture.completedFuture(List.of());
+              }
+              return found.hasMore()
+                  ? list.excerpt(2 * Missed.MAX_MEMBERS).thenApply(SharedSet.Excerpt::first)
+                  : CompletableFuture.completedFuture(found.first());
+            });
+  }
+
+  /** The offsets at which a user has joined those of these rooms that it is in. */
+  private CompletableFuture<Map<String, Long>> joinsOf(String user, Set<String> rooms) {
+    return chat.memberships()
+        .read(user)
+        .thenApply(
+            stays -> {
+              var joins = new HashMap<String, Long>();
+              for (Map.Entry<String, Stay> stay : stays.open().entrySet()) {
+                if (rooms.contains(stay.getKey())) {
+                  joins.put(stay.getKey(), stay.getValue().from().offset());
+                }
+              }
+              return joins;
+            });
+  }
+
+  /** Posts that follow each other share an entry if the same users have missed them. */
+  private static List<Missed> inRuns(
+      String room, List<Event.Published<Post>> posts, Map<String, Long> joined) {
+    var runs = new ArrayList<Missed>();
+    var run = new ArrayList<Event.Published<Post>>();
+    List<String> users = List.of();
+    for (Event.Published<Post> post : posts) {
+      List<String> owed =
+          joined.entrySet().stream()
+              .filter(
+                  it ->
+                      it.getValue() < post.position().offset()
+                          && !it.getKey().equals(post.message().author()))
+              .map(Map.Entry::getKey)
+              .toList();
+      if (!owed.equals(users)) {
+        runs.add(new Missed(room, List.copyOf(run), users));
+        run.clear();
+        users = owed;
+      }
+      run.add(post);
+    }
+    runs.add(new Missed(room, List.copyOf(run), users));
+    runs.removeIf(it -> it.users().isEmpty());
+    return runs;
+  }
+}

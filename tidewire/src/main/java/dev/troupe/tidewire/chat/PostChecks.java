@@ -1,0 +1,88 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.process.Context;
+import dev.troupe.tidewire.chat.Room.Publish;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Publisher;
+import dev.troupe.topics.Receipt;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The posts of one room that wait for their checks. It runs inside the room. All are checked at
+ * once, and each author's are settled in the order in which they came.
+ */
+final class PostChecks {
+  /** So that one author cannot take the room that the node has for all. */
+  private static final int MOST_OF_AN_AUTHOR = 2000;
+
+  private record Waiting(Publish request, CompletableFuture<Ruling> ruling) {}
+
+  private final Context<Publish> self;
+  private final Publisher<Post> topic;
+  private final Moderator moderator;
+  private final Function<Publish, Receipt> publish;
+  private final Map<String, Queue<Waiting>> byAuthor = HashMap.newHashMap(1);
+
+  PostChecks(
+      Context<Publish> self,
+      Publisher<Post> topic,
+      Moderator moderator,
+      Function<Publish, Receipt> publish) {
+    this.self = self;
+    this.topic = topic;
+    this.moderator = moderator;
+    this.publish = publish;
+  }
+
+  void add(Publish request) {
+    if (topic.answerIfRetry(request.ticket())) {
+      return;
+    }
+    Post post = request.post();
+    Queue<Waiting> earlier = byAuthor.get(post.author());
+    if ((earlier != null && earlier.size() >= MOST_OF_AN_AUTHOR) || !moderator.letsWait(post)) {
+      topic.turnAway(request.ticket());
+      return;
+    }
+    var waiting = new Waiting(request, moderator.check(topic.id(), post, request.ticket().key()));
+    byAuthor.computeIfAbsent(post.author(), _ -> new ArrayDeque<>(1)).add(waiting);
+    if (earlier == null) {
+      settleFor(post.author());
+    }
+  }
+
+  /** The room has stopped. Those who wait get no answer, and so try again. */
+  void close() {
+    byAuthor.values().forEach(all -> all.forEach(it -> moderator.onLeft(it.request().post())));
+    byAuthor.clear();
+  }
+
+  private void settleFor(String author) {
+    Queue<Waiting> line = byAuthor.getOrDefault(author, new ArrayDeque<>(0));
+    while (line.peek() instanceof Waiting next) {
+      if (!next.ruling().isDone()) {
+        self.onComplete(next.ruling(), _ -> settleFor(author), _ -> settleFor(author));
+        return;
+      }
+      moderator.onLeft(line.remove().request().post());
+      settle(next.request(), next.ruling());
+    }
+    byAuthor.remove(author);
+  }
+
+  private void settle(Publish request, CompletableFuture<Ruling> ruling) {
+    if (ruling.isCompletedExceptionally()) {
+      topic.reject(request.ticket(), Rejections.UNAVAILABLE);
+    } else if (!ruling.resultNow().isAllowed()) {
+      topic.reject(request.ticket(), Rejections.of(ruling.resultNow()));
+    } else if (publish.apply(request) instanceof Receipt.Accepted
+        && request.ticket().key() instanceof Key key) {
+      moderator.onPublished(topic.id(), key);
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package dev.troupe.tidewire.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.chat.Missed;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.Ruling;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Exporter;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Hooks that ask and tell a backend over HTTP, as {@code docs/backend.md} describes. Thread-safe.
+ */
+public final class Webhooks implements Hooks {
+  /** What a backend can be sent. Whatever it is not asked about goes by the default. */
+  public enum Type {
+    /** A check of each join. */
+    JOIN,
+    /** A check of each post. */
+    POST,
+    /** A check of each signal. */
+    SIGNAL,
+    /** A check of each list of members. */
+    LIST,
+    /** A check of each watch. */
+    WATCH,
+    /** Every post, once it is stored. */
+    EXPORT,
+    /** The members who were offline for a post. */
+    MISSED
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Webhooks.class);
+  private static final Duration TO_CHECK = Duration.ofSeconds(10);
+
+  /** An export that takes 30 s is reported as hanging. */
+  private static final Duration TO_STORE = Duration.ofSeconds(20);
+
+  private static final long BETWEEN_WARNINGS = Duration.ofSeconds(10).toNanos();
+
+  /** Each takes a connection. */
+  private static final int MOST_OPEN_CHECKS = 1024;
+
+  /** A request has no further item once it has so many characters. */
+  private static final int ENOUGH_CHARACTERS = 256 << 10;
+
+  private final WebhookCalls calls;
+  private final Set<Type> types;
+  private final Semaphore openChecks = new Semaphore(MOST_OPEN_CHECKS);
+  private final AtomicLong warnedAt = new AtomicLong(System.nanoTime() - BETWEEN_WARNINGS);
+
+  /**
+   * Sends these types to an address, signed with the text of a file.
+   *
+   * @throws IllegalArgumentException if the address is not one of HTTP, or the secret is unfit
+   */
+  public Webhooks(URI address, Path secret, Set<Type> types) {
+    calls = new WebhookCalls(address, SecretFile.read(secret));
+    this.types = Set.copyOf(types);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayJoin(String user, String room) {
+    return allows(Type.JOIN, true, () -> about(Type.JOIN, user).put("room", room));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayList(String user, String room, boolean isMember) {
+    return allows(
+        Type.LIST,
+        isMember,
+        () -> about(Type.LIST, user).put("room", room).put("member", isMember));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayWatch(String user, String other) {
+    return allows(Type.WATCH, true, () -> about(Type.WATCH, user).put("other", other));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> checkSignal(String user, String room, String data) {
+    return types.contains(Type.SIGNAL)
+        ? allows(
+            Type.SIGNAL,
+            true,
+            () -> about(Type.SIGNAL, user).put("room", room).putJson("data", data))
+        : Hooks.super.checkSignal(user, room, data);
+  }
+
+  @Override
+  public CompletableFuture<Ruling> checkPost(String room, Post post) {
+    if (!types.contains(Type.POST)) {
+      return completedFuture(Ruling.ALLOWED);
+    }
+    JsonObject event = about(Type.POST, post.author()).put("room", room).put("text", post.text());
+    return check(post.data() == null ? event : event.putJson("data", post.data()));
+  }
+
+  @Override
+  public Optional<Exporter<Post>> exporter() {
+    Exporter<Post> exporter =
+        events -> store(Type.EXPORT, "events", events.stream().map(Outbound::eventObject).toList());
+    return types.contains(Type.EXPORT) ? Optional.of(exporter) : Optional.empty();
+  }
+
+  @Override
+  public Optional<Missed.Notifier> notifier() {
+    Missed.Notifier notifier =
+        missed -> store(Type.MISSED, "missed", missed.stream().map(Webhooks::objectOf).toList());
+    return types.contains(Type.MISSED) ? Optional.of(notifier) : Optional.empty();
+  }
+
+  private CompletableFuture<Boolean> allows(
+      Type type, boolean byDefault, Supplier<JsonObject> event) {
+    return types.contains(type)
+        ? check(event.get()).thenApply(Ruling::isAllowed)
+        : completedFuture(byDefault);
+  }
+
+  private CompletableFuture<Ruling> check(JsonObject event) {
+    CompletableFuture<byte[]> answer =
+        openChecks.tryAcquire()
+            ? calls.post(event, TO_CHECK).whenComplete((_, _) -> openChecks.release())
+            : CompletableFuture.failedFuture(
+                new RejectedExecutionException(MOST_OPEN_CHECKS + " checks are open"));
+    return answer
+        .thenApply(Webhooks::rulingIn)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                warn(failure);
+              }
+            });
+  }
+
+  /** Nothing but a plain yes allows anything. */
+  private static Ruling rulingIn(byte[] body) {
+    JsonNode answer = JsonMapper.shared().readTree(body);
+    if (!answer.path("allow").isBoolean()) {
+      throw new IllegalArgumentException("A check's answer needs \"allow\": true or false");
+    }
+    String reason = answer.path("reason").isString() ? answer.path("reason").stringValue() : null;
+    return answer.path("allow").booleanValue()
+        ? Ruling.ALLOWED
+        : new Ruling(false, reason != null && Inbound.isUnicode(reason) ? reason : null);
+  }
+
+  private void warn(Throwable failure) {
+    long now = System.nanoTime();
+    long last = warnedAt.get();
+    if (now - last >= BETWEEN_WARNINGS && warnedAt.compareAndSet(last, now)) {
+      Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+      LOG.warn(
+          "A check by the webhook has failed, so its request is refused as unavailable: {}",
+          cause.toString());
+    }
+  }
+
+  /** One request at a time, so that each room's posts arrive in order. */
+  private void store(Type type, String field, List<JsonObject> items)
+      throws InterruptedException, ExecutionException {
+    var some = new ArrayList<JsonObject>();
+    int characters = 0;
+    for (int index = 0; index < items.size(); index++) {
+      some.add(items.get(index));
+      characters += some.getLast().length();
+      if (characters >= ENOUGH_CHARACTERS || index == items.size() - 1) {
+        calls.post(typed(type).putObjects(field, some), TO_STORE).get();
+        some.clear();
+        characters = 0;
+      }
+    }
+  }
+
+  private static JsonObject objectOf(Missed missed) {
+    return new JsonObject()
+        .put("room", missed.room())
+        .putObjects("posts", missed.posts().stream().map(Webhooks::objectOf).toList())
+        .putTexts("users", missed.users());
+  }
+
+  private static JsonObject objectOf(Event.Published<Post> post) {
+    return Outbound.withPost(new JsonObject(), post);
+  }
+
+  private static JsonObject about(Type type, String user) {
+    return typed(type).put("user", user);
+  }
+
+  private static JsonObject typed(Type type) {
+    return new JsonObject().put("type", type.name().toLowerCase(Locale.ROOT));
+  }
+}
