@@ -42,6 +42,23 @@ final class FetchedPage {
     weight = bytes;
   }
 
+  /** One that a relay makes of its {@link RelayTail}. */
+  FetchedPage(RelayKind kind, String topic, NodeId owner, Position asked, List<TopicEntry> rest) {
+    this.kind = kind;
+    this.topic = topic;
+    this.owner = owner;
+    this.asked = asked;
+    after = asked;
+    head = rest.getLast().position().offset();
+    epochs = List.of();
+    entries = rest;
+    int bytes = RelayDelivery.NOTICE_BYTES;
+    for (TopicEntry entry : rest) {
+      bytes += entry.weight();
+    }
+    weight = bytes;
+  }
+
   private FetchedPage(
       FetchedPage page, Position asked, long head, List<TopicEntry> entries, int weight) {
     kind = page.kind;

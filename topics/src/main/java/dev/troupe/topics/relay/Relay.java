@@ -52,6 +52,11 @@ final class Relay extends Upstream {
   /** A page is handed out in slices of about so many messages. */
   private static final int MESSAGES_A_SLICE = 16 * SLICE;
 
+  private static final long TAIL_LASTS = Duration.ofSeconds(3).toNanos();
+
+  /** All tails of a node may take this part of what its mailboxes may. */
+  private static final int SHARE_OF_TAILS = 16;
+
   private static final int MOST_ABSENTEES_LISTED = 10_000;
   private static final RelaySubscriber[] NOBODY = {};
   private static final AtomicLongFieldUpdater<Relay> QUEUED =
@@ -74,6 +79,9 @@ final class Relay extends Upstream {
   private volatile long queued;
   private @Nullable Fetches fetches;
   private @Nullable Absentees absentees;
+
+  /** Null unless readers of a recovery have fetched lately, under the present attachment. */
+  private @Nullable RelayTail tail;
 
   /** The subscribers that get nothing until their mailboxes have room. Null if there are none. */
   private @Nullable Queue<RelaySubscriber> laggards;
@@ -135,6 +143,21 @@ final class Relay extends Upstream {
       waiter.onDelayed(new Update.Delayed<>(id), new RelayDelivery(kind.engine));
     }
     sendFetch();
+  }
+
+  /** The same for one of a crowd. What it lacks may be here, and is as good as a repeated head. */
+  void catchUp(Position after, PageWaiter reader) {
+    if (isAttached() && suspension() == null && silentFor() == 0) {
+      List<TopicEntry> rest = tail().after(after);
+      if (!rest.isEmpty()) {
+        var page = new FetchedPage(kind, id, Objects.requireNonNull(link()).node(), after, rest);
+        var delivery = new RelayDelivery(kind.engine);
+        reader.onPage(page, delivery);
+        delivery.finish();
+        return;
+      }
+    }
+    fetch(after, reader, false);
   }
 
   /** Stays attached until then, so that it can tell that fetch of a cut without a new search. */
@@ -232,6 +255,7 @@ final class Relay extends Upstream {
 
   @Override
   void onDetached() {
+    dropTail();
     if (fetches != null) {
       fetches.reopen();
     }
@@ -271,6 +295,9 @@ final class Relay extends Upstream {
     epoch = head.epoch();
     offset = head.offset();
     succession = message.succession();
+    if (tail != null && !tail.end().equals(head)) {
+      tail.restartAt(head);
+    }
     if (fetches != null) {
       fetches.onHead(
           attachment(), new HeadRequest.Reply(head, Objects.requireNonNull(link()).node()));
@@ -294,6 +321,9 @@ final class Relay extends Upstream {
       NodeId owner = Objects.requireNonNull(link()).node();
       for (Fetches.Served served :
           fetches.takeServedBy(asked -> new FetchedPage(kind, id, owner, asked, answer))) {
+        if (tail != null) {
+          tail.onPage(served.page());
+        }
         deliver(served.page(), served.group());
       }
       sendFetch();
@@ -357,6 +387,30 @@ final class Relay extends Upstream {
     paused = false;
   }
 
+  private RelayTail tail() {
+    if (tail == null) {
+      long most = kind.engine.mailboxBudgetBytes() / SHARE_OF_TAILS;
+      tail = new RelayTail(new Position(epoch, offset), kind.table.bytesOfTails, most);
+      lookAt(tail);
+    }
+    return tail;
+  }
+
+  private void lookAt(RelayTail kept) {
+    if (tail == kept && kept.takeWasAsked()) {
+      after(TAIL_LASTS, () -> lookAt(kept));
+    } else if (tail == kept) {
+      dropTail();
+    }
+  }
+
+  private void dropTail() {
+    if (tail != null) {
+      tail.restartAt(tail.end());
+      tail = null;
+    }
+  }
+
   private void lookAtLaggards() {
     Queue<RelaySubscriber> earlier = Objects.requireNonNull(laggards);
     laggards = null;
@@ -401,6 +455,7 @@ final class Relay extends Upstream {
   private void onLingered() {
     lingering = false;
     if (isUnused()) {
+      dropTail();
       retire();
       kind.onRetired(this);
     }
@@ -462,6 +517,9 @@ final class Relay extends Upstream {
       if (isCurrent(number) && isAttached()) {
         assert entry.position().epoch() == epoch : "an attachment has one epoch";
         offset = entry.position().offset();
+        if (tail != null && done == 0) {
+          tail.onFrame(entry);
+        }
         int end = Math.min(size, done + SLICE);
         // Each send waits for its cache misses. Here those of all the subscribers overlap.
         for (int ahead = done; ahead < end; ahead++) {

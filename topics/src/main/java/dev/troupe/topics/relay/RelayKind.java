@@ -97,6 +97,11 @@ public final class RelayKind {
     withRelay(id, relay -> relay.fetch(after, waiter, needsNews));
   }
 
+  /** See {@link Relay#catchUp}. */
+  void catchUp(String id, Position after, PageWaiter reader) {
+    withRelay(id, relay -> relay.catchUp(after, reader));
+  }
+
   /** See {@link Relay#expectFetch}. */
   void expectFetch(String id, BooleanSupplier isStillComing) {
     withRelay(id, relay -> relay.expectFetch(isStillComing));

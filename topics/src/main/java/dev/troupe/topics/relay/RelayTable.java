@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -32,6 +33,7 @@ public final class RelayTable {
 
   final LongAdder subscribers = new LongAdder();
   final Mailboxes mailboxes = new Mailboxes();
+  final AtomicLong bytesOfTails = new AtomicLong();
   final PageBudget pages;
 
   /** For larger pages than that allows, to readers that have been quick so far. */

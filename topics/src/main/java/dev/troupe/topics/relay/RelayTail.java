@@ -1,0 +1,88 @@
+package dev.troupe.topics.relay;
+
+import dev.troupe.topics.Position;
+import dev.troupe.topics.log.TopicLog;
+import dev.troupe.topics.wire.TopicEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A topic's newest messages at a relay, while a crowd catches up there. A dead node's readers come
+ * over many seconds, and all lack about the same. So only the first need ask the owner, and each
+ * message is decoded once.
+ *
+ * <p>Invariant: it has consecutive messages of one epoch, and ends where its relay stands.
+ */
+final class RelayTail {
+  private final AtomicLong bytesOfAll;
+  private final long mostOfAll;
+  private final List<TopicEntry> entries = new ArrayList<>();
+  private Position after;
+  private int bytes;
+  private boolean wasAsked = true;
+
+  /** It begins empty, at the relay's position. */
+  RelayTail(Position head, AtomicLong bytesOfAll, long mostOfAll) {
+    after = head;
+    this.bytesOfAll = bytesOfAll;
+    this.mostOfAll = mostOfAll;
+  }
+
+  /** Whether a reader has come since the last call. */
+  boolean takeWasAsked() {
+    boolean was = wasAsked;
+    wasAsked = false;
+    return was;
+  }
+
+  Position end() {
+    return entries.isEmpty() ? after : entries.getLast().position();
+  }
+
+  /** All that follows this position, or nothing if that is not here. */
+  List<TopicEntry> after(Position asked) {
+    wasAsked = true;
+    long skipped = asked.offset() - after.offset();
+    return asked.epoch() == after.epoch() && skipped >= 0 && skipped < entries.size()
+        ? List.copyOf(entries.subList((int) skipped, entries.size()))
+        : List.of();
+  }
+
+  void onFrame(TopicEntry entry) {
+    if (entry.position().offset() == end().offset() + 1 && take(entry.weight())) {
+      entries.add(entry);
+    } else {
+      restartAt(entry.position());
+    }
+  }
+
+  /** Takes those of its messages that lead up to the ones here. */
+  void onPage(FetchedPage page) {
+    long earlier = after.offset() - page.after().offset();
+    if (page.after().epoch() == after.epoch()
+        && earlier > 0
+        && earlier <= page.entries().size()
+        && take(page.weight())) {
+      entries.addAll(0, page.entries().subList(0, (int) earlier));
+      after = page.after();
+    }
+  }
+
+  /** Lets go of all messages. */
+  void restartAt(Position head) {
+    bytesOfAll.addAndGet(-bytes);
+    bytes = 0;
+    entries.clear();
+    after = head;
+  }
+
+  private boolean take(int more) {
+    boolean fits = more <= TopicLog.LARGEST_PAGE - bytes && bytesOfAll.get() + more <= mostOfAll;
+    if (fits) {
+      bytes += more;
+      bytesOfAll.addAndGet(more);
+    }
+    return fits;
+  }
+}
