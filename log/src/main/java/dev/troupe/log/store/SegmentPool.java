@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which segment each page of the journal goes to, and what becomes of those that are no longer
  * needed. A busy node soon writes over them. A calm one clears them, since they may hold records
- * that have expired. Thread-safe, but only one chore may run at a time.
+ * that have expired, and deletes all but a few. Thread-safe, but only one chore may run at a time.
  *
  * <p>Invariant: a segment is written over only once it is on disk that no start will look for its
  * pages.
@@ -21,11 +21,8 @@ final class SegmentPool {
   /** A node is calm if it has begun no segment for so long. */
   private static final long CALM_AFTER_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** A spare that has waited so long is cleared even on a busy node. */
-  private static final long LONGEST_DIRTY_NANOS = Duration.ofMinutes(1).toNanos();
-
-  /** A clear one that has waited so long is deleted, unless it is among those that are wanted. */
-  private static final long LONGEST_UNUSED_NANOS = Duration.ofMinutes(2).toNanos();
+  /** A spare that has waited so long is cleared, or else deleted, even on a busy node. */
+  private static final long LONGEST_SPARE_NANOS = Duration.ofMinutes(1).toNanos();
 
   private static final long BETWEEN_FAILED_FILLS_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MOST_WANTED_SPARES = 4;
@@ -141,14 +138,18 @@ final class SegmentPool {
     } else if (dirty.size() + clear.size() < wanted) {
       Segment more = missing();
       return () -> clear(more);
-    } else if (!dirty.isEmpty() && (isCalm || now - dirty.element().since >= LONGEST_DIRTY_NANOS)) {
+    } else if (!dirty.isEmpty() && hasWaited(dirty.element(), isCalm)) {
       Segment oldest = dirty.remove();
       return () -> clear(oldest);
-    } else if (clear.size() > wanted + 1 && now - clear.element().since >= LONGEST_UNUSED_NANOS) {
+    } else if (clear.size() > wanted + 1 && hasWaited(clear.element(), isCalm)) {
       Segment unused = clear.remove();
       return () -> delete(unused);
     }
     return null;
+  }
+
+  private boolean hasWaited(Segment spare, boolean isCalm) {
+    return isCalm || now - spare.since >= LONGEST_SPARE_NANOS;
   }
 
   /** The end of the last segment that can be freed, or 0 if none can. */

@@ -208,9 +208,7 @@ class JournalTest {
 
     journal.dropBelow(18);
     rig.runChores(journal, ofSeconds(10));
-    assertThat(rig.files.list()).allMatch(it -> isAllZeros(rig.files.read(it)));
-    rig.runChores(journal, ofMinutes(2));
-    assertThat(rig.files.list()).hasSize(2);
+    assertThat(rig.files.list()).hasSize(2).allMatch(it -> isAllZeros(rig.files.read(it)));
 
     journal = reopen();
     assertThat(replay(journal)).isEmpty();
