@@ -1,7 +1,6 @@
 package dev.troupe.state.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.troupe.cluster.host.FolderSync;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@link Segments} in a store's directory. Where the file system allows it, a write bypasses the
- * page cache, and is one system call.
+ * page cache.
  */
 final class SegmentFiles implements Segments, AutoCloseable {
   private static final String PREFIX = "journal-";
@@ -67,11 +66,9 @@ final class SegmentFiles implements Segments, AutoCloseable {
     }
   }
 
-  /** Elsewhere, only {@link FileChannel#force} is sure to empty the drive's cache. */
   private static boolean suitsDirectWrites(Path directory) {
     try {
-      return "Linux".equals(System.getProperty("os.name"))
-          && SECTOR_BYTES % Files.getFileStore(directory).getBlockSize() == 0;
+      return SECTOR_BYTES % Files.getFileStore(directory).getBlockSize() == 0;
     } catch (IOException | UnsupportedOperationException _) {
       return false;
     }
@@ -147,9 +144,7 @@ final class SegmentFiles implements Segments, AutoCloseable {
       }
     }
     writeFully(written, staged, offset);
-    if (!isDirect) {
-      written.force(false);
-    }
+    written.force(false);
     return true;
   }
 
@@ -173,7 +168,7 @@ final class SegmentFiles implements Segments, AutoCloseable {
   private FileChannel open(int segment) throws IOException {
     if (isDirect) {
       try {
-        return FileChannel.open(pathOf(segment), CREATE, WRITE, DSYNC, direct());
+        return FileChannel.open(pathOf(segment), CREATE, WRITE, direct());
       } catch (IOException | ReflectiveOperationException | UnsupportedOperationException _) {
         // Any other cause makes this fail too.
         FileChannel buffered = FileChannel.open(pathOf(segment), CREATE, WRITE);
