@@ -34,7 +34,7 @@ final class HeadMemory {
   private volatile long synced;
   private volatile long dueBelow;
 
-  /** The last that was found too large. */
+  /** The largest of those that were found too large. */
   private volatile @Nullable ShardHeads largest;
 
   HeadMemory(long bytes, long seed) {
@@ -95,7 +95,7 @@ final class HeadMemory {
   }
 
   void onAdded(ShardHeads shard) {
-    if (shard.heldBytes() > 4 * SHARD_BYTES) {
+    if (shard.heldBytes() > Math.max(SHARD_BYTES, largestBytes())) {
       largest = shard;
     }
   }
@@ -103,7 +103,17 @@ final class HeadMemory {
   /** Whether changes must wait until some are sealed. */
   boolean isFull() {
     return pool.heldBytes() > Math.max(changeBytes, LEAST_LIMIT)
-        || (largest instanceof ShardHeads shard && shard.heldBytes() > 4 * SHARD_BYTES);
+        || largestBytes() > 4 * SHARD_BYTES;
+  }
+
+  /** How far sealing is behind: 0 while it keeps up, and 1 well before commits must wait. */
+  double pressure() {
+    double ofAll = (pool.heldBytes() - 0.78 * changeBytes) / (0.12 * changeBytes + 1);
+    return Math.clamp(Math.max(ofAll, (double) largestBytes() / SHARD_BYTES - 1), 0, 1);
+  }
+
+  private long largestBytes() {
+    return largest instanceof ShardHeads shard ? shard.heldBytes() : 0;
   }
 
   /** The changes below this number are due, however much room there is. */

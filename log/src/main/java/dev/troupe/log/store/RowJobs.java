@@ -25,13 +25,19 @@ public final class RowJobs {
 
   private static final long QUIET_AFTER_NANOS = Duration.ofMillis(100).toNanos();
 
+  /**
+   * While commits come and sealing keeps up, it takes one part of so many of a stripe's time. So
+   * shards that come due together cost no post its cores.
+   */
+  private static final int SEALING_REST = 16;
+
   /** The writing thread's side. */
   interface Gate extends StoreThreads.Owner {
     /** Runs a task in a step, once the store was opened and all earlier commits have ended. */
     void afterEarlierCommits(Runnable task);
   }
 
-  private record Batch(Ran ran, boolean maySealMore, Entries.Written written, long endedAt) {}
+  private record Batch(Ran ran, boolean maySealMore, long sealingNanos, Entries.Written written, long endedAt) {}
 
   private final Host<?> host;
   private final Gate gate;
@@ -179,8 +185,13 @@ public final class RowJobs {
     private final StripeQueues queues = new StripeQueues(host::nanoTime);
     private boolean isRunning;
     private boolean isDue;
-    private boolean isTimed;
+    private Host.@Nullable Scheduled timer;
     private boolean maySeal;
+
+    /** When it last sealed, and for how long. */
+    private long sealedAt;
+
+    private long sealingNanos;
 
     Stripe(int number) {
       this.number = number;
@@ -215,23 +226,28 @@ public final class RowJobs {
     }
 
     private void runNext(long readySince) {
-      if (isRunning || threads.store() == null) {
+      if (isRunning || !(threads.store() instanceof OpenStore open)) {
         return;
       }
-      var offer = queues.nextOffer(host.nanoTime() - lastCommitAt < QUIET_AFTER_NANOS);
-      boolean seals = maySeal;
+      if (timer != null) {
+        timer.cancel();
+      }
+      long now = host.nanoTime();
+      boolean doCommitsCome = now - lastCommitAt < QUIET_AFTER_NANOS;
+      var offer = queues.nextOffer(doCommitsCome);
+      double rest = doCommitsCome ? Math.pow(SEALING_REST, 1 - open.memory().pressure()) - 1 : 0;
+      long sealingPause = sealingNanos == 0 ? 0 : sealedAt + (long) (rest * sealingNanos) - now;
+      boolean seals = maySeal && sealingPause <= 0;
       if (seals || !offer.isEmpty()) {
-        maySeal = false;
+        maySeal &= !seals;
         isRunning = true;
         threads.run(store -> run(store.stripe(number), offer, seals, readySince), this::onRun);
-      } else if (!queues.isEmpty() && !isTimed) {
-        isTimed = true;
-        host.schedule(
-            queues.pause(),
-            () -> {
-              isTimed = false;
-              runNext(host.nanoTime());
-            });
+      } else if (maySeal || !queues.isEmpty()) {
+        long pause =
+            Math.min(
+                maySeal ? sealingPause : Long.MAX_VALUE,
+                queues.isEmpty() ? Long.MAX_VALUE : queues.pause().toNanos());
+        timer = host.schedule(Duration.ofNanos(pause), () -> runNext(host.nanoTime()));
       }
     }
 
@@ -239,8 +255,11 @@ public final class RowJobs {
       long sliceNanos = queues.sliceNanos(readySince);
       entries.advance();
       Ran ran = queues.run(offer, entries, sliceNanos);
+      long began = host.nanoTime();
       boolean maySealMore = seals && sealFor(entries, sliceNanos);
-      return new Batch(ran, maySealMore, entries.writeChanges(), host.nanoTime());
+      Entries.Written written = entries.writeChanges();
+      long ended = host.nanoTime();
+      return new Batch(ran, maySealMore, seals ? ended - began : 0, written, ended);
     }
 
     /** A clock that does not move gives it one step. */
@@ -258,6 +277,10 @@ public final class RowJobs {
     private void onRun(Batch batch) {
       isRunning = false;
       maySeal |= batch.maySealMore();
+      if (batch.sealingNanos() > 0) {
+        sealedAt = batch.endedAt();
+        sealingNanos = batch.sealingNanos();
+      }
       queues.onRun(batch.ran());
       syncs.onWritten(batch.written());
       runNext(batch.endedAt());
