@@ -206,7 +206,7 @@ public final class Blocks {
   /** So many of a shard's names above one, or all that are left. It reads no blocks. */
   public List<Listed> list(int shard, Bytes after, int count) {
     List<Listed> page = new ArrayList<>();
-    entries.scanSlots(
+    entries.scanWithBlocks(
         shard,
         after,
         (stored, entry, mayLack) ->

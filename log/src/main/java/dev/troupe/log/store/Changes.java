@@ -131,6 +131,10 @@ final class Changes {
       return LogLayout.entry(name, chunkOf(place).duplicate().position((int) place + ENTRY));
     }
 
+    Outline outlineAt(long place) {
+      return Outline.read(chunkOf(place).duplicate().position((int) place + ENTRY));
+    }
+
     private ByteBuffer chunkOf(long place) {
       return chunks[(int) ((place >>> Integer.SIZE) - first)];
     }

@@ -96,6 +96,10 @@ final class HeadTable {
     return Bytes.copyOf(rows, row + NAME, sizeOf(row) - NAME);
   }
 
+  boolean isAbove(int row, byte[] name) {
+    return Arrays.compareUnsigned(rows, row + NAME, row + sizeOf(row), name, 0, name.length) > 0;
+  }
+
   int sizeOf(int row) {
     return NAME + (int) INTS.get(rows, row + NAME_LENGTH);
   }

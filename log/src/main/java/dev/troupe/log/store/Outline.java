@@ -19,7 +19,18 @@ import org.jspecify.annotations.Nullable;
 public record Outline(
     Ballot promise, Version version, boolean hasReminders, @Nullable Newest newest) {
   /** Where the block in a head lies in its log, and what it {@linkplain Block#weight weighs}. */
-  public record Newest(long epoch, Mark start, Mark end, int weight) {}
+  public record Newest(long epoch, Mark start, Mark end, int weight) {
+    /** Whether a seat that had that block in its head, or no chain, misses nothing up to this. */
+    boolean continues(@Nullable Newest before) {
+      return before == null
+          ? start.author() == Block.NOBODY
+          : endsAs(before) || (epoch == before.epoch && start.equals(before.end));
+    }
+
+    boolean endsAs(@Nullable Newest other) {
+      return other != null && epoch == other.epoch && end.equals(other.end);
+    }
+  }
 
   static Outline of(SeatEntry entry) {
     Head head = entry.head();
@@ -34,7 +45,10 @@ public record Outline(
 
   /** Of what {@link LogLayout} has encoded. */
   public static Outline of(Bytes entry) {
-    ByteBuffer in = entry.asBuffer();
+    return read(entry.asBuffer());
+  }
+
+  static Outline read(ByteBuffer in) {
     var promise = new Ballot(in.getLong(), in.getLong());
     var version = new Version(new Ballot(in.getLong(), in.getLong()), in.getLong());
     skip(in, in.getInt());

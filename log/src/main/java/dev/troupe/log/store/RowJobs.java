@@ -37,7 +37,8 @@ public final class RowJobs {
     void afterEarlierCommits(Runnable task);
   }
 
-  private record Batch(Ran ran, boolean maySealMore, long sealingNanos, Entries.Written written, long endedAt) {}
+  private record Batch(
+      Ran ran, boolean maySealMore, long sealingNanos, Entries.Written written, long endedAt) {}
 
   private final Host<?> host;
   private final Gate gate;

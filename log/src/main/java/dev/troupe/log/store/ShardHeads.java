@@ -5,13 +5,14 @@ import static dev.troupe.log.store.HeadTable.ABSENT;
 
 import dev.troupe.log.store.HeadTable.Field;
 import dev.troupe.log.wire.Ballot;
-import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Mark;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
@@ -29,14 +30,14 @@ import org.jspecify.annotations.Nullable;
  * Only that thread adds or drops rows.
  */
 final class ShardHeads {
-  /** Why a name must be sealed before a scan. */
-  enum Urgency {
+  /** Why a scan of the disk may miss a name. */
+  private enum Urgency {
     /** The disk may have no row of its head. */
     UNLISTED,
     /** The index of reminders may be behind. */
     REMINDS;
 
-    private long flag() {
+    long flag() {
       return 1L << ordinal();
     }
   }
@@ -53,6 +54,15 @@ final class ShardHeads {
 
     boolean isEmpty() {
       return last <= sealed;
+    }
+
+    /** The places of those from a number on, the oldest first. */
+    Deque<Long> placesFrom(long number) {
+      Deque<Long> places = new ArrayDeque<>();
+      for (long at = last; at > sealed && view.numberAt(at) >= number; at = view.before(at)) {
+        places.push(at);
+      }
+      return places;
     }
   }
 
@@ -149,14 +159,14 @@ final class ShardHeads {
     if (next.promise().equals(Ballot.NONE) && filter instanceof NameFilter known) {
       known.onDeletion();
     }
-    if (!isKnown || next.hasReminders() || has(row, HAS_REMINDERS)) {
+    if (next.hasReminders() || has(row, HAS_REMINDERS)) {
       setUrgent(row, Urgency.REMINDS, true);
     }
     Outline.Newest newest = next.newest();
-    boolean isSame = newest == null || endsAt(row, newest.epoch(), newest.end());
-    int weight = newest == null || isSame ? 0 : newest.weight();
+    Outline.Newest before = newestOf(row);
+    int weight = newest == null || newest.endsAs(before) ? 0 : newest.weight();
     long place = changes.add(number, table.get(row, Field.LAST), weight, entry);
-    if (newest != null && !isSame && !(isKnown && isNextBlock(row, newest))) {
+    if (newest != null && !(isKnown && newest.continues(before))) {
       table.set(row, Field.DOUBTED, place);
     }
     table.set(row, Field.LAST, place);
@@ -177,17 +187,12 @@ final class ShardHeads {
     unsealedWeight = unsealedWeight + weight;
   }
 
-  private boolean isNextBlock(int row, Outline.Newest next) {
+  /** Only its epoch and its end are kept. */
+  private Outline.@Nullable Newest newestOf(int row) {
+    var end = new Mark(table.get(row, Field.END_OFFSET), table.get(row, Field.END_AUTHOR));
     return has(row, HAS_CHAIN)
-        ? endsAt(row, next.epoch(), next.start())
-        : next.start().author() == Block.NOBODY;
-  }
-
-  private boolean endsAt(int row, long epoch, Mark end) {
-    return has(row, HAS_CHAIN)
-        && table.get(row, Field.EPOCH) == epoch
-        && table.get(row, Field.END_OFFSET) == end.offset()
-        && table.get(row, Field.END_AUTHOR) == end.author();
+        ? new Outline.Newest(table.get(row, Field.EPOCH), end, end, 0)
+        : null;
   }
 
   private void describe(int row, Outline entry) {
@@ -270,12 +275,21 @@ final class ShardHeads {
     return namesOf(this::isAhead);
   }
 
-  synchronized List<Bytes> namesThatAre(Urgency urgency) {
-    return hasAny(urgency) ? namesOf(row -> has(row, urgency.flag())) : List.of();
+  /** The names above one of which the disk may have no row. */
+  synchronized List<Bytes> unlistedAbove(Bytes after) {
+    byte[] lowest = after.toArray();
+    return namesThatAre(Urgency.UNLISTED, row -> table.isAbove(row, lowest));
   }
 
-  synchronized boolean hasAny(Urgency urgency) {
-    return urgent[urgency.ordinal()] > 0;
+  /** The names of which the index of reminders may lack something. */
+  synchronized List<Bytes> namesWithReminders() {
+    return namesThatAre(Urgency.REMINDS, _ -> true);
+  }
+
+  private List<Bytes> namesThatAre(Urgency urgency, IntPredicate which) {
+    return urgent[urgency.ordinal()] == 0
+        ? List.of()
+        : namesOf(row -> has(row, urgency.flag()) && which.test(row));
   }
 
   /** From now on it adds each new name to the filter, and those that the disk may not show. */

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.Reminder;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.log.wire.Version;
@@ -33,6 +35,22 @@ class SealingTest {
       compareOneHistory(1 << random.nextInt(3, 10));
     }
     assertThat(undoubted).isBetween(10_000, 35_000);
+  }
+
+  @Test
+  void aStartUndoesNothingThatWasDoneToTheRowsOfChangesInTheJournal() {
+    var disk = new MemoryStorage();
+    OpenStore store = open(disk);
+    commit(store, Histories.entry(NAME, 1));
+    Entries entries = store.stripe(0);
+    entries.advance();
+    var rules = List.of(new Cutoff.Rule(NAME, new KeptLimits(1_000, 1_000), true));
+    entries.blocks().expire(entries.slot(0, NAME), new Cutoff(1L << 40, rules));
+    entries.writeChanges();
+
+    Chain found = requireNonNull(open(disk).stripe(0).get(0, NAME).head().chain());
+
+    assertThat(found.newest().hasRecords()).isFalse();
   }
 
   /** Each thing that is unusual happens to one commit in {@code rarity}. */
@@ -76,7 +94,7 @@ class SealingTest {
     entries.advance();
     switch (random.nextInt(4)) {
       case 0 -> entries.get(0, NAME);
-      case 1 -> entries.scan(0, Bytes.EMPTY, _ -> true);
+      case 1 -> entries.blocks().list(0, Bytes.EMPTY, 1);
       case 2 -> entries.indexReminders();
       default -> store.sealAll();
     }
