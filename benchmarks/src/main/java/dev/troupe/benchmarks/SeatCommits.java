@@ -6,9 +6,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.troupe.log.store.CommitEncoder;
 import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.EntryOutline;
 import dev.troupe.log.store.Heads;
 import dev.troupe.log.store.OpenStore;
-import dev.troupe.log.store.Outline;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
@@ -143,7 +143,7 @@ final class SeatCommits {
   private static void store(Heads heads, List<Request> batch) {
     for (Request request : batch) {
       var commit = (LogOperation.Commit) request.operation();
-      Outline next = Outline.of(commit.entry());
+      EntryOutline next = EntryOutline.of(commit.entry());
       if (next.version().isAbove(heads.digestOf(request.shard(), commit.name()).version())) {
         heads.put(request.shard(), commit.name(), commit.entry(), next);
       }

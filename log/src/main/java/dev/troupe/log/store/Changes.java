@@ -131,8 +131,8 @@ final class Changes {
       return LogLayout.entry(name, chunkOf(place).duplicate().position((int) place + ENTRY));
     }
 
-    Outline outlineAt(long place) {
-      return Outline.read(chunkOf(place).duplicate().position((int) place + ENTRY));
+    EntryOutline outlineAt(long place) {
+      return EntryOutline.read(chunkOf(place).duplicate().position((int) place + ENTRY));
     }
 
     private ByteBuffer chunkOf(long place) {

@@ -8,16 +8,16 @@ import org.jspecify.annotations.Nullable;
  * The {@link ShardHeads} of one store, their bounds, and when each is due to be sealed.
  * Thread-safe.
  *
- * <p>Half of the memory is for the tables, in equal parts for the shards that are in use. The other
- * half is for changes. The shards are sealed in turn, so each holds half of a round's changes on
- * average, and a round is longer than the memory.
+ * <p>A quarter of the memory, or what changes cannot use, is for the tables, in equal parts for the
+ * shards that are in use. The rest is for changes. The shards are sealed in turn, so each holds
+ * half of a round's changes on average, and a round is longer than the memory.
  */
 final class HeadMemory {
-  /** This bounds the replay at a start to a second or two. */
-  private static final long MOST_CHANGE_BYTES = 256 << 20;
+  /** This bounds the replay at a start to a few seconds. */
+  private static final long MOST_CHANGE_BYTES = 384 << 20;
 
-  /** Commits wait for no less, since one batch may be half of this. */
-  private static final long LEAST_LIMIT = 8 << 20;
+  /** Commits wait for no less, since one batch may be a quarter of this. */
+  private static final long LEAST_LIMIT = 16 << 20;
 
   /** A shard with so much is due, since one name's changes are sealed in one go. */
   private static final long SHARD_BYTES = 16 << 20;
@@ -27,6 +27,7 @@ final class HeadMemory {
   private final long seed;
   private final long tableBytes;
   private final long changeBytes;
+  private final long limitBytes;
   private final long roundBytes;
   private final ChunkPool pool;
   private volatile List<@Nullable ShardHeads> shards = List.of();
@@ -39,8 +40,9 @@ final class HeadMemory {
 
   HeadMemory(long bytes, long seed) {
     this.seed = seed;
-    tableBytes = bytes / 2;
-    changeBytes = Math.min(bytes / 2, MOST_CHANGE_BYTES);
+    changeBytes = Math.min(bytes / 4 * 3, MOST_CHANGE_BYTES);
+    tableBytes = bytes - changeBytes;
+    limitBytes = Math.max(changeBytes, LEAST_LIMIT);
     roundBytes = changeBytes * 3 / 2;
     pool = new ChunkPool(Math.clamp(changeBytes / 4096, 256, 64 << 10));
   }
@@ -102,13 +104,12 @@ final class HeadMemory {
 
   /** Whether changes must wait until some are sealed. */
   boolean isFull() {
-    return pool.heldBytes() > Math.max(changeBytes, LEAST_LIMIT)
-        || largestBytes() > 4 * SHARD_BYTES;
+    return pool.heldBytes() > limitBytes || largestBytes() > 4 * SHARD_BYTES;
   }
 
   /** How far sealing is behind: 0 while it keeps up, and 1 well before commits must wait. */
   double pressure() {
-    double ofAll = (pool.heldBytes() - 0.78 * changeBytes) / (0.12 * changeBytes + 1);
+    double ofAll = ((double) pool.heldBytes() / limitBytes - 0.77) / 0.1;
     return Math.clamp(Math.max(ofAll, (double) largestBytes() / SHARD_BYTES - 1), 0, 1);
   }
 

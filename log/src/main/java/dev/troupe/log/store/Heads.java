@@ -66,7 +66,7 @@ public final class Heads {
   private SeatEntry load(int shard, Bytes name) {
     ShardHeads heads = memory.of(shard);
     LogSlot slot = heads.surelyLacks(name) ? new LogSlot(shard, name, null) : stored(shard, name);
-    heads.load(name, Outline.of(slot.entry), Blocks.mayComeToLack(slot));
+    heads.load(name, EntryOutline.of(slot.entry), Blocks.mayComeToLack(slot));
     return slot.entry;
   }
 
@@ -86,7 +86,7 @@ public final class Heads {
    *
    * @return whether the name may lack blocks
    */
-  public boolean put(int shard, Bytes name, Bytes entry, Outline outline) {
+  public boolean put(int shard, Bytes name, Bytes entry, EntryOutline outline) {
     return add(shard, name, entry, outline, true);
   }
 
@@ -146,10 +146,11 @@ public final class Heads {
   }
 
   private void add(int shard, SeatEntry entry, boolean isOfHolder) {
-    add(shard, entry.name(), LogLayout.encoded(entry), Outline.of(entry), isOfHolder);
+    add(shard, entry.name(), LogLayout.encoded(entry), EntryOutline.of(entry), isOfHolder);
   }
 
-  private boolean add(int shard, Bytes name, Bytes entry, Outline outline, boolean isOfHolder) {
+  private boolean add(
+      int shard, Bytes name, Bytes entry, EntryOutline outline, boolean isOfHolder) {
     ShardHeads heads = memory.of(shard);
     boolean mayLack = heads.add(journal.add(shard, name, entry), name, entry, outline, isOfHolder);
     memory.onAdded(heads);

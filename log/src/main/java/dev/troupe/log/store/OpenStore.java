@@ -53,7 +53,7 @@ public final class OpenStore {
         (number, shard, name, entry) -> {
           if (number >= sealedBelow.getOrDefault(Bytes.copyOf(LogLayout.sealedKey(shard)), 0L)) {
             ShardHeads into = memory.of(shard);
-            into.add(number, name, entry, Outline.of(entry), true);
+            into.add(number, name, entry, EntryOutline.of(entry), true);
             memory.onAdded(into);
             if (memory.isFull()) {
               memory.onSynced(number + 1);

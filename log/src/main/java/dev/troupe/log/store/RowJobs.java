@@ -25,12 +25,6 @@ public final class RowJobs {
 
   private static final long QUIET_AFTER_NANOS = Duration.ofMillis(100).toNanos();
 
-  /**
-   * While commits come and sealing keeps up, it takes one part of so many of a stripe's time. So
-   * shards that come due together cost no post its cores.
-   */
-  private static final int SEALING_REST = 16;
-
   /** The writing thread's side. */
   interface Gate extends StoreThreads.Owner {
     /** Runs a task in a step, once the store was opened and all earlier commits have ended. */
@@ -38,7 +32,12 @@ public final class RowJobs {
   }
 
   private record Batch(
-      Ran ran, boolean maySealMore, long sealingNanos, Entries.Written written, long endedAt) {}
+      Ran ran,
+      boolean maySealMore,
+      Entries.Written written,
+      long beganAt,
+      long sealedFrom,
+      long endedAt) {}
 
   private final Host<?> host;
   private final Gate gate;
@@ -184,15 +183,11 @@ public final class RowJobs {
   private final class Stripe {
     private final int number;
     private final StripeQueues queues = new StripeQueues(host::nanoTime);
+    private final SealingPace pace = new SealingPace();
     private boolean isRunning;
     private boolean isDue;
     private Host.@Nullable Scheduled timer;
     private boolean maySeal;
-
-    /** When it last sealed, and for how long. */
-    private long sealedAt;
-
-    private long sealingNanos;
 
     Stripe(int number) {
       this.number = number;
@@ -236,13 +231,21 @@ public final class RowJobs {
       long now = host.nanoTime();
       boolean doCommitsCome = now - lastCommitAt < QUIET_AFTER_NANOS;
       var offer = queues.nextOffer(doCommitsCome);
-      double rest = doCommitsCome ? Math.pow(SEALING_REST, 1 - open.memory().pressure()) - 1 : 0;
-      long sealingPause = sealingNanos == 0 ? 0 : sealedAt + (long) (rest * sealingNanos) - now;
+      long sealingPause = doCommitsCome ? pace.pauseNanos(now, open.memory().pressure()) : 0;
       boolean seals = maySeal && sealingPause <= 0;
       if (seals || !offer.isEmpty()) {
         maySeal &= !seals;
         isRunning = true;
-        threads.run(store -> run(store.stripe(number), offer, seals, readySince), this::onRun);
+        threads.run(
+            store -> run(store.stripe(number), offer, seals, readySince),
+            batch -> {
+              if (seals) {
+                long ended = host.nanoTime();
+                long delay = ended - now - (batch.endedAt() - batch.beganAt());
+                pace.onSealed(ended, batch.endedAt() - batch.sealedFrom(), delay);
+              }
+              onRun(batch);
+            });
       } else if (maySeal || !queues.isEmpty()) {
         long pause =
             Math.min(
@@ -253,14 +256,14 @@ public final class RowJobs {
     }
 
     private Batch run(Entries entries, List<List<Queued>> offer, boolean seals, long readySince) {
+      long began = host.nanoTime();
       long sliceNanos = queues.sliceNanos(readySince);
       entries.advance();
       Ran ran = queues.run(offer, entries, sliceNanos);
-      long began = host.nanoTime();
+      long sealedFrom = host.nanoTime();
       boolean maySealMore = seals && sealFor(entries, sliceNanos);
       Entries.Written written = entries.writeChanges();
-      long ended = host.nanoTime();
-      return new Batch(ran, maySealMore, seals ? ended - began : 0, written, ended);
+      return new Batch(ran, maySealMore, written, began, sealedFrom, host.nanoTime());
     }
 
     /** A clock that does not move gives it one step. */
@@ -278,10 +281,6 @@ public final class RowJobs {
     private void onRun(Batch batch) {
       isRunning = false;
       maySeal |= batch.maySealMore();
-      if (batch.sealingNanos() > 0) {
-        sealedAt = batch.endedAt();
-        sealingNanos = batch.sealingNanos();
-      }
       queues.onRun(batch.ran());
       syncs.onWritten(batch.written());
       runNext(batch.endedAt());

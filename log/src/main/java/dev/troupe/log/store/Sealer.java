@@ -3,7 +3,6 @@ package dev.troupe.log.store;
 import dev.troupe.process.Bytes;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,8 +13,12 @@ import org.jspecify.annotations.Nullable;
  * since their rows then lie side by side.
  */
 final class Sealer {
-  private static final int NAMES_AT_ONCE = 128;
-  private static final int BYTES_AT_ONCE = 128 << 10;
+  private static final int NAMES_AT_ONCE = 64;
+
+  /** Commits may wait behind what one step writes, which is about a third of this. */
+  private static final int BYTES_AT_ONCE = 96 << 10;
+
+  private static final int LEAST_TO_READ_AHEAD = 8;
 
   private final Entries entries;
   private final HeadMemory memory;
@@ -36,14 +39,24 @@ final class Sealer {
   /** Returns whether there may be more to do. */
   boolean sealSome() {
     long enough = entries.bytesTouched() + BYTES_AT_ONCE;
-    for (int step = 0; step < NAMES_AT_ONCE && entries.bytesTouched() < enough; step++) {
+    for (int steps = 0; steps < NAMES_AT_ONCE && entries.bytesTouched() < enough; steps++) {
       Pass pass = current = current != null ? current : beginNext();
       if (pass == null) {
         return false;
       }
-      if (pass.names.hasNext()) {
-        entries.seal(pass.shard, pass.names.next());
-      } else {
+      List<Bytes> next =
+          pass.names.subList(pass.done, Math.min(pass.names.size(), pass.done + pass.atOnce));
+      if (next.size() >= LEAST_TO_READ_AHEAD) {
+        draft.readAhead(next.stream().map(name -> LogLayout.headKey(pass.shard, name)).toList());
+      }
+      int count = 0;
+      while (count < next.size() && entries.bytesTouched() < enough) {
+        entries.seal(pass.shard, next.get(count++));
+      }
+      steps += count;
+      pass.done += count;
+      pass.atOnce = Math.clamp(count < next.size() ? count + 1 : 2L * count, 1, NAMES_AT_ONCE);
+      if (pass.done == pass.names.size()) {
         draft.put(LogLayout.sealedKey(pass.shard), LogLayout.rowOf(pass.below));
         finished.add(pass);
         current = null;
@@ -77,12 +90,16 @@ final class Sealer {
     private final int shard;
     private final long below = entries.synced();
     private final long began = memory.takenBytes();
-    private final Iterator<Bytes> names;
+    private final List<Bytes> names;
+    private int done;
+
+    /** About as many as one step has lately sealed. */
+    private int atOnce = NAMES_AT_ONCE / 2;
 
     private Pass(int shard) {
       this.shard = shard;
       passing.add(shard);
-      names = memory.of(shard).namesAhead().stream().sorted().toList().iterator();
+      names = memory.of(shard).namesAhead().stream().sorted().toList();
     }
 
     /** Its rows are synced, so memory and the journal may let its changes go. Thread-safe. */

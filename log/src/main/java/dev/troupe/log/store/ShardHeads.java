@@ -133,7 +133,7 @@ final class ShardHeads {
   }
 
   /** Gives a row to a name that has none, by what the disk has. */
-  synchronized void load(Bytes name, Outline stored, boolean mayLack) {
+  synchronized void load(Bytes name, EntryOutline stored, boolean mayLack) {
     int row = addRow(name);
     describe(row, stored);
     table.set(row, Field.DOUBTED, mayLack ? FROM_THE_START : NOWHERE);
@@ -146,7 +146,8 @@ final class ShardHeads {
    * @return whether the name may lack blocks. That holds from a change which does not just add the
    *     next block until {@link #onSeen} says otherwise
    */
-  synchronized boolean add(long number, Bytes name, Bytes entry, Outline next, boolean isOfHolder) {
+  synchronized boolean add(
+      long number, Bytes name, Bytes entry, EntryOutline next, boolean isOfHolder) {
     int row = table.find(name);
     boolean isKnown = row != ABSENT;
     row = isKnown ? row : addRow(name);
@@ -162,8 +163,8 @@ final class ShardHeads {
     if (next.hasReminders() || has(row, HAS_REMINDERS)) {
       setUrgent(row, Urgency.REMINDS, true);
     }
-    Outline.Newest newest = next.newest();
-    Outline.Newest before = newestOf(row);
+    EntryOutline.Newest newest = next.newest();
+    EntryOutline.Newest before = newestOf(row);
     int weight = newest == null || newest.endsAs(before) ? 0 : newest.weight();
     long place = changes.add(number, table.get(row, Field.LAST), weight, entry);
     if (newest != null && !(isKnown && newest.continues(before))) {
@@ -188,14 +189,14 @@ final class ShardHeads {
   }
 
   /** Only its epoch and its end are kept. */
-  private Outline.@Nullable Newest newestOf(int row) {
+  private EntryOutline.@Nullable Newest newestOf(int row) {
     var end = new Mark(table.get(row, Field.END_OFFSET), table.get(row, Field.END_AUTHOR));
     return has(row, HAS_CHAIN)
-        ? new Outline.Newest(table.get(row, Field.EPOCH), end, end, 0)
+        ? new EntryOutline.Newest(table.get(row, Field.EPOCH), end, end, 0)
         : null;
   }
 
-  private void describe(int row, Outline entry) {
+  private void describe(int row, EntryOutline entry) {
     table.set(row, Field.PROMISE_ROUND, entry.promise().round());
     table.set(row, Field.PROMISE_PROPOSER, entry.promise().proposer());
     table.set(row, Field.VERSION_ROUND, entry.version().ballot().round());
@@ -203,7 +204,7 @@ final class ShardHeads {
     table.set(row, Field.VERSION_NUMBER, entry.version().number());
     set(row, HAS_REMINDERS, entry.hasReminders());
     set(row, HAS_CHAIN, entry.newest() != null);
-    if (entry.newest() instanceof Outline.Newest newest) {
+    if (entry.newest() instanceof EntryOutline.Newest newest) {
       table.set(row, Field.EPOCH, newest.epoch());
       table.set(row, Field.END_OFFSET, newest.end().offset());
       table.set(row, Field.END_AUTHOR, newest.end().author());
@@ -323,6 +324,7 @@ final class ShardHeads {
   /** It grows by half while it may. Then it drops the rows that are least likely to be needed. */
   private void makeRoom(int bytes) {
     long most = tableBytes.getAsInt();
+    long ahead = bytesOf(this::isAhead);
     List<IntPredicate> choices =
         List.of(
             row -> isAhead(row) || !promiseOf(row).equals(Ballot.NONE),
@@ -331,10 +333,8 @@ final class ShardHeads {
             this::isAhead);
     for (IntPredicate isKept : choices) {
       long needed = bytes + bytesOf(isKept);
-      long capacity = Math.min(most, needed + needed / 2);
-      boolean fits = needed + needed / 4 <= capacity;
-      if (fits || isKept == choices.getLast()) {
-        table.rebuild(Math.toIntExact(fits ? capacity : needed + needed / 2), isKept);
+      if ((needed - ahead) * 3 / 2 <= most || isKept == choices.getLast()) {
+        table.rebuild(Math.toIntExact(needed * 3 / 2), isKept);
         if (choices.indexOf(isKept) > 1) {
           table.forEach(row -> set(row, USED_OF_LATE, false));
         }

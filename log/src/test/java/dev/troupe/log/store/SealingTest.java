@@ -107,9 +107,9 @@ class SealingTest {
 
   private static boolean commit(OpenStore store, SeatEntry entry) {
     Bytes encoded = LogLayout.encoded(entry);
-    assertThat(Outline.of(encoded)).isEqualTo(Outline.of(entry));
+    assertThat(EntryOutline.of(encoded)).isEqualTo(EntryOutline.of(entry));
     var _ = store.heads().digestOf(0, NAME);
-    boolean mayLack = store.heads().put(0, NAME, encoded, Outline.of(encoded));
+    boolean mayLack = store.heads().put(0, NAME, encoded, EntryOutline.of(encoded));
     store.heads().commit();
     return mayLack;
   }

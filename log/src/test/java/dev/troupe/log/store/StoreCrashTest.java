@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 class StoreCrashTest {
   private static final int STRIPES = 2;
   private static final int SHARDS = 4;
-  private static final int NAMES = 12;
+  private static final int NAMES = 40;
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -135,7 +135,7 @@ class StoreCrashTest {
   }
 
   private static OpenStore open(Disk disk) {
-    return new OpenStore(disk, STRIPES, 8 << 10, 0);
+    return new OpenStore(disk, STRIPES, 24 << 10, 0);
   }
 
   /** Only a sync puts its table's writes on the disk. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param newest null unless it has a chain
  */
-public record Outline(
+public record EntryOutline(
     Ballot promise, Version version, boolean hasReminders, @Nullable Newest newest) {
   /** Where the block in a head lies in its log, and what it {@linkplain Block#weight weighs}. */
   public record Newest(long epoch, Mark start, Mark end, int weight) {
@@ -32,7 +32,7 @@ public record Outline(
     }
   }
 
-  static Outline of(SeatEntry entry) {
+  static EntryOutline of(SeatEntry entry) {
     Head head = entry.head();
     Newest newest = null;
     if (head.chain() instanceof Chain chain) {
@@ -40,15 +40,15 @@ public record Outline(
       int weight = block.hasRecords() ? block.weight() : 0;
       newest = new Newest(chain.epoch().id(), block.start(), block.end(), weight);
     }
-    return new Outline(entry.promise(), head.version(), !head.reminders().isEmpty(), newest);
+    return new EntryOutline(entry.promise(), head.version(), !head.reminders().isEmpty(), newest);
   }
 
   /** Of what {@link LogLayout} has encoded. */
-  public static Outline of(Bytes entry) {
+  public static EntryOutline of(Bytes entry) {
     return read(entry.asBuffer());
   }
 
-  static Outline read(ByteBuffer in) {
+  static EntryOutline read(ByteBuffer in) {
     var promise = new Ballot(in.getLong(), in.getLong());
     var version = new Version(new Ballot(in.getLong(), in.getLong()), in.getLong());
     skip(in, in.getInt());
@@ -57,7 +57,7 @@ public record Outline(
       skip(in, in.getInt() + 2 * Long.BYTES);
       skip(in, in.getInt());
     }
-    return new Outline(promise, version, reminders > 0, in.get() == 0 ? null : newest(in));
+    return new EntryOutline(promise, version, reminders > 0, in.get() == 0 ? null : newest(in));
   }
 
   private static Newest newest(ByteBuffer in) {
