@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The recent changes of all names, numbered in order, in {@link Segments} of their own. Those of
- * one {@link #commit} are one {@link Page}, and one synced write. A row of the table has the
+ * one {@link #commit} are one {@link JournalPage}, and one synced write. A row of the table has the
  * journal's identity, and the number from which its pages are needed.
  *
  * <p><b>Invariant: an opening finds every change that was committed and not dropped, or reports
@@ -63,8 +63,9 @@ final class Journal {
 
   private volatile long droppedBelow;
   private long keptFrom;
-  private List<Page> found = List.of();
-  private ByteBuffer open = ByteBuffer.allocate(Page.HEADER_BYTES).position(Page.HEADER_BYTES);
+  private List<JournalPage> found = List.of();
+  private ByteBuffer open =
+      ByteBuffer.allocate(JournalPage.HEADER_BYTES).position(JournalPage.HEADER_BYTES);
   private long committed;
   private long next;
 
@@ -97,17 +98,17 @@ final class Journal {
   }
 
   private void findPages() {
-    List<Page> pages = new ArrayList<>();
+    List<JournalPage> pages = new ArrayList<>();
     Map<Integer, Boolean> isClear = new LinkedHashMap<>();
     byte[] zeros = new byte[files.segmentBytes()];
     for (int segment : files.list()) {
       byte[] bytes = files.read(segment);
       isClear.put(segment, Arrays.equals(bytes, zeros));
-      pages.addAll(Page.findAll(segment, bytes, identity, files.sectorBytes()));
+      pages.addAll(JournalPage.findAll(segment, bytes, identity, files.sectorBytes()));
     }
     pages.removeIf(page -> page.end() <= keptFrom);
-    pages.sort(Comparator.comparingLong(Page::first));
-    for (Page page : pages) {
+    pages.sort(Comparator.comparingLong(JournalPage::first));
+    for (JournalPage page : pages) {
       if (page.first() != next) {
         throw damaged("the page with change %d is missing, or is there twice".formatted(next));
       }
@@ -125,17 +126,17 @@ final class Journal {
       throw damaged("its synced changes from %d up to %d are lost".formatted(next, marked));
     }
     if (next > marked && !found.isEmpty()) {
-      Page last = found.getLast();
+      JournalPage last = found.getLast();
       byte[] bytes = readChecked(last, files.read(last.segment()));
-      var sectors = ByteBuffer.allocate(Page.padded(last.length(), files.sectorBytes()));
+      var sectors = ByteBuffer.allocate(JournalPage.padded(last.length(), files.sectorBytes()));
       files.write(
           last.segment(), last.offset(), sectors.put(bytes, last.offset(), last.length()).clear());
     }
     files.mark(next);
   }
 
-  private byte[] readChecked(Page page, byte[] segment) {
-    if (!page.equals(Page.find(page.segment(), segment, page.offset(), identity))) {
+  private byte[] readChecked(JournalPage page, byte[] segment) {
+    if (!page.equals(JournalPage.find(page.segment(), segment, page.offset(), identity))) {
       throw damaged("the page with change %d has changed".formatted(page.first()));
     }
     return segment;
@@ -152,10 +153,10 @@ final class Journal {
     }
     byte[] bytes = {};
     int segment = -1;
-    for (Page page : found) {
+    for (JournalPage page : found) {
       bytes = readChecked(page, page.segment() == segment ? bytes : files.read(page.segment()));
       segment = page.segment();
-      var in = ByteBuffer.wrap(bytes).position(page.offset() + Page.HEADER_BYTES);
+      var in = ByteBuffer.wrap(bytes).position(page.offset() + JournalPage.HEADER_BYTES);
       for (long number = page.first(); number < page.end(); number++) {
         replay.onChange(number, in.getShort(), LogLayout.bytes(in), LogLayout.bytes(in));
       }
@@ -183,7 +184,7 @@ final class Journal {
 
   /** What has been added since the last commit. */
   int openBytes() {
-    return open.position() - Page.HEADER_BYTES;
+    return open.position() - JournalPage.HEADER_BYTES;
   }
 
   /** Returns the change's number. */
@@ -199,14 +200,14 @@ final class Journal {
     if (committed == next) {
       return false;
     }
-    Page.seal(open, identity, committed, next);
-    int bytes = Page.padded(open.position(), files.sectorBytes());
+    JournalPage.seal(open, identity, committed, next);
+    int bytes = JournalPage.padded(open.position(), files.sectorBytes());
     Arrays.fill(open.array(), open.position(), bytes, (byte) 0);
     SegmentPool.Place place = pool.reserve(bytes, committed, next);
     files.write(place.segment(), place.offset(), ByteBuffer.wrap(open.array(), 0, bytes));
     files.mark(next);
     committed = next;
-    open.position(Page.HEADER_BYTES);
+    open.position(JournalPage.HEADER_BYTES);
     return true;
   }
 

@@ -59,7 +59,7 @@ final class SegmentPool {
   }
 
   /** For an opening: a page that is needed. They come in order. */
-  synchronized void onFound(Page page) {
+  synchronized void onFound(JournalPage page) {
     if (live.isEmpty() || live.getLast().number != page.segment()) {
       var segment = new Segment(page.segment());
       segment.dirtyBytes = Integer.MAX_VALUE;

@@ -114,10 +114,11 @@ final class JournalRig implements AutoCloseable {
   }
 
   /** The whole pages on the disk, stale ones too. */
-  List<Page> pages() {
+  List<JournalPage> pages() {
     long identity = table.get(LogLayout.journalKey()) instanceof byte[] row ? identityIn(row) : 0;
     return files.list().stream()
-        .flatMap(it -> Page.findAll(it, files.read(it), identity, files.sectorBytes()).stream())
+        .flatMap(
+            it -> JournalPage.findAll(it, files.read(it), identity, files.sectorBytes()).stream())
         .toList();
   }
 
@@ -125,16 +126,16 @@ final class JournalRig implements AutoCloseable {
     return LogLayout.open(row).getLong();
   }
 
-  Page pageOf(long number) {
+  JournalPage pageOf(long number) {
     return pages().stream().filter(it -> it.first() == number).findFirst().orElseThrow();
   }
 
-  ByteBuffer sectorsOf(Page page) {
-    int bytes = Page.padded(page.length(), files.sectorBytes());
+  ByteBuffer sectorsOf(JournalPage page) {
+    int bytes = JournalPage.padded(page.length(), files.sectorBytes());
     return ByteBuffer.wrap(files.read(page.segment()), page.offset(), bytes).slice();
   }
 
-  void flipBit(Page page, int at) {
+  void flipBit(JournalPage page, int at) {
     ByteBuffer sectors = sectorsOf(page);
     files.write(page.segment(), page.offset(), sectors.put(at, (byte) (sectors.get(at) ^ 0x10)));
   }

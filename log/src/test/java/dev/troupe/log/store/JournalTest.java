@@ -80,7 +80,7 @@ class JournalTest {
   @Test
   void aTornEndIsDroppedAndItsNumberIsGivenAgain() {
     List<Found> all = rig.commit(rig.open(), 6);
-    rig.flipBit(rig.pageOf(5), Page.HEADER_BYTES);
+    rig.flipBit(rig.pageOf(5), JournalPage.HEADER_BYTES);
     rig.files.mark(5);
 
     Journal journal = reopen();
@@ -95,7 +95,7 @@ class JournalTest {
   @Test
   void anyWrongByteInAConfirmedLastPageIsDamage() {
     List<Found> all = rig.commit(rig.open(), 6);
-    Page last = rig.pageOf(5);
+    JournalPage last = rig.pageOf(5);
     for (int at = 0; at < last.length(); at += at < 48 ? 1 : 1_000) {
       rig.flipBit(last, at);
       assertThatThrownBy(rig::open).matches(JournalTest::isDamage);
@@ -109,10 +109,10 @@ class JournalTest {
     rig.commit(rig.open(), 10);
     rig.files.mark(0);
     for (long number = 0; number < 9; number++) {
-      Page page = rig.pageOf(number);
-      rig.flipBit(page, Page.HEADER_BYTES);
+      JournalPage page = rig.pageOf(number);
+      rig.flipBit(page, JournalPage.HEADER_BYTES);
       assertThatThrownBy(rig::open).matches(JournalTest::isDamage);
-      rig.flipBit(page, Page.HEADER_BYTES);
+      rig.flipBit(page, JournalPage.HEADER_BYTES);
     }
   }
 
@@ -132,9 +132,9 @@ class JournalTest {
   @Test
   void aPageOfAnotherIdentityCountsAsMissing() {
     List<Found> all = rig.commit(rig.open(), 3);
-    Page last = rig.pageOf(2);
+    JournalPage last = rig.pageOf(2);
     var other = ByteBuffer.allocate(rig.files.sectorBytes()).put(rig.sectorsOf(last));
-    Page.seal(other.position(last.length()), 2, 2, 3);
+    JournalPage.seal(other.position(last.length()), 2, 2, 3);
     rig.files.write(last.segment(), last.offset(), other.clear());
 
     assertDamaged();

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param end the number that follows its last change
  */
-record Page(int segment, int offset, int length, long first, long end) {
+record JournalPage(int segment, int offset, int length, long first, long end) {
   static final int HEADER_BYTES = 3 * Integer.BYTES + 2 * Long.BYTES;
 
   private static final int LENGTH = Integer.BYTES;
@@ -42,10 +42,10 @@ record Page(int segment, int offset, int length, long first, long end) {
   }
 
   /** All the whole pages of one journal in a segment, also those behind one that is not. */
-  static List<Page> findAll(int segment, byte[] bytes, long identity, int sectorBytes) {
-    List<Page> found = new ArrayList<>();
+  static List<JournalPage> findAll(int segment, byte[] bytes, long identity, int sectorBytes) {
+    List<JournalPage> found = new ArrayList<>();
     for (int at = 0; at < bytes.length; ) {
-      if (find(segment, bytes, at, identity) instanceof Page page) {
+      if (find(segment, bytes, at, identity) instanceof JournalPage page) {
         found.add(page);
         at += padded(page.length, sectorBytes);
       } else {
@@ -56,7 +56,7 @@ record Page(int segment, int offset, int length, long first, long end) {
   }
 
   /** Null unless a whole page of that journal begins there. */
-  static @Nullable Page find(int segment, byte[] bytes, int at, long identity) {
+  static @Nullable JournalPage find(int segment, byte[] bytes, int at, long identity) {
     var in = ByteBuffer.wrap(bytes);
     if (bytes.length - at < HEADER_BYTES || in.getLong(at + IDENTITY) != identity) {
       return null;
@@ -68,7 +68,7 @@ record Page(int segment, int offset, int length, long first, long end) {
       return null;
     }
     long first = in.getLong(at + FIRST);
-    return new Page(segment, at, length, first, first + in.getInt(at + COUNT));
+    return new JournalPage(segment, at, length, first, first + in.getInt(at + COUNT));
   }
 
   private static int checksum(byte[] bytes, int at, int length) {
