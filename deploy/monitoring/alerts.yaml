@@ -25,7 +25,7 @@ groups:
         expr: troupe_sick == 1
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "The node has a slow disk or a bad link. Run troupe status."}
+        annotations: {summary: "The node has a slow disk, a bad link or too few cores. Run troupe status."}
       - alert: TroupeLinkCut
         expr: troupe_stream_detours > 0
         for: 1m

@@ -11,14 +11,15 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The real disk and links of a node.
+ * The real disk, links and cores of a node.
  *
  * @param probe a file in the data folder, which holds nothing
  */
-record Machine(Path probe, BooleanSupplier catchingUp, @Nullable Transport transport)
+record Machine(Path probe, BooleanSupplier catchingUp, @Nullable Transport transport, Supplier<Duration> waits, CoreGauge cores)
     implements Examination {
   @Override
   public CompletableFuture<Duration> timeSync() {
@@ -41,6 +42,16 @@ record Machine(Path probe, BooleanSupplier catchingUp, @Nullable Transport trans
   @Override
   public boolean isCatchingUp() {
     return catchingUp.getAsBoolean();
+  }
+
+  @Override
+  public Duration queueWait() {
+    return waits.get();
+  }
+
+  @Override
+  public double shareOfCoresUsed() {
+    return cores.shareUsed();
   }
 
   @Override

@@ -95,6 +95,9 @@ final class NodeDeparture implements Health.Rest {
 
   @Override
   public CompletableFuture<?> begin(Ailment ailment) {
+    if (ailment == Ailment.CORES) {
+      return yieldKeptProcesses();
+    }
     isResting = true;
     return CompletableFuture.completedFuture(ailment.inWords())
         .thenComposeAsync(
@@ -110,11 +113,23 @@ final class NodeDeparture implements Health.Rest {
         .orTimeout(NodeTiming.DRAIN.toSeconds(), TimeUnit.SECONDS);
   }
 
+  /** Nothing waits for the last to have gone, so a worse ailment can end this at once. */
+  private CompletableFuture<?> yieldKeptProcesses() {
+    names.yieldKeptProcesses();
+    workers.execute(
+        () -> LOG.warn("This node has too few cores. It hands its kept processes to the others"));
+    return CompletableFuture.completedFuture(true);
+  }
+
   @Override
   public CompletableFuture<?> end() {
     return CompletableFuture.runAsync(
         () -> {
-          callOffDrain();
+          if (isResting) {
+            callOffDrain();
+          } else {
+            names.callOffYielding();
+          }
           isResting = false;
           LOG.info("This node's rest has ended");
         },

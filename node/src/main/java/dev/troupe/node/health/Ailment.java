@@ -3,7 +3,10 @@ package dev.troupe.node.health;
 /** What can be wrong with a machine that still runs. */
 public enum Ailment {
   DISK("a slow disk"),
-  LINK("a bad link");
+  LINK("a bad link"),
+
+  /** It is behind with its work, and yet its host or its neighbours have much of its cores. */
+  CORES("too few cores");
 
   private final String words;
 

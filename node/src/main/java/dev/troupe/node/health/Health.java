@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * place for every 20 members. So one node rests at a time, or fewer than a tenth of a large
  * cluster. Places are not stored, so restarts can let more rest for a lease.
  *
+ * <p>A node that lacks cores only <i>yields</i>: it hands over its kept processes, so that no other
+ * node's requests wait for it, and keeps its clients. That has places of its own, one for every 10
+ * members.
+ *
  * <p>No node gives a place for what ails it too. Then the cause is shared, and moves would not
  * help.
  */
@@ -36,7 +40,8 @@ public final class Health implements Protocol<HealthMessage> {
     /** Whether other nodes can do all of its work. */
     boolean canBeSpared();
 
-    /** Hands its work to the others. The future completes when that has ended, however it did. */
+    /**
+ * Hands its work to the others, or only its kept processes if it lacks cores. The future completes when that has ended, however it did. */
     CompletableFuture<?> begin(Ailment ailment);
 
     /** Takes work again. */
@@ -47,9 +52,10 @@ public final class Health implements Protocol<HealthMessage> {
 
   private static final int FEWEST_MEMBERS = 3;
   private static final int MEMBERS_A_PLACE = 20;
+  private static final int MEMBERS_A_PLACE_TO_YIELD = 10;
   private static final long LEASE = Duration.ofSeconds(60).toNanos();
 
-  /** A disk is sick only if it is so many times slower than those of a majority. */
+  /** A disk or a queue is sick only if it is so many times slower than those of a majority. */
   private static final int SLOWER = 4;
 
   /** A link may be bad only under load, so each relapse doubles this, up to the longest. */
@@ -94,9 +100,9 @@ public final class Health implements Protocol<HealthMessage> {
     return ailment;
   }
 
-  /** Thread-safe. */
+  /** False while it only yields. Thread-safe. */
   public boolean isResting() {
-    return isResting;
+    return isResting && ailment != Ailment.CORES;
   }
 
   /** The nodes that this one lets rest. They may be too sick to say so themselves. Thread-safe. */
@@ -160,7 +166,8 @@ public final class Health implements Protocol<HealthMessage> {
   private void askIfSick(Member member) {
     long now = host.nanoTime();
     if (ailment instanceof Ailment own && mayRest && rest.canBeSpared() && now - asksFrom >= 0) {
-      host.send(member.id(), Lane.URGENT, new Request(own, symptoms.syncNanos(), now));
+      long delay = own == Ailment.CORES ? symptoms.recentWaitNanos() : symptoms.syncNanos();
+      host.send(member.id(), Lane.URGENT, new Request(own, delay, now));
     }
   }
 
@@ -169,19 +176,26 @@ public final class Health implements Protocol<HealthMessage> {
     symptoms.look();
     var _ =
         examination.poorLinks().thenAcceptAsync(it -> it.forEach(this::complain), host::execute);
-    if (found != null) {
+    // Who rests from worse has no kept processes, and who yields must first end that.
+    boolean isOfOtherPlaces = found != null && ailment != null && !sharePlaces(found, ailment);
+    if (found != null && !isOfOtherPlaces) {
       sickAt = now;
       ailment = found;
     }
-    if (isResting && change.isDone() && (now - sickAt >= recovery || !isAllowed())) {
+    boolean isWorse = isOfOtherPlaces && ailment == Ailment.CORES;
+    if (isResting && change.isDone() && (now - sickAt >= recovery || !isAllowed() || isWorse)) {
       isResting = false;
       returnedAt = now;
       change = rest.end();
     }
-    if (ailment != null && found == null && !isResting) {
+    if (ailment != null && (found == null || isOfOtherPlaces) && !isResting) {
       ailment = null;
       withdraw();
     }
+  }
+
+  private static boolean sharePlaces(Ailment one, Ailment other) {
+    return (one == Ailment.CORES) == (other == Ailment.CORES);
   }
 
   private void complain(String peer) {
@@ -192,11 +206,15 @@ public final class Health implements Protocol<HealthMessage> {
   }
 
   private void answer(NodeId patient, Request request) {
-    if (!places.containsKey(patient)) {
+    Ailment its = request.ailment();
+    if (!(places.get(patient) instanceof Place kept && sharePlaces(kept.ailment, its))) {
+      places.remove(patient);
       if (!patient.equals(host.self().id()) && hasToo(request)) {
         return;
       }
-      if (places.size() >= Math.max(1, members.size() / MEMBERS_A_PLACE)) {
+      long taken = places.values().stream().filter(it -> sharePlaces(it.ailment, its)).count();
+      int each = its == Ailment.CORES ? MEMBERS_A_PLACE_TO_YIELD : MEMBERS_A_PLACE;
+      if (taken >= Math.max(1, members.size() / each)) {
         host.send(patient, Lane.URGENT, new Full());
         return;
       }
@@ -207,13 +225,14 @@ public final class Health implements Protocol<HealthMessage> {
 
   private boolean hasToo(Request request) {
     return switch (request.ailment()) {
-      case DISK -> SLOWER * symptoms.recentSyncNanos() > request.syncNanos();
+      case DISK -> SLOWER * symptoms.recentSyncNanos() > request.delayNanos();
+      case CORES -> SLOWER * symptoms.recentWaitNanos() > request.delayNanos();
       case LINK -> symptoms.mayHaveBadLink(members.keySet());
     };
   }
 
   private void restIfAllowed() {
-    if (ailment instanceof Ailment own && !isResting && change.isDone() && isAllowed()) {
+    if (ailment instanceof Ailment own && !isResting && change.isDone() && isAllowed() && symptoms.isAcute(own)) {
       boolean isRelapse = recovery > 0 && host.nanoTime() - returnedAt < LONGEST_RECOVERY;
       recovery = isRelapse ? Math.min(2 * recovery, LONGEST_RECOVERY) : TO_RECOVER;
       isResting = true;

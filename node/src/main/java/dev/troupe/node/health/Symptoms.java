@@ -8,7 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks at a node's disk and links once a second, and says whether either has been bad for long.
+ * Looks at a node's disk, links and cores once a second, and says whether any has been bad for long.
  */
 final class Symptoms {
   static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
@@ -25,6 +25,18 @@ final class Symptoms {
   private static final int POOR_LOOKS = 4;
 
   private static final int LAST_LOOKS = (1 << 8) - 1;
+  private static final int LAST_TWO = 0b11;
+
+  /** Admission keeps the queues of a node that is short of cores at about this. */
+  private static final long BEHIND = Duration.ofMillis(50).toNanos();
+
+  /** A node that is behind and uses more of its cores is overloaded, and any other would be too. */
+  private static final double STARVED_BELOW = 0.6;
+
+  /** Of the last 16 looks. A collection, a recovery or a busy moment of the host lasts for fewer. */
+  private static final int STARVED_LOOKS = 10;
+
+  private static final int LAST_LOOKS_AT_CORES = (1 << 16) - 1;
 
   private final Host<?> host;
   private final Examination examination;
@@ -38,6 +50,8 @@ final class Symptoms {
   private long lastSync;
   private long recentSync;
   private int slowLooks;
+  private int starvedLooks;
+  private long recentWait;
 
   Symptoms(Host<?> host, Examination examination) {
     this.host = host;
@@ -59,8 +73,34 @@ final class Symptoms {
       syncBegan = now;
       var _ = examination.timeSync().thenAcceptAsync(this::onSynced, host::execute);
     }
+    lookAtCores();
     poorLooks.replaceAll((_, looks) -> looks << 1 & LAST_LOOKS);
     poorLooks.values().removeIf(looks -> looks == 0);
+  }
+
+  private void lookAtCores() {
+    long wait = examination.queueWait().toNanos();
+    recentWait += (wait - recentWait) / 4;
+    boolean isStarved = examination.shareOfCoresUsed() < STARVED_BELOW && wait >= BEHIND;
+    starvedLooks =
+        examination.isCatchingUp() ? 0 : (starvedLooks << 1 | (isStarved ? 1 : 0)) & LAST_LOOKS_AT_CORES;
+  }
+
+  /** The mean of the last few looks. */
+  long recentWaitNanos() {
+    return recentWait;
+  }
+
+  /**
+   * Whether it has shown in the last two looks. A node whose links have mended gets its answers
+   * only then, and must not begin to rest from what is over.
+   */
+  boolean isAcute(Ailment ailment) {
+    return switch (ailment) {
+      case LINK -> 2 * poorLooks.values().stream().filter(it -> (it & LAST_TWO) != 0).count() > poorLooks.size();
+      case CORES -> (starvedLooks & LAST_TWO) != 0;
+      case DISK -> slowLooks > 0;
+    };
   }
 
   void onPoorLink(String peer) {
@@ -82,7 +122,10 @@ final class Symptoms {
     if (wereMostPoor(members, POOR_LOOKS)) {
       return Ailment.LINK;
     }
-    return slowLooks == SLOW_LOOKS ? Ailment.DISK : null;
+    if (slowLooks == SLOW_LOOKS) {
+ return Ailment.DISK;
+ }
+ return Integer.bitCount(starvedLooks) >= STARVED_LOOKS ? Ailment.CORES : null;
   }
 
   /** Of several nodes that fall ill together, some are a look or two behind the first. */

@@ -35,6 +35,8 @@ class HealthTest implements Scenario {
     final Health health;
     final Set<String> poorLinks = new HashSet<>();
     Duration sync = QUICK;
+    Duration wait = QUICK;
+    double used = 0.5;
     boolean isCatchingUp;
     boolean isOnlyHost;
     boolean rests;
@@ -62,6 +64,16 @@ class HealthTest implements Scenario {
     @Override
     public CompletableFuture<Set<String>> poorLinks() {
       return CompletableFuture.completedFuture(poorLinks);
+    }
+
+    @Override
+    public Duration queueWait() {
+      return wait;
+    }
+
+    @Override
+    public double shareOfCoresUsed() {
+      return used;
     }
 
     @Override
@@ -141,6 +153,78 @@ class HealthTest implements Scenario {
 
     sick.isOnlyHost = true;
     cluster.runUntil(ofSeconds(2), () -> !sick.rests);
+  }
+
+  /** O1522. */
+  @Test
+  void aNodeThatIsBehindWithoutItsCoresYieldsAndStaysReady() {
+    Patient starved = start(1, 5);
+    starved.wait = SLOW;
+    cluster.runFor(ofSeconds(8));
+    assertThat(starved.rests).isFalse();
+    cluster.runFor(ofSeconds(5));
+    assertThat(starved.rests).isTrue();
+    assertThat(starved.health.ailment()).isEqualTo(Ailment.CORES);
+    assertThat(starved.health.isResting()).isFalse();
+
+    starved.wait = QUICK;
+    cluster.runUntil(ofSeconds(30), () -> !starved.rests && starved.health.ailment() == null);
+  }
+
+  @Test
+  void oneThatUsesItsCoresDoesNotAndNeitherDoAllTogether() {
+    mostResting = 0;
+    Patient overloaded = start(1, 5);
+    overloaded.wait = SLOW;
+    overloaded.used = 0.9;
+    cluster.runFor(ofSeconds(30));
+    assertThat(overloaded.health.ailment()).isNull();
+
+    overloaded.used = 0.5;
+    patients.forEach(it -> it.wait = SLOW);
+    cluster.runFor(ofSeconds(60));
+    assertThat(overloaded.health.ailment()).isEqualTo(Ailment.CORES);
+  }
+
+  @Test
+  void yieldingTakesNoPlaceFromARestAndBecomesOneIfTheDiskFailsToo() {
+    mostResting = 2;
+    Patient starved = start(1, 5);
+    Patient sick = patients.getLast();
+    starved.wait = SLOW;
+    cluster.runUntil(ofSeconds(15), () -> starved.rests);
+    sick.sync = SLOW;
+    cluster.runUntil(ofSeconds(10), sick.health::isResting);
+    sick.sync = QUICK;
+    cluster.runUntil(ofSeconds(30), () -> !sick.rests);
+
+    starved.sync = SLOW;
+    cluster.runUntil(ofSeconds(15), starved.health::isResting);
+    assertThat(starved.timesRested).isEqualTo(2);
+  }
+
+  @Test
+  void threeOfThirtyYield() {
+    mostResting = 5;
+    start(1, 30);
+    patients.subList(0, 3).forEach(it -> it.wait = SLOW);
+    cluster.runUntil(ofSeconds(15), () -> resting() == 3);
+  }
+
+  /** D1523. Its requests got through only when its links had mended. */
+  @Test
+  void nobodyBeginsToRestFromLinksThatHaveMended() {
+    mostResting = 0;
+    Patient mended = start(1, 5);
+    mended.isOnlyHost = true;
+    mended.losePacketsToAll();
+    cluster.runFor(ofSeconds(10));
+    mended.poorLinks.clear();
+    cluster.runFor(ofSeconds(2));
+
+    mended.isOnlyHost = false;
+    cluster.runFor(ofSeconds(10));
+    assertThat(mended.health.ailment()).isNull();
   }
 
   @Test

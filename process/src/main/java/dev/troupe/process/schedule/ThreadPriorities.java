@@ -24,6 +24,9 @@ public final class ThreadPriorities {
   /** This gives nine times an ordinary thread's share. */
   private static final int SERIAL_NICENESS = -10;
 
+  /** On fewer cores such threads could take all of them from the workers, whose signals are due. */
+  private static final int CORES_FOR_A_LARGER_SHARE = 8;
+
   private static final long SHORTEST_SLICE_NANOS = 100_000;
   private static final AtomicBoolean COMPILERS_LOWERED = new AtomicBoolean();
 
@@ -49,15 +52,20 @@ public final class ThreadPriorities {
   /**
    * For a platform thread whose work no other can take over, so that its wait for a core is that of
    * all. It asks for short time slices, which let it go ahead whenever it wakes, and which kernels
-   * before 6.12 ignore. With {@code CAP_SYS_NICE} it also gets most of a core that it has to share.
+   * before 6.12 ignore. With 8 cores and {@code CAP_SYS_NICE} it also gets most of a core that it has to share.
    * Threads that it starts inherit neither.
    */
   public static void wakeCallerFirst() {
+ wakeCallerFirst(Runtime.getRuntime().availableProcessors());
+ }
+
+ static void wakeCallerFirst(int cores) {
     ifSupported(
         () -> {
           int id = LinuxThreads.idOfCaller();
           LinuxThreads.setSliceOfCaller(SHORTEST_SLICE_NANOS);
-          if (LinuxThreads.niceness(id) == 0) { // Any other was asked for by the operator.
+          // Any other niceness than 0 was asked for by the operator.
+ if (cores >= CORES_FOR_A_LARGER_SHARE && LinuxThreads.niceness(id) == 0) {
             LinuxThreads.setNiceness(id, SERIAL_NICENESS);
           }
         });

@@ -42,7 +42,7 @@ class ThreadPrioritiesTest {
   }
 
   private static int goingFirst(Supplier<Integer> then) {
-    ThreadPriorities.wakeCallerFirst();
+    ThreadPriorities.wakeCallerFirst(8);
     return then.get();
   }
 
