@@ -21,7 +21,9 @@ final class CoreGauge {
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private Reading last = read();
 
-  /** From 0 to 1, since the last call. Some kernels count stolen time as used, so it is taken off. */
+  /**
+   * From 0 to 1, since the last call. Some kernels count stolen time as used, so it is taken off.
+   */
   double shareUsed() {
     Reading before = last;
     last = read();
@@ -33,14 +35,18 @@ final class CoreGauge {
   private Reading read() {
     long[] ticks = ticksOfTheMachine();
     return new Reading(
-        System.nanoTime(), system.getProcessCpuTime(), Arrays.stream(ticks).sum(), ticks[FIGURES - 1]);
+        System.nanoTime(),
+        system.getProcessCpuTime(),
+        Arrays.stream(ticks).sum(),
+        ticks[FIGURES - 1]);
   }
 
   private static long[] ticksOfTheMachine() {
     try (var lines = Files.newBufferedReader(TIMES)) {
       String[] words = String.valueOf(lines.readLine()).split(" +", -1);
       return Arrays.copyOf(
-          Arrays.stream(words).skip(1).limit(FIGURES).mapToLong(Long::parseLong).toArray(), FIGURES);
+          Arrays.stream(words).skip(1).limit(FIGURES).mapToLong(Long::parseLong).toArray(),
+          FIGURES);
     } catch (IOException | NumberFormatException _) {
       return new long[FIGURES]; // It is not Linux.
     }

@@ -19,7 +19,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param probe a file in the data folder, which holds nothing
  */
-record Machine(Path probe, BooleanSupplier catchingUp, @Nullable Transport transport, Supplier<Duration> waits, CoreGauge cores)
+record Machine(
+    Path probe,
+    BooleanSupplier catchingUp,
+    @Nullable Transport transport,
+    Supplier<Duration> waits,
+    CoreGauge cores)
     implements Examination {
   @Override
   public CompletableFuture<Duration> timeSync() {

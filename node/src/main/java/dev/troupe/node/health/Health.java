@@ -41,7 +41,9 @@ public final class Health implements Protocol<HealthMessage> {
     boolean canBeSpared();
 
     /**
- * Hands its work to the others, or only its kept processes if it lacks cores. The future completes when that has ended, however it did. */
+     * Hands its work to the others, or only its kept processes if it lacks cores. The future
+     * completes when that has ended, however it did.
+     */
     CompletableFuture<?> begin(Ailment ailment);
 
     /** Takes work again. */
@@ -232,7 +234,11 @@ public final class Health implements Protocol<HealthMessage> {
   }
 
   private void restIfAllowed() {
-    if (ailment instanceof Ailment own && !isResting && change.isDone() && isAllowed() && symptoms.isAcute(own)) {
+    if (ailment instanceof Ailment own
+        && !isResting
+        && change.isDone()
+        && isAllowed()
+        && symptoms.isAcute(own)) {
       boolean isRelapse = recovery > 0 && host.nanoTime() - returnedAt < LONGEST_RECOVERY;
       recovery = isRelapse ? Math.min(2 * recovery, LONGEST_RECOVERY) : TO_RECOVER;
       isResting = true;

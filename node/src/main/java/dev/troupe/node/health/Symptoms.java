@@ -8,7 +8,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks at a node's disk, links and cores once a second, and says whether any has been bad for long.
+ * Looks at a node's disk, links and cores once a second, and says whether any has been bad for
+ * long.
  */
 final class Symptoms {
   static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
@@ -33,7 +34,9 @@ final class Symptoms {
   /** A node that is behind and uses more of its cores is overloaded, and any other would be too. */
   private static final double STARVED_BELOW = 0.6;
 
-  /** Of the last 16 looks. A collection, a recovery or a busy moment of the host lasts for fewer. */
+  /**
+   * Of the last 16 looks. A collection, a recovery or a busy moment of the host lasts for fewer.
+   */
   private static final int STARVED_LOOKS = 10;
 
   private static final int LAST_LOOKS_AT_CORES = (1 << 16) - 1;
@@ -83,7 +86,9 @@ final class Symptoms {
     recentWait += (wait - recentWait) / 4;
     boolean isStarved = examination.shareOfCoresUsed() < STARVED_BELOW && wait >= BEHIND;
     starvedLooks =
-        examination.isCatchingUp() ? 0 : (starvedLooks << 1 | (isStarved ? 1 : 0)) & LAST_LOOKS_AT_CORES;
+        examination.isCatchingUp()
+            ? 0
+            : (starvedLooks << 1 | (isStarved ? 1 : 0)) & LAST_LOOKS_AT_CORES;
   }
 
   /** The mean of the last few looks. */
@@ -97,7 +102,9 @@ final class Symptoms {
    */
   boolean isAcute(Ailment ailment) {
     return switch (ailment) {
-      case LINK -> 2 * poorLooks.values().stream().filter(it -> (it & LAST_TWO) != 0).count() > poorLooks.size();
+      case LINK ->
+          2 * poorLooks.values().stream().filter(it -> (it & LAST_TWO) != 0).count()
+              > poorLooks.size();
       case CORES -> (starvedLooks & LAST_TWO) != 0;
       case DISK -> slowLooks > 0;
     };
@@ -123,9 +130,9 @@ final class Symptoms {
       return Ailment.LINK;
     }
     if (slowLooks == SLOW_LOOKS) {
- return Ailment.DISK;
- }
- return Integer.bitCount(starvedLooks) >= STARVED_LOOKS ? Ailment.CORES : null;
+      return Ailment.DISK;
+    }
+    return Integer.bitCount(starvedLooks) >= STARVED_LOOKS ? Ailment.CORES : null;
   }
 
   /** Of several nodes that fall ill together, some are a look or two behind the first. */

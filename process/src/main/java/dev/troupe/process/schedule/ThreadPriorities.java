@@ -52,20 +52,20 @@ public final class ThreadPriorities {
   /**
    * For a platform thread whose work no other can take over, so that its wait for a core is that of
    * all. It asks for short time slices, which let it go ahead whenever it wakes, and which kernels
-   * before 6.12 ignore. With 8 cores and {@code CAP_SYS_NICE} it also gets most of a core that it has to share.
-   * Threads that it starts inherit neither.
+   * before 6.12 ignore. With 8 cores and {@code CAP_SYS_NICE} it also gets most of a core that it
+   * has to share. Threads that it starts inherit neither.
    */
   public static void wakeCallerFirst() {
- wakeCallerFirst(Runtime.getRuntime().availableProcessors());
- }
+    wakeCallerFirst(Runtime.getRuntime().availableProcessors());
+  }
 
- static void wakeCallerFirst(int cores) {
+  static void wakeCallerFirst(int cores) {
     ifSupported(
         () -> {
           int id = LinuxThreads.idOfCaller();
           LinuxThreads.setSliceOfCaller(SHORTEST_SLICE_NANOS);
           // Any other niceness than 0 was asked for by the operator.
- if (cores >= CORES_FOR_A_LARGER_SHARE && LinuxThreads.niceness(id) == 0) {
+          if (cores >= CORES_FOR_A_LARGER_SHARE && LinuxThreads.niceness(id) == 0) {
             LinuxThreads.setNiceness(id, SERIAL_NICENESS);
           }
         });

@@ -56,7 +56,7 @@ abstract class SerialExecutor {
 
   final void execute(Step step) {
     if (enqueue(step)) {
-      runSteps(1);
+      runSteps(step, 1);
     }
   }
 
@@ -67,7 +67,7 @@ abstract class SerialExecutor {
 
   final void executeOnAWorker(Step step) {
     if (enqueue(step)) {
-      runSteps(0);
+      runLater(step, step);
     }
   }
 
@@ -87,24 +87,24 @@ abstract class SerialExecutor {
     };
   }
 
-  /** Returns whether it was idle, so that the caller must see to the steps. */
+  /**
+   * Returns whether it was idle, so that the caller must see to the steps. This one is then not
+   * stored, since a young object in an old one is work for the collector.
+   */
   private boolean enqueue(Step step) {
     while (true) {
       Object before = newest;
       step.next = before instanceof Step older ? older : null;
       if (NEWEST.compareAndSet(this, before, before == null ? this : step)) {
-        if (before == null) {
-          oldest = step;
-        }
         return before == null;
       }
     }
   }
 
-  private void runSteps(int most) {
+  private void runSteps(@Nullable Step first, int most) {
     try {
-      Step step;
-      for (int count = 0; count < most && (step = take()) != null; count++) {
+      Step step = first != null ? first : take();
+      for (int count = 1; step != null; step = count++ < most ? take() : null) {
         if (!runInItsClass(step)) {
           continueWith(step);
           break;
@@ -112,11 +112,15 @@ abstract class SerialExecutor {
       }
     } finally {
       if (oldest != null || !NEWEST.compareAndSet(this, this, null)) {
-        WorkClass queue =
-            oldest != null && oldest.isAfterAFault() ? WorkClass.SIGNAL : WorkClass.LIVE;
-        engine().execute(queue, () -> runSteps(STEPS_A_TURN));
+        runLater(null, oldest);
       }
     }
+  }
+
+  /** {@code next} is the step that will run first, if that is known. */
+  private void runLater(@Nullable Step unstored, @Nullable Step next) {
+    WorkClass queue = next != null && next.isAfterAFault() ? WorkClass.SIGNAL : WorkClass.LIVE;
+    engine().execute(queue, () -> runSteps(unstored, STEPS_A_TURN));
   }
 
   private static boolean runInItsClass(Step step) {
