@@ -56,6 +56,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [One log for each name](one-log-for-each-name.md): no leader, no trusted disk, and four of five after a power cut.
 - [Blocks and pages](blocks-and-pages.md): the records of a log, their repair and expiry, and dropping empty heads.
 - [Slowness makes no work](slowness-makes-no-work.md): admission, urgent leases, and the budget of every other loop.
+- [Short pauses, serial threads and starved nodes](short-pauses-and-serial-threads.md): the pause goal, the compiler's traps, who gets a core first, and a node that yields.
 - [The loops of the logs](steady-logs.md): a budget for each hedge and retry, and shares of the store.
 - [Reminders](reminders.md): they lie in the head, and any seat has the process started.
 

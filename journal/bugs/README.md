@@ -688,6 +688,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T1281](T1281-no-check-sees-the-store-fall-behind.md). No check sees the store fall behind
 - [S1282](S1282-a-slow-home-holds-up-reads-from-others.md). One slow home holds up the reads from all others, and has them asked again
 - [S1520](S1520-a-busy-home-doubles-its-writes.md). Each write that a busy home keeps waiting goes to a stand-in too
+- [O1521](O1521-the-networks-loop-is-full-among-thirty.md). Among thirty nodes the network's loop is full, though cores are idle
+- [O1522](O1522-a-starved-node-delays-all-others.md). A node that does not get its cores delays the posts of all others
+- [D1523](D1523-a-rest-begins-after-the-links-have-mended.md). A node begins to rest after its links have mended
 - [W1200](W1200-a-change-is-never-answered.md). A join or a leave is never answered
 - [D1266](D1266-reads-of-a-group-that-is-down-hold-up-all.md). Reads of a group that is down hold up all others
 - [T1283](T1283-retries-outnumber-posts.md). After a death, retries outnumber the posts eight to one
