@@ -93,7 +93,7 @@ class DemoTest {
       browser.turnTo(first);
       assertThat(browser.see(".post", "<u>hello</u> " + hostile)).contains("<u>bob</u>");
       browser.see("#people .online", "<u>bob</u>");
-      browser.see("#typing", "Seen by <u>bob</u>");
+      assertThat(browser.see("#typing", "Seen by")).contains("<u>bob</u>");
       assertThat(browser.texts(".post time")).isNotEmpty().allMatch(time -> time.contains(":"));
       browser.see(".chip", hostile);
       assertThat(browser.texts("u, img[src=x]")).isEmpty();
