@@ -13,7 +13,7 @@ A separate model, which wrote none of the changes, read the differences between 
 | (c) `RemaindersTest`, `DoubtedSpansTest`, `LeftWithoutAHomeTest` | Their client brought only `positions`. `MissedStaysTest` and `ArrearsModel` bring a cursor or `left`. That documented client keeps only a few gateway tests, and none was found with several stays, many pages or a position beyond the end | A third kind of client in both |
 | (c) `aNewRoomBeginsWithAGapIfItsMarkMayHaveGone`, `butNotIfTheClientWasToldOfTheOldestMark` | The protocol still promises 600 rooms to a client with `left`. No test is at that edge (`Bookmark.ROOMS_BY_LEFT`), and `ArrearsModel` allows any gap once a stay is forgotten | Stories with 600 and 601 rooms that had posts |
 | (P) The chat's posts, and Retry keys | The first verdict omits W1221, and the second is a plain "Held" beside W663. The README lists both as lost data or wrong answers. The marked test of W663 is gone, so no test holds what is left of it | Name both in the verdicts, and mark a retry without a position that outlasts its post |
-| (c) `TimingTest#aLogOutwaitsASilentReplicaButNotAHungDisk` | A commit had to outlast a stream's end plus the *latest* hedge. That sum now has the *soonest* stall, and the latest is checked without the stream's end. With the latest it would be 6.3 s against 5 | A story in which a seat falls silent while rounds are slow, and no name is lost |
+| (c) `TimingTest#aLogOutwaitsASilentReplicaButNotAHungDisk` | A commit had to outlast a stream's end plus the *latest* hedge. That sum now has the *soonest* stall, and the latest is checked without the stream's end. With the latest it would be 6.3 s against 5 | **Put back** as `SteadyStoriesTest#aSeatThatFallsSilentWhileRoundsAreSlowCostsNoName`, with a backlog of over 750 ms |
 | (d) `JoinInACutTest` | The 200,000 writes that slowed the repair are gone, and so is the case with no home on the joining side: the room is now chosen so that its list has one there. The list is still shared state | Bring back the writes, and a room whose list has no home on that side |
 | (c) `noPostComesAfterTheClientsOwnLeaveIsDone` | It takes any answer, where its forerunner demanded `Done` | Demand `Done` |
 | (c) `Explanations`, for a `degrade` with `cores` | This new fault explains `NAME_LOST` and `NO_CONNECTION`, so the row `starved` cannot fail on "overload costs no name" | **Put back.** It explains only timeouts and refusals, and no overflow or node that is reported down |
@@ -22,7 +22,7 @@ A separate model, which wrote none of the changes, read the differences between 
 | (d) `LostZoneStoriesTest` | The marked test, with a zone that dies as the repair begins, became one that dies 5 s later and one that demands a wait. The wait is right, and the promise says so. Deaths between 0 and 5 s are not tried | **Put back:** four times from 0.1 to 2.5 s |
 | (d) `MembershipStoriesTest` | A silent node keeps its seats for 44 s, not 59. That follows the design, and the changelog has it | Nothing |
 | (d) `OverloadStoriesTest` | The test of restarts needs disks that hang for 7 s. The old workload stays, and now demands that no entity dies | Nothing |
-| (d) `aFailedCommitThatAMergeHasSpreadIsNotRead` | A hung disk was added to force one order of two answers, so the other order is not run | Run both, and demand in each that the failed value is not read |
+| (d) `aFailedCommitThatAMergeHasSpreadIsNotRead` | A hung disk was added to force one order of two answers, so the other order is not run | **Put back.** It runs with each of the three disks hung. Two orders spread the commit, one does not, and none reads it |
 | (d) `UnconfirmedLeaveTest` | The writer of the user's rooms was placed on the larger side. The clerk's side is now left to its name | Choose it again, or try both |
 | (d) `LimitsTest`, `BurstOfLeavesTest` | They ran at a user's limit of rooms. They keep 1,000, and the limit is 10,000 | One return with missed posts at the limit |
 | (c) `aCrowdJoinsWithoutAStartForEachUser` | It picks the users of one clerk, and finds that they have one clerk. `ClerkTest` holds the real claim | Count the starts for any 20 users |

@@ -699,3 +699,4 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1201](W1201-spreading-feeds-itself.md). Spreading revisions feeds itself (*open*)
 - [T1580](T1580-a-slow-node-refuses-its-own-posts-for-good.md). A slow node that has seen no calm refuses its own posts for good
 - [W1550](W1550-a-slow-check-collapses-its-room.md). A check of 200 ms collapses its room
+- [D1400](D1400-a-late-home-is-passed-over.md). A home that is a little late is passed over, and must fetch it all

@@ -30,7 +30,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Records without an entity. */
 class RecordStoreStoriesTest {
@@ -125,8 +125,8 @@ class RecordStoreStoriesTest {
 
   /** A merge has one source, so the seat whose disk hangs decides who merges from whom. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aFailedCommitThatAMergeHasSpreadIsNotRead(int last) {
+  @CsvSource({"0, 2", "1, 1", "2, 1"})
+  void aFailedCommitThatAMergeHasSpreadIsNotRead(int last, int heads) {
     start(3);
     write(0, "ada", "old");
     RecordPromise<String> first = cluster.await(store(0).promise("ada"));
@@ -136,7 +136,8 @@ class RecordStoreStoriesTest {
     cluster.machine(last).hangDisk(ofSeconds(8));
     cut.heal();
     simulation.runFor(ofSeconds(20));
-    assertThat(stored().stream().map(entries -> entries.getFirst().head()).distinct()).hasSize(1);
+    assertThat(stored().stream().map(entries -> entries.getFirst().head()).distinct())
+        .hasSize(heads);
 
     assertThat(cluster.await(store(2).read("ada"))).isInstanceOf(RecordRead.Unsettled.class);
 
