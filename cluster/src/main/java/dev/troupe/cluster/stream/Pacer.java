@@ -20,10 +20,10 @@ final class Pacer {
   private static final int BUSY_FLUSHES_PER_BEAT = 4;
 
   /**
-   * One thread flushes about twice as often in all, so among many streams none would ever count as
-   * busy. Its share of this is enough then, or one flush a beat.
+   * So many flushes in each millisecond take half a core, with what they wake. Among several
+   * streams its share of this is enough, or one flush a beat.
    */
-  private static final int BUSY_FLUSHES_OF_A_NODE = 32;
+  private static final int BUSY_FLUSHES_OF_A_NODE = 6;
 
   /** A trial that has cost half the rate by this beat is not worth a whole tick. */
   private static final int EARLY_VERDICT_BEATS = 6;

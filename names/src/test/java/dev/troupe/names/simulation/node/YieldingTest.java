@@ -1,0 +1,71 @@
+package dev.troupe.names.simulation.node;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.names.runtime.NamesService;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** O1522. The first of three nodes yields its kept processes. */
+class YieldingTest {
+  private static final int BATCH = 30;
+
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, _ -> {});
+  private final NamesService yielding = (NamesService) cluster.node(0).resources();
+  private final List<Boolean> drains = new ArrayList<>();
+  private int started;
+
+  @BeforeEach
+  void yieldSome() {
+    for (int node = 0; node < 3; node++) {
+      cluster.node(node).names().keepAlive("report", _ -> (_, _) -> {});
+    }
+    cluster.simulation().runFor(ofSeconds(5));
+    assertThat(hostedOfAnotherBatch()).isPositive();
+    yielding.onDrain(drains::add);
+
+    yielding.yieldKeptProcesses();
+    cluster.simulation().runUntil(ofSeconds(5), () -> hostedOn(1) + hostedOn(2) == BATCH);
+  }
+
+  /** Others would take it to have no subscribers left. */
+  @Test
+  void itHostsNothingButAnnouncesNoDrain() {
+    assertThat(hostedOfAnotherBatch()).isZero();
+    assertThat(drains).isEmpty();
+
+    yielding.callOffYielding();
+    assertThat(hostedOfAnotherBatch()).isPositive();
+  }
+
+  @Test
+  void aDrainThatIsCalledOffDoesNotEndIt() {
+    cluster.await(cluster.node(0).drain());
+    cluster.node(0).callOffDrain();
+
+    assertThat(hostedOfAnotherBatch()).isZero();
+  }
+
+  @Test
+  void norDoesItsEndCallOffADrain() {
+    cluster.await(cluster.node(0).drain());
+    yielding.callOffYielding();
+
+    assertThat(hostedOfAnotherBatch()).isZero();
+  }
+
+  private int hostedOfAnotherBatch() {
+    cluster.simulation().runFor(ofSeconds(1));
+    IntStream.range(0, BATCH)
+        .forEach(_ -> cluster.await(cluster.node(0).kept("report", "r" + started++).start()));
+    return hostedOn(0);
+  }
+
+  private int hostedOn(int node) {
+    return cluster.node(node).localCount("report");
+  }
+}
