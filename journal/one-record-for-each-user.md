@@ -63,5 +63,5 @@ That is 1,850 joins a core and second, where the design had reckoned with 4,800.
 - The chat's code has not shrunk: its packages have about 9,900 lines against 9,500, of which 700 convert old folders.
 - `preload` is slower, since it takes the path of a join.
 - A change rewrites its record, which is about 500 KB for 10,000 rooms.
-- Each revision reaches every node from each of its shard's seats, so that cost grows with the cluster.
+- Each revision reached every node from each of its shard's seats, until [nodes named the users that they hold](leases-for-holders.md).
 - A clerk's death stalls the changes of all its users until its lease has run out, where a user's entity used to start beside its caller.

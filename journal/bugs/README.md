@@ -696,7 +696,10 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T1283](T1283-retries-outnumber-posts.md). After a death, retries outnumber the posts eight to one
 - [N1284](N1284-slow-look-ups-ask-every-replica.md). Slow look-ups ask every replica, and a crowd retries as often as one
 - [T1285](T1285-a-stop-in-a-cut-passes-for-a-death.md). The fault run takes a subscriber's own stop in a cut for a death
-- [W1201](W1201-spreading-feeds-itself.md). Spreading revisions feeds itself (*open*)
+- [W1201](W1201-spreading-feeds-itself.md). Spreading revisions feeds itself
+- [W1460](W1460-repeated-joins-crowd-out-the-rest.md). Repeated joins crowd out the rest
+- [W1461](W1461-ready-before-the-conversion-is-known.md). A node is ready before it knows of the conversion
+- [W1462](W1462-a-join-after-its-own-leave-needs-a-pong.md). A join after the session's own leave needs another pong
 - [T1580](T1580-a-slow-node-refuses-its-own-posts-for-good.md). A slow node that has seen no calm refuses its own posts for good
 - [W1550](W1550-a-slow-check-collapses-its-room.md). A check of 200 ms collapses its room
 - [D1400](D1400-a-late-home-is-passed-over.md). A home that is a little late is passed over, and must fetch it all

@@ -1,4 +1,4 @@
-# W1201. Spreading revisions feeds itself (partly open)
+# W1201. Spreading revisions feeds itself
 
 **Found by** a model's run of seven nodes of one core, on the new [records](../one-record-for-each-user.md). It was in no release.
 
@@ -17,8 +17,10 @@ With that the same workload was set up in 37 s on a quiet machine, and passed it
 
 **Test.** `ClerkTest#aJoinThatIsRepeatedBehindASlowListMakesNoMoreWork`, and `SimulatedMembershipsTest#aNodeThatIsLateIsNotSentTheSameRevisionsOverAndOver`. The pause before a resend has no test of its own.
 
-**What is open.** Seven nodes that share four cores had still not finished that set-up when they were stopped after two minutes, and their streams kept ending as too slow. `b09d7e51` takes 78 s there. Grants of 512 revisions did no better, and were not kept. Each revision still travels from each of five seats to every node, and a join is answered before it is spread, so nothing slows a `preload` down to the pace of the leases. That is the next thing to try.
+**What was left.** Seven nodes that share four cores had still not finished that set-up when they were stopped after two minutes, and their streams kept ending as too slow. `b09d7e51` takes 78 s there. Grants of 512 revisions did no better, and were not kept. Each revision still travels from each of five seats to every node, and a join is answered before it is spread, so nothing slows a `preload` down to the pace of the leases.
 
 **Cost.** Under load a leave waits for one more revocation.
 
-**At thirty nodes.** `zone-in-repair`, with one core a node, did not finish its set-up in 240 s on a quiet machine, where `b09d7e51` takes 38 s. [The gate's page](../the-gate-with-durable-posts.md#the-last-runs) has the queues. Mend this before thirty machines are tried.
+**At thirty nodes.** `zone-in-repair`, with one core a node, did not finish its set-up in 240 s on a quiet machine, where `b09d7e51` takes 38 s. [The gate's page](../the-gate-with-durable-posts.md#the-last-runs) has the queues.
+
+**Second fix.** [A revision goes only to the nodes that hold its user](../leases-for-holders.md), and joins [take turns](W1460-repeated-joins-crowd-out-the-rest.md). `zone-in-repair` passes. The test is `SimulatedMembershipsTest#aNodeThatDoesNotHoldAUserNeitherHearsOfItNorHoldsItsChangesUp`.

@@ -10,6 +10,8 @@
 
 **What no fix can do.** If a user's only stay in a room ended by a removal, `3cbd999b` has kept nothing, not even the room's name. A client that does not list that room is told `stays_forgotten`, and no gap. A user of whom nothing at all was kept has no record, and is not told even that.
 
+In two later runs 1 of 300 pairs was such a stay, and no other lacked a gap. To give it one, the client would have to be told of every room that exists. From `b09d7e51` there was none.
+
 **Test.** `MissedStaysTest#aRoomBeginsWithAGapIfAStayInItIsForgotten`, and the tests of the conversion.
 
 **Cost.** Most of those gaps stand for no post. They recur for each new room until the client keeps a cursor.

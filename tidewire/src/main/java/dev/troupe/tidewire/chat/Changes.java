@@ -1,6 +1,9 @@
 package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Context;
+import dev.troupe.tidewire.stays.Effect;
+import dev.troupe.tidewire.stays.Intent;
+import dev.troupe.tidewire.stays.Revision;
 import dev.troupe.tidewire.stays.Version;
 import dev.troupe.topics.Reader;
 import java.util.HashMap;
@@ -8,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's open joins and leaves, one for each room, and what its client has shown for them. It
@@ -25,6 +29,9 @@ final class Changes {
 
   /** It was committed before the client's last challenge. */
   private Version challengedAfter = Version.NONE;
+
+  /** The session's last leave, if nothing else has touched its room since that leave's base. */
+  private @Nullable Revision lastLeave;
 
   Changes(
       Context<SessionMessage> self,
@@ -66,6 +73,26 @@ final class Changes {
     byRoom.remove(room);
     byRoom = byRoom.isEmpty() ? Map.of() : byRoom;
     onAnswer.accept(answer);
+  }
+
+  void onDone(Intent intent, Revision made) {
+    Version base = intent.base();
+    if (intent.effect() instanceof Effect.Out out
+        && base.era() == made.era()
+        && chat.forwarders().heardOf(client.user()) instanceof Heard heard
+        && heard.leavesAlone(out.room(), base.number(), made.version() - 1)) {
+      lastLeave = made;
+    }
+  }
+
+  /**
+   * A join takes no base from the copy, whose last end some node may have yet to hear of. But the
+   * session's own leave has been spread, and its client has asked for that before the join.
+   */
+  Version baseOfAJoin(String room) {
+    return lastLeave != null && lastLeave.effect() instanceof Effect it && it.room().equals(room)
+        ? new Version(lastLeave.era(), lastLeave.version())
+        : Version.NONE;
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -87,8 +88,11 @@ public final class Conversion {
   }
 
   Optional<String> obstacle() {
-    if (!isPending) {
+    if (converted.state() == Future.State.SUCCESS) {
       return Optional.empty();
+    }
+    if (!isPending) {
+      return Optional.of("the chat's check for memberships of an earlier format");
     }
     List<String> absent = Reachability.absentFrom(node);
     String what = "the conversion of the chat's memberships";

@@ -60,15 +60,13 @@ class MemberListsTest {
     var chat = new Chat(node, RestartLimit.DEFAULT);
 
     long started =
-        IntStream.range(0, 1300)
-            .mapToObj(it -> "user " + it)
-            .filter(user -> chat.user(user).id().equals(chat.user("ada").id()))
-            .map(user -> new Person(chat, user, "hall"))
-            .map(person -> chat.user(person.user()).reach().join())
+        IntStream.range(0, 200)
+            .mapToObj(it -> new Person(chat, "user " + it, "hall"))
+            .map(person -> chat.user(person.user()).id())
             .distinct()
             .count();
 
-    assertThat(started).isOne();
+    assertThat(started).as("entities that have served them").isLessThanOrEqualTo(64);
   }
 
   /** W638. */

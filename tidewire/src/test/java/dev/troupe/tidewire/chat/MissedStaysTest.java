@@ -31,8 +31,10 @@ class MissedStaysTest {
   private final Chat chat = home.chat;
   private final Person phone = new Person(chat, "ada");
   private final Person laptop;
+  private final boolean keepsCursor;
 
   MissedStaysTest(boolean keepsCursor) {
+    this.keepsCursor = keepsCursor;
     laptop = new Person(chat, "ada", keepsCursor ? null : Map.of());
     home.close(laptop);
   }
@@ -283,6 +285,22 @@ class MissedStaysTest {
     assertThat(laptop.next(Notice.class)).isInstanceOf(Notice.StaysForgotten.class);
   }
 
+  @Test
+  void aStayIsToldIfItsRoomIsAmongTheLastSixHundred() {
+    stayWith("missed");
+    home.visitOtherRooms(599);
+
+    assertThat(returnAfterANewJoin()).containsExactly("missed", "next");
+  }
+
+  @Test
+  void beyondThoseOnlyACursorIsSparedAGap() {
+    stayWith("missed");
+    home.visitOtherRooms(600);
+
+    assertThat(returnAfterANewJoin()).containsExactly(keepsCursor ? "missed" : "Gap", "next");
+  }
+
   /** W693. */
   @Test
   void aRoomThatItWasInGetsAGapAndLeftThen() {
@@ -356,7 +374,7 @@ class MissedStaysTest {
 
     assertThat(laptop.next(Notice.class)).isInstanceOf(Notice.Left.class);
     assertThat(laptop.takeHeard()).containsExactly("late");
-    laptop.next(Notice.Answer.class);
+    assertThat(laptop.next(Notice.Answer.class)).isEqualTo(new Notice.Done(2));
     assertThat(laptop.say(ROOM, "hello?")).isInstanceOf(Notice.Refused.class);
     assertThat(laptop.events).isEmpty();
   }

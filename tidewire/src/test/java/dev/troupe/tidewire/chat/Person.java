@@ -39,6 +39,8 @@ final class Person implements Client {
   volatile Duration forEachReplayedPost = Duration.ZERO;
   volatile @Nullable Cursor cursor;
 
+  volatile boolean keepsCursor = true;
+
   /** If it keeps this, it brings no cursor. */
   volatile @Nullable Map<String, Position> left;
 
@@ -85,7 +87,7 @@ final class Person implements Client {
 
   @Override
   public Optional<Cursor> cursor() {
-    return Optional.ofNullable(returning && left == null ? cursor : null);
+    return Optional.ofNullable(returning && left == null && keepsCursor ? cursor : null);
   }
 
   @Override

@@ -78,6 +78,16 @@ class ConversionTest {
     }
   }
 
+  /** W1461. */
+  @Test
+  void aNodeIsNotReadyBeforeItHasLookedForEarlierMemberships() {
+    try (Node node = start(Node.builder().unsafeSingleCopy())) {
+      storeEarlierUsers(node);
+
+      assertThat(new Conversion(node).obstacle()).isPresent();
+    }
+  }
+
   @Test
   void itWaitsForANodeThatIsAwayAndNamesIt(@TempDir Path folder) {
     try (var cluster = new InJvmCluster().init(folder, 4)) {

@@ -57,6 +57,7 @@ class ChallengeTest {
     assertThat(type(laptop.ask("join", "attic"))).isEqualTo("done");
 
     assertThat(ask("leave")).isEqualTo("done");
+    assertThat(ask("join")).isEqualTo("done");
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.troupe.process.supervision.DynamicSupervisor;
 import dev.troupe.process.supervision.DynamicSupervisorSpec;
 import dev.troupe.state.Write;
 import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.stays.Stays;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -153,6 +155,32 @@ class LimitsTest {
     back.hear("meanwhile");
     assertThat(back.numbersHeard())
         .containsExactlyElementsOf(Stream.concat(said.stream(), Stream.of(last)).toList());
+    assertThat(back.heard("gap")).isEmpty();
+  }
+
+  @Test
+  void soDoesOneInAsManyRoomsAsAUserMayHave() throws IOException {
+    start(Limits.DEFAULT.withFramesPerSecond(100_000));
+    var rooms = IntStream.range(0, Stays.MAX_OPEN).mapToObj(i -> "room " + i).toList();
+    rooms.stream().gather(Gatherers.windowFixed(1000)).forEach(some -> enroll("busy", some));
+    var poster = signIn("busy");
+    await().atMost(PATIENCE).until(() -> poster.heard("live").size() == rooms.size());
+    Map<String, String> before = poster.positions();
+    for (String room : rooms) {
+      long id = poster.post(room, "missed");
+      if (room.endsWith("99")) {
+        poster.answerTo(id);
+      }
+    }
+    await().atMost(PATIENCE).until(() -> poster.heard("post").size() == rooms.size());
+
+    var back = resume("busy", before);
+
+    await()
+        .atMost(PATIENCE)
+        .until(() -> back.heard("live").size() == rooms.size() || !back.isOpen());
+    assertThat(back.heard("post")).hasSize(rooms.size());
+    assertThat(back.positions()).isEqualTo(poster.positions());
     assertThat(back.heard("gap")).isEmpty();
   }
 

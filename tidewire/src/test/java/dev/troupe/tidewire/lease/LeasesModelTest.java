@@ -22,7 +22,16 @@ class LeasesModelTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"RECOUNT", "WAIT_AFTER_A_RESTART", "CHECK_AFTER_A_LAPSE", "MAJORITY"})
+  @ValueSource(
+      strings = {
+        "RECOUNT",
+        "WAIT_AFTER_A_RESTART",
+        "CHECK_AFTER_A_LAPSE",
+        "MAJORITY",
+        "MAKE_UP",
+        "HOLE_IS_AN_ADMISSION",
+        "READ_AFTER_MOST_KNOW"
+      })
   void withoutAnyOneRuleSomeNodeDoes(String rule) throws Exception {
     assertThat(search("-DWITHOUT=" + rule)).contains("pan:1: assertion violated");
   }

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.view.View;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.node.Node;
 import dev.troupe.simulator.TestCluster;
@@ -292,6 +293,29 @@ class SimulatedMembershipsTest {
     cluster.advance(ofSeconds(5));
     assertThat(IntStream.range(0, 7).filter(it -> cluster.application(it).heard > 0))
         .containsExactly(1);
+  }
+
+  /** Two seats are cut off while a node begins to hold the user, and only they get the news. */
+  @Test
+  void aSeatThatLearnsLateOfAHolderMakesUpWhatItHasLeftOut() {
+    TestCluster<Site> cluster = plan(7).start(1);
+    cluster.advance(ofSeconds(4));
+    View view = cluster.node(0).cluster().view().orElseThrow();
+    List<String> seats = view.group(view.shardOf(Memberships.STAYS_OF + "ada")).seats();
+    int[] seated = IntStream.range(0, 7).filter(it -> seats.contains("n" + it)).toArray();
+    int[] others = IntStream.range(0, 7).filter(it -> !seats.contains("n" + it)).toArray();
+    List<Revision> news = List.of(new Revision("ada", 0, 1, null));
+
+    try (var _ = cluster.isolate(seated[0], seated[1], others[1])) {
+      cluster.run(others[0], site -> cluster.await(site.hold("ada")));
+      cluster.run(
+          others[1], site -> assertThat(site.memberships.leases().spread(news)).isNotDone());
+      cluster.advance(ofMillis(100));
+      cluster.kill(others[1]);
+    }
+    cluster.advance(ofSeconds(2));
+
+    assertThat(cluster.application(others[0]).known).containsEntry("ada", 1L);
   }
 
   private static List<String> usersWithSpares(TestCluster<Site> cluster) {
