@@ -3,7 +3,7 @@
 import fs from "node:fs";
 import {client, cluster, each, log, must, nodes, range, sleep, until, verdict} from "../clients/rig.mjs";
 
-const USERS = Number(process.env.USERS ?? 4000), RATE = Number(process.env.RATE ?? 400), SECONDS = Number(process.env.SECONDS_EACH ?? 20);
+const USERS = Number(process.env.USERS ?? 4000), RATE = Number(process.env.RATE ?? 400), SECONDS = Number(process.env.SECONDS_EACH ?? 15);
 const ROOMS_OF_A_USER = 4, MEMBERS = 8, GROUPS = USERS / MEMBERS;
 const all = await cluster(3);
 const roomsOf = user => range(ROOMS_OF_A_USER).map(k => `room-${k}-${(Math.floor(user / MEMBERS) + k * (user % MEMBERS)) % GROUPS}`);

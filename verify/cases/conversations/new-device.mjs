@@ -43,16 +43,17 @@ function judge(what, page) {
   if (wrong >= 0) faults.push(`${what}: "${shown[wrong]}" in place of "${owed[wrong]}"`);
 }
 async function newDevice(what) {
-  const took = [];
+  const took = [], signedIn = [];
   for (const i of nodes.slice(0, 3)) {
     const began = performance.now(), device = client("ada", i);
+    device.on("signed_in", () => signedIn.push(Math.round(performance.now() - began)));
     const page = await device.conversations();
     took.push(Math.round(performance.now() - began));
     judge(what, page);
     await until(() => new Set(device.of("live").map(it => it.room)).size === ROOMS, 60000);
     device.close();
   }
-  log(`${what}: three new devices had their lists after`, took, "ms");
+  log(`${what}: three new devices had their lists after`, took, "ms, of which signing in took", signedIn);
   if (Math.max(...took) > LIMIT_MILLIS) faults.push(`${what}: it took ${Math.max(...took)} ms`);
 }
 async function awake() {

@@ -24,19 +24,21 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the marks that one node has taken. A user's first is written at once, and those that
+ * Writes the marks that one node has taken. A user's first is written within a tick, and those that
  * follow share a write. All users share a budget, so more marks make each write take more of them,
  * and do not slow posts down. Thread-safe.
  */
 final class MarkWriter {
   private static final Duration TO_ANSWER = Duration.ofSeconds(10);
   private static final Duration BETWEEN_WRITES = Duration.ofSeconds(1);
-  private static final Duration TICK = Duration.ofMillis(20);
+
+  /** Writes that begin together share their messages, syncs and wake-ups. */
+  private static final Duration TICK = Duration.ofMillis(100);
 
   /** A promise is kept for so long after a write, which spares the next a round trip and a sync. */
   private static final Duration PROMISE_KEPT = Duration.ofSeconds(30);
 
-  private static final int WRITES_A_CORE_AND_TICK = 10;
+  private static final int WRITES_A_CORE_AND_TICK = 50;
   private static final int MOST_OPEN = 1024;
   private static final int MOST_FAILURES = 20;
 
@@ -44,8 +46,6 @@ final class MarkWriter {
   private static final int MARKS_A_WRITE = 128;
 
   private sealed interface Message {}
-
-  private record Due() implements Message {}
 
   private record Tick() implements Message {}
 
@@ -131,7 +131,7 @@ final class MarkWriter {
       }
     }
     if (wakes) {
-      process.send(new Due());
+      process.send(new Tick());
     }
     return batch.written.copy().orTimeout(TO_ANSWER.toMillis(), TimeUnit.MILLISECONDS);
   }
@@ -160,11 +160,7 @@ final class MarkWriter {
 
   private void onMessage(Context<Message> self, Message message) {
     switch (message) {
-      case Due _ -> look(self);
-      case Tick _ -> {
-        budget = Math.min(writesATick, budget + writesATick);
-        look(self);
-      }
+      case Tick _ -> look(self);
       case Rested(var user) -> onRested(self, user);
       case Unused(var user, long writes) -> {
         synchronized (lock) {
@@ -175,13 +171,16 @@ final class MarkWriter {
   }
 
   private void look(Context<Message> self) {
-    while (budget > 0 && open < MOST_OPEN) {
+    budget = Math.min(writesATick, budget + writesATick);
+    for (boolean isFirst = true; budget > 0 && open < MOST_OPEN; isFirst = false) {
       Account account;
       synchronized (lock) {
         account = line.poll();
-        if (account == null) {
+        if (account == null && isFirst) {
           isLookDue = false;
           return;
+        } else if (account == null) {
+          break;
         }
         if (account.writing == null) {
           account.writing = account.waiting;
