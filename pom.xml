@@ -58,6 +58,7 @@
         <module>protobuf</module>
         <module>kotlin</module>
         <module>spring</module>
+        <module>tidewire-client</module>
         <module>deploy/bom</module>
         <module>deploy/check</module>
       </modules>

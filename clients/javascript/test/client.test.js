@@ -164,7 +164,8 @@ test("a snapshot with the most and longest rooms is resumed in parts that fit", 
 test("a post whose connection ends is sent again unchanged, and is told once", async context => {
   const stage = new Stage(context);
   const data = {file: "cat.png"};
-  stage.answer = () => (stage.sockets.length === 1 ? stage.drop() : {type: "accepted", number: 2});
+  const receipt = {number: 2, position: "b-2", repeat: false};
+  stage.answer = () => (stage.sockets.length === 1 ? stage.drop() : {type: "accepted", ...receipt});
   const accepted = stage.chat.post("hall", {data});
   data.file = "changed";
   await stage.pass(1000);
@@ -176,7 +177,7 @@ test("a post whose connection ends is sent again unchanged, and is told once", a
     {...post, position: "b-2"},
   );
 
-  assert.deepEqual(await accepted, {number: 2});
+  assert.deepEqual(await accepted, receipt);
   assert.deepEqual([second.key, second.data], [first.key, {file: "cat.png"}]);
   assert.deepEqual(
     stage.eventsOf("post").map(each => each.author),
@@ -498,6 +499,7 @@ test("marks are watched only for a listener, on each connection, and move no pos
   assert.equal(stage.sentOf("watch_reads").length, 0);
   const heard = [];
   stage.chat.on("read", mark => heard.push(mark.user));
+  await settle();
   stage.tell({type: "live", room: "hall", position: place(1)});
   stage.tell({type: "read", room: "hall", user: "bob", number: 5, through: place(5)});
   stage.drop();

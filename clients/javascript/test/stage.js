@@ -1,5 +1,6 @@
 // A client whose sockets and clock are in the test's hands.
-import {Tidewire} from "../src/index.js";
+// With TIDEWIRE_JAVA and CLASSPATH set, it is the Java client.
+const {Tidewire} = await import(process.env.TIDEWIRE_JAVA ? "./java-client.js" : "../src/index.js");
 
 const STEP_MILLIS = 50;
 
