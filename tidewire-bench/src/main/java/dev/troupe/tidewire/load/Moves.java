@@ -18,7 +18,7 @@ final class Moves {
   /** So many seconds before a kill the node begins to save its clients. */
   private static final double LEAD = 2;
 
-  /** Between machines they must also be sent, through streams that may be seconds behind. */
+  /** Between machines they must also be sent, and a dense node has 100 MB of them. */
   private static final double LEAD_TO_SEND = 10;
 
   private static final Duration TO_SEND = Duration.ofSeconds(5);
@@ -41,12 +41,12 @@ final class Moves {
   private volatile boolean draining;
 
   /** For a node that starts at {@code now}. */
-  Moves(Crowd crowd, double now, boolean sharesFolder) {
+  Moves(Crowd crowd, double now, NodePlan plan) {
     this.crowd = crowd;
     this.stage = crowd.stage();
     this.hosting = new Hosting(stage.world());
-    this.sharesFolder = sharesFolder;
-    this.courier = new Courier(stage);
+    this.sharesFolder = plan.oneClock();
+    this.courier = new Courier(stage, plan.addresses());
     int past = hosting.movesBy(now);
     first = IntStream.range(0, past).filter(this::stopsThisNode).max().orElse(0);
     int all = hosting.moves().size();
