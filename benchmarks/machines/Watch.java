@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.FileWriter;
 import java.io.IOException;
 import java.io.Writer;
+import java.lang.instrument.Instrumentation;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
@@ -38,7 +39,7 @@ import java.util.regex.Pattern;
  * new queue needs no new line here. Each second it writes the node's metrics, every number and size
  * in those objects, and how long the protocols' threads and the workers kept a task waiting.
  *
- * <pre>--add-opens=java.base/java.lang=ALL-UNNAMED -javaagent:watch.jar=PATH_STEM</pre>
+ * <pre>jcmd PID JVMTI.agent_load watch.jar PATH_STEM</pre>
  */
 public final class Watch {
   private static final String OURS = "dev.troupe.";
@@ -65,7 +66,9 @@ public final class Watch {
 
   private Watch() {}
 
-  public static void premain(String stem) {
+  public static void agentmain(String stem, Instrumentation jvm) {
+    var opens = Map.of("java.lang", Set.of(Watch.class.getModule()));
+    jvm.redefineModule(Thread.class.getModule(), Set.of(), Map.of(), opens, Set.of(), Map.of());
     Watch watch = new Watch();
     start("watch-queues", () -> watch.queues(new Sink(stem + ".queues")));
     start("watch-meters", () -> watch.meters(new Sink(stem + ".meters")));

@@ -52,7 +52,7 @@ def thread_totals(pid):
     with contextlib.suppress(OSError):  # The node has ended.
         for thread in Path(f"/proc/{pid}/task").iterdir():
             with contextlib.suppress(OSError):
-                kind = re.sub(r"^troupe-|-n\d*|[-# \d]+$", "", (thread / "comm").read_text().strip().replace("troupe-n", "n"))
+                kind = re.sub(r"^troupe-(n\d+-)?|-n\d*|[-# \d]+$", "", (thread / "comm").read_text().strip())
                 ran, waited, _ = (thread / "schedstat").read_text().split()
                 totals[thread.name] = kind, int(ran) / 1e9, int(waited) / 1e9
     return totals
@@ -76,21 +76,28 @@ class Watcher:
         folder = Path(f"{self.stem}.agent")
         subprocess.run([f"{self.jdk}/bin/javac", "-proc:none", "-cp", ROOT / "tidewire-bench/target/lib/*", "-d", folder, HERE / "Watch.java"], check=True)
         with zipfile.ZipFile(folder / "watch.jar", "w") as jar:
-            jar.writestr("META-INF/MANIFEST.MF", "Premain-Class: Watch\n")
+            jar.writestr("META-INF/MANIFEST.MF", "Agent-Class: Watch\n")
             for file in folder.glob("*.class"):
                 jar.write(file, file.name)
         return folder / "watch.jar"
 
     def java_options(self):
-        options = (f"--add-opens=java.base/java.lang=ALL-UNNAMED -javaagent:{self.agent}={self.stem} "
-                   f"-Xlog:gc,gc+phases,safepoint:file={self.stem}.gc-%p:timemillis:filecount=0 -Xlog:async")
+        return (f"-Xlog:gc,gc+phases,safepoint:file={self.stem}.gc-%p:timemillis:filecount=0 -Xlog:async "
+                "-XX:+EnableDynamicAgentLoading -XX:+UnlockDiagnosticVMOptions -XX:+DebugNonSafepoints")
+
+    def attach(self):
+        """A JVM that starts with an agent would refuse its ahead-of-time cache."""
+        agents = {self.agent: self.stem}
         if profiler := os.environ.get("ASYNC_PROFILER"):
             Path(f"{self.stem}.profile").mkdir(exist_ok=True)
-            options += (f" -agentpath:{profiler}=start,event=cpu,interval={SAMPLE_MS}ms,threads,collapsed,loglevel=error,"
-                        f"loop={PROFILE_SECONDS}s,file={self.stem}.profile/%t.txt")
-        return options
+            agents[profiler] = (f"start,event=cpu,interval={SAMPLE_MS}ms,threads,collapsed,loglevel=error,"
+                                f"loop={PROFILE_SECONDS}s,file={self.stem}.profile/%t.txt")
+        for agent, options in agents.items():
+            subprocess.run([f"{self.jdk}/bin/jcmd", str(self.pid), "JVMTI.agent_load", agent, f'"{options}"'])
 
     def note(self, line):
+        if line.startswith('{"line":"Started"'):
+            threading.Thread(target=self.attach, daemon=True).start()
         if not line.startswith('{"line":"Sample"'):
             self.log.write(f"{time.time():.3f} {line.rstrip()}\n")
 
