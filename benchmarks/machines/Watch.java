@@ -142,7 +142,8 @@ public final class Watch {
     }
     for (Object loop : all("ProtocolThread")) {
       Object step = ((Queue<?>) get(loop, "steps")).peek();
-      long due = step == null ? System.nanoTime() : (long) get(loop, "origin") + (long) get(step, "due");
+      long due =
+          step == null ? System.nanoTime() : (long) get(loop, "origin") + (long) get(step, "due");
       noteWait(((Thread) get(loop, "thread")).getName().replaceAll("troupe-|-n\\d+", ""), due);
     }
     for (Class<?> stage : stages) {
@@ -160,11 +161,10 @@ public final class Watch {
   private Map<String, Long> row() throws IllegalAccessException {
     Map<String, Long> row = new HashMap<>();
     synchronized (noted) {
-      noted.forEach(
-          (name, values) -> {
-            row.put(name + ".mean", Math.round(values.getAverage()));
-            row.put(name + ".max", values.getMax());
-          });
+      noted.forEach((name, values) -> {
+        row.put(name + ".mean", Math.round(values.getAverage()));
+        row.put(name + ".max", values.getMax());
+      });
       noted.clear();
     }
     for (var kind : found.entrySet()) {
@@ -229,7 +229,8 @@ public final class Watch {
       if (it.getClass().getName().startsWith(OURS)) {
         List<Object> alike = byClass.computeIfAbsent(it.getClass(), _ -> new ArrayList<>());
         alike.add(it);
-        for (Field field : alike.size() > MOST_OF_A_CLASS ? List.<Field>of() : fields(it.getClass())) {
+        for (Field field :
+            alike.size() > MOST_OF_A_CLASS ? List.<Field>of() : fields(it.getClass())) {
           if (!field.getType().isPrimitive() && field.get(it) instanceof Object part) {
             open.add(part);
           }
@@ -311,15 +312,14 @@ public final class Watch {
       var values = new StringJoiner(",");
       Map<String, Long> whole = new TreeMap<>(row);
       last.keySet().forEach(name -> whole.putIfAbsent(name, 0L));
-      whole.forEach(
-          (name, value) -> {
-            if (numbers.putIfAbsent(name, numbers.size()) == null) {
-              names.add('"' + name + '"');
-            }
-            if (!value.equals(last.put(name, value))) {
-              values.add(numbers.get(name) + "," + value);
-            }
-          });
+      whole.forEach((name, value) -> {
+        if (numbers.putIfAbsent(name, numbers.size()) == null) {
+          names.add('"' + name + '"');
+        }
+        if (!value.equals(last.put(name, value))) {
+          values.add(numbers.get(name) + "," + value);
+        }
+      });
       out.write(
           "{%s\"t\":%d,\"names\":[%s],\"v\":[%s]}\n"
               .formatted(first, System.currentTimeMillis(), names, values));
