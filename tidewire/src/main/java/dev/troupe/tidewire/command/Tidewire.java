@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.command;
 
+import dev.troupe.tidewire.training.EarlyClasses;
 import java.util.Locale;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
@@ -29,6 +30,7 @@ public final class Tidewire {
     Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT); // Programs read what it prints.
     System.getProperties()
         .putIfAbsent("logback.configurationFile", "dev/troupe/tidewire/command/logback.xml");
+    EarlyClasses.initialiseIfCached();
     System.exit(commandLine().execute(arguments));
   }
 

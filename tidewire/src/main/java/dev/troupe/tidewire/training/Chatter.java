@@ -18,7 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One device of one user. Its requests block, one at a time, and tell only whether they worked. */
 final class Chatter {
-  private static final long PATIENCE_SECONDS = 15;
+  private static final long PATIENCE_SECONDS = 8;
   private static final int SIGN_IN = 0;
 
   private final HttpClient http;

@@ -79,6 +79,13 @@ final class LoopbackServers implements AutoCloseable {
     }
   }
 
+  /** Sends it STOP or CONT. To the others, a stopped server is one beyond a cut. */
+  void signal(int server, String name) throws IOException, InterruptedException {
+    if (running.get(server) instanceof Process process) {
+      new ProcessBuilder("sh", "-c", "kill -s " + name + " " + process.pid()).start().waitFor();
+    }
+  }
+
   /** Has it drain and exit, as at a deployment. */
   void stop(int server) throws InterruptedException {
     if (running.get(server) instanceof Process process) {

@@ -26,6 +26,12 @@ public final class Training {
   private static final int SERVERS = 4;
   private static final int TRAINED = 0;
   private static final int VICTIM = 3;
+
+  /** In place of a server: the device keeps its connection, or does nothing at all. */
+  private static final int STAY = -1;
+
+  private static final int NOWHERE = -2;
+  private static final Duration OUTLASTS_A_LEASE = Duration.ofSeconds(4);
   private static final int DEVICES = 600;
   private static final int USERS = 400;
   private static final int ROOMS_OF_USER = 8;
@@ -100,9 +106,19 @@ public final class Training {
     all(device -> join(device, device % 2 == 0 ? TRAINED : VICTIM));
     all(device -> chat(device, device % 2 == 0 ? TRAINED : 1 + device % 3, 8));
 
-    progress.accept("Killing a server ...");
+    progress.accept("Pausing the server that is being trained ...");
+    servers.signal(TRAINED, "STOP");
+    all(device -> chat(device, device % 2 == 0 ? NOWHERE : 1 + device % 3, 3));
+    Thread.sleep(OUTLASTS_A_LEASE);
+    servers.signal(TRAINED, "CONT");
+    all(device -> chat(device, device % 2 == 0 ? STAY : VICTIM, 3));
+
+    progress.accept("Killing another ...");
+    servers.signal(VICTIM, "STOP");
+    all(device -> chat(device, device % 2 == 0 ? STAY : NOWHERE, 3));
+    Thread.sleep(OUTLASTS_A_LEASE);
     servers.kill(VICTIM);
-    all(device -> chat(device, TRAINED, 16));
+    all(device -> chat(device, TRAINED, 12));
 
     progress.accept("Bringing it back ...");
     CompletableFuture<URI> back = servers.start(VICTIM, QUICK);
@@ -128,8 +144,8 @@ public final class Training {
   private void chat(int device, int server, int requests) throws InterruptedException {
     Chatter chatter = devices.get(device);
     var random = ThreadLocalRandom.current();
-    for (int request = 0; request < requests; request++) {
-      if (request % 4 == 0 || !chatter.isConnected()) {
+    for (int request = 0; request < requests && server != NOWHERE; request++) {
+      if (server != STAY && (request % 4 == 0 || !chatter.isConnected())) {
         insist(() -> chatter.connect(urls.get(server)));
         chatter.watch(userOf(random.nextInt(DEVICES)));
       }

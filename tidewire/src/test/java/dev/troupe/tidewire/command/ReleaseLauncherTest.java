@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,5 +49,34 @@ class ReleaseLauncherTest {
 
     assertThat(run.start().inputReader().readAllAsString())
         .containsPattern(" MaxGCPauseMillis += " + millis + " ");
+  }
+
+  @Test
+  void aServerIsGivenTheCacheOfItsOwnJarsAndNoOther(@TempDir Path home) throws IOException {
+    Path launcher = Files.createDirectory(home.resolve("bin")).resolve("tidewire");
+    Files.copy(Path.of("../deploy/launcher"), launcher);
+    Path lib = Files.createDirectory(home.resolve("lib"));
+    Files.writeString(lib.resolve("collector.options"), "-XX:+UseG1GC");
+    Files.writeString(lib.resolve("a.jar"), "one");
+    assertThat(outputOf(launcher, "serve")).doesNotContain(".aot", "cold");
+
+    Matcher named = Pattern.compile("tidewire.cache = (.*)").matcher(outputOf(launcher, "train"));
+    assertThat(named.find()).isTrue();
+    Files.createDirectory(home.resolve("cache"));
+    Files.writeString(Path.of(named.group(1)), "not a cache");
+    assertThat(outputOf(launcher, "serve"))
+        .containsPattern("AOTCache += " + Pattern.quote(named.group(1)))
+        .as("a damaged one does not stop the JVM")
+        .contains("Could not find or load main class");
+
+    Files.writeString(lib.resolve("a.jar"), "two");
+    assertThat(outputOf(launcher, "serve")).contains("nodes start cold").doesNotContain(".aot");
+  }
+
+  private static String outputOf(Path launcher, String command) throws IOException {
+    var run = new ProcessBuilder("sh", launcher.toString(), command).redirectErrorStream(true);
+    run.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    run.environment().put("JAVA_OPTS", "-XX:+PrintFlagsFinal -XshowSettings:properties");
+    return run.start().inputReader().readAllAsString();
   }
 }
