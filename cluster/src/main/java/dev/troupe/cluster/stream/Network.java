@@ -15,6 +15,11 @@ public interface Network {
   /** Runs a task after those already waiting. The only method that other threads call. */
   void execute(Runnable task);
 
+  /** Whether a recovery could use any CPU that is saved. */
+  default boolean isRecovering() {
+    return false;
+  }
+
   /** Runs a task after a delay. */
   void schedule(long delayNanos, Runnable task);
 

@@ -9,12 +9,21 @@ import java.util.function.LongSupplier;
  * <p>A packet costs far more than a frame, so a busy stream is cheaper on the beat. But senders who
  * wait for each answer are merely slowed by it. The two cannot be told apart from outside, so a
  * busy stream tries the beat for a tick, and keeps it only if about as many bytes pass as before.
+ *
+ * <p>While its node recovers from a fault it keeps to a longer beat without a trial. Packets and
+ * the wake-ups that they cause take a third of a busy node's CPU, and the recovery gets what is
+ * left.
  */
 final class Pacer {
   /** The beat grows by a millisecond for so many streams, which bounds a busy node's packets. */
   private static final int STREAMS_A_MILLISECOND = 5;
 
   private static final int LONGEST_BEAT_MILLIS = 10;
+
+  /** A post takes four hops, and admission's probe two, which must stay below its target. */
+  private static final long BEAT_IN_A_RECOVERY = 5 * Timing.MILLISECOND;
+
+  private static final int TICKS_AFTER_A_RECOVERY = 4;
 
   /** With fewer flushes than this in a beat there is little to save. */
   private static final int BUSY_FLUSHES_PER_BEAT = 4;
@@ -45,6 +54,7 @@ final class Pacer {
   private int beats;
   private long ticksInState;
   private int restTicks;
+  private int recoveryTicks;
   private double rateOffBeat;
   private long tickedAt;
   private long bytesAtTick;
@@ -99,6 +109,14 @@ final class Pacer {
     bytesAtTick = bytesPassed.getAsLong();
     flushesAtTick = flushes;
     ticksInState++;
+    recoveryTicks = network.isRecovering() ? TICKS_AFTER_A_RECOVERY : recoveryTicks - 1;
+    if (recoveryTicks > 0) {
+      beat = Math.max(beat, BEAT_IN_A_RECOVERY);
+      onBeat = true;
+      ticksInState = TICKS_BEFORE_RECHECK;
+      return;
+    }
+    recoveryTicks = 0;
     if (onBeat && ticksInState == 1 && rate < TOLERATED_RATE * rateOffBeat) {
       failTrial();
     } else if (onBeat && (ticksInState >= TICKS_BEFORE_RECHECK || rate < rateOffBeat / 2)) {

@@ -58,6 +58,7 @@ final class SocketNetwork implements Network {
   private final IntPredicate isHeavyAfter;
   private final @Nullable HandshakeGuard handshakes;
   private final HostResolver resolver;
+  private volatile @Nullable Scheduler workers;
   private volatile boolean outOfMemory;
 
   SocketNetwork(
@@ -79,7 +80,13 @@ final class SocketNetwork implements Network {
   }
 
   void shareWith(Scheduler workers) {
+    this.workers = workers;
     loop.shareWith(workers);
+  }
+
+  @Override
+  public boolean isRecovering() {
+    return workers instanceof Scheduler shared && shared.isBehindWithRecovery();
   }
 
   @Nullable LoopThread threadInCharge() {

@@ -2,6 +2,7 @@ package dev.troupe.process.schedule;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A process is in each queue at most once, which bounds them.
  */
 final class DeferredTasks {
+  /** A calm node has a few at a time, from clients that come and go. */
+  private static final int BACKLOG = 512;
+
   private final Waves signals = new Waves();
   private final Waves recovery = new Waves();
   private final int firstSlot;
@@ -35,6 +39,11 @@ final class DeferredTasks {
 
   boolean isEmpty() {
     return signals.isEmpty() && recovery.isEmpty();
+  }
+
+  /** Whether so many wait that the node is in a recovery, and short of CPU. */
+  boolean hasBacklog() {
+    return signals.size.sum() + recovery.size.sum() >= BACKLOG;
   }
 
   /** Whether signals are overdue. */
@@ -72,6 +81,7 @@ final class DeferredTasks {
     private static final long PRECISION_NANOS = 1_000_000;
 
     private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
+    private final LongAdder size = new LongAdder();
     private volatile long waveBegan = System.nanoTime();
     private volatile long lastTask = waveBegan;
 
@@ -81,12 +91,14 @@ final class DeferredTasks {
         waveBegan = now;
       }
       noteTaskAt(now);
+      size.increment();
       tasks.add(task);
     }
 
     @Nullable Task poll() {
       Task task = tasks.poll();
       if (task != null) {
+        size.decrement();
         noteTaskAt(System.nanoTime());
       }
       return task;
