@@ -30,9 +30,9 @@ final class RecordLine {
     this.host = host;
   }
 
-  /** No commit waits behind these. 20,000 a second must fit, also if each takes 100 ms. */
+  /** No commit waits behind these. A crowd must get through, also if a slow seat takes a second. */
   static RecordLine ofReads(Host<?> host) {
-    return new RecordLine(host, 2048);
+    return new RecordLine(host, 8192);
   }
 
   static RecordLine ofWrites(Host<?> host) {

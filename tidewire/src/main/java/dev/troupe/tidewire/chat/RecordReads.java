@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordReads {
   /** Twice what the log sends at once, so that it never runs dry. */
-  static final int AT_ONCE = 4096;
+  static final int AT_ONCE = 16_384;
 
   private record Waiter(String user, WorkClass urgency, CompletableFuture<Forwarders.Copy> copy) {}
 

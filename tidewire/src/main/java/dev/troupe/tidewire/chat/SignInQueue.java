@@ -13,55 +13,45 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
- * Lets a crowd of clients sign in a few thousand at a time. Otherwise each step of a sign-in waits
- * behind the whole crowd's, so that all finish late, and their reads time out. Thread-safe.
+ * Lets a crowd of clients sign in as fast as the workers have time for it. Otherwise each step of a
+ * sign-in waits behind the whole crowd's, and so do the clients that only wait for their rooms.
+ *
+ * <p>It begins a slice, and queues the next as recovery, behind the turns that wait by then. So it
+ * keeps the workers' queue short, and does not care how long a read takes. Thread-safe.
  */
 final class SignInQueue {
-  /** A core signs in so many in some 50 ms, which is how long a read takes on a busy node. */
-  private static final int AT_ONCE =
-      Math.max(2048, 1024 * Runtime.getRuntime().availableProcessors());
+  private static final int SLICE = 512;
 
-  private static final int BATCH = 256;
+  /** More are not open at once, however slow their reads are. */
+  static final int MOST_OPEN = 32_768;
 
   /** So few are no crowd, and need not give way to posts. */
   private static final int A_FEW = 16;
 
-  /**
-   * A sign-in may never end, as in a cut. So half of those that are open stop counting so often.
-   */
+  /** A sign-in may never end, as in a cut. So half of those that are open stop counting so often. */
   private static final Duration HALF_LIFE = Duration.ofMillis(250);
 
   private static final int TICKS_A_SECOND = (int) Duration.ofSeconds(1).dividedBy(HALF_LIFE);
 
+  private enum Call {
+    TICK,
+    LOOK,
+    NEXT_SLICE
+  }
+
   private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicInteger open = new AtomicInteger();
+  private final AtomicInteger endedLately = new AtomicInteger();
   private volatile int crowdedTicks;
 
-  /** It begins the sign-ins that have waited, since what a session begins would end with it. */
-  private final Pid<Boolean> usher;
+  private final Pid<Call> usher;
 
   SignInQueue(Processes node) {
-    usher =
-        node.spawn(
-            new Behavior<Boolean>() {
-              @Override
-              public void onStart(Context<Boolean> self) {
-                self.sendEvery(HALF_LIFE, true);
-              }
-
-              @Override
-              public void onMessage(Context<Boolean> self, Boolean isTimer) {
-                if (isTimer) {
-                  boolean areMany = open.getAndUpdate(count -> count / 2) > BATCH;
-                  crowdedTicks = areMany ? TICKS_A_SECOND : Math.max(0, crowdedTicks - 1);
-                }
-                admit();
-              }
-            });
+    usher = node.spawn(new Usher());
   }
 
   <T> CompletableFuture<T> add(Supplier<CompletableFuture<T>> begin) {
-    if (waiting.isEmpty() && open.get() < AT_ONCE) {
+    if (waiting.isEmpty() && open.get() < SLICE) {
       return (open.getAndIncrement() < A_FEW ? WorkClass.LIVE : WorkClass.RECOVERY).call(begin);
     }
     var turn = new CompletableFuture<Boolean>();
@@ -75,25 +65,70 @@ final class SignInQueue {
     boolean isFirst = waiting.isEmpty();
     waiting.add(begin);
     if (isFirst) {
-      usher.send(false);
+      usher.send(Call.LOOK);
     }
   }
 
   /** Whether many were signing in at once within the last second. */
   boolean isCrowded() {
-    return crowdedTicks > 0 || open.get() > BATCH;
+    return crowdedTicks > 0 || areMany();
   }
 
   void onSignedIn() {
-    if (open.updateAndGet(count -> Math.max(0, count - 1)) % BATCH == 0 && !waiting.isEmpty()) {
-      usher.send(false);
+    endedLately.incrementAndGet();
+    if (open.updateAndGet(count -> Math.max(0, count - 1)) == MOST_OPEN - SLICE) {
+      usher.send(Call.LOOK);
     }
   }
 
-  private void admit() {
-    while (open.get() < AT_ONCE && waiting.poll() instanceof Runnable next) {
-      open.incrementAndGet();
-      WorkClass.RECOVERY.run(next);
+  private boolean areMany() {
+    return open.get() >= SLICE || !waiting.isEmpty();
+  }
+
+  /** While many end, those that are open are real. */
+  private void onTick() {
+    crowdedTicks = areMany() ? TICKS_A_SECOND : Math.max(0, crowdedTicks - 1);
+    if (endedLately.getAndSet(0) < SLICE) {
+      open.updateAndGet(count -> count / 2);
     }
+  }
+
+  /** It begins the sign-ins that have waited, since what a session begins would end with it. */
+  private final class Usher implements Behavior<Call> {
+    private boolean isDue;
+
+    @Override
+    public void onStart(Context<Call> self) {
+      self.sendEvery(HALF_LIFE, Call.TICK);
+    }
+
+    @Override
+    public void onMessage(Context<Call> self, Call call) {
+      if (call == Call.TICK) {
+        onTick();
+      } else if (call == Call.NEXT_SLICE) {
+        isDue = false;
+        for (int i = 0; i < SLICE && waiting.poll() instanceof Runnable next; i++) {
+          open.incrementAndGet();
+          WorkClass.RECOVERY.run(next);
+        }
+      }
+      if (!isDue && !waiting.isEmpty() && open.get() <= MOST_OPEN - SLICE) {
+        isDue = true;
+        WorkClass.RECOVERY.run(() -> self.processes().spawn(new Placeholder(self.pid())));
+      }
+    }
+  }
+
+  /** It stands in the workers' queue. A message to the usher itself would be taken at once. */
+  private record Placeholder(Pid<Call> usher) implements Behavior<Call> {
+    @Override
+    public void onStart(Context<Call> self) {
+      WorkClass.LIVE.run(() -> usher.send(Call.NEXT_SLICE));
+      self.stop();
+    }
+
+    @Override
+    public void onMessage(Context<Call> self, Call call) {}
   }
 }

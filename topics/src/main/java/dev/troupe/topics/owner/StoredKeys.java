@@ -33,7 +33,7 @@ final class StoredKeys {
     record TooMany() implements Answer {}
   }
 
-  /** Commits wait on the replica while it reads a page. */
+  /** Other reads wait on the replica while it reads a page. */
   private static final int PAGE_BYTES = 128 << 10;
 
   /** The entity waits only so long after a reading has begun, since its other requests wait too. */

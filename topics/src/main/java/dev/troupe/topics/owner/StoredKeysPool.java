@@ -20,8 +20,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class StoredKeysPool {
   private static final Logger LOG = LoggerFactory.getLogger(StoredKeysPool.class);
-  private static final int MOST_READS = 4;
-  private static final int MOST_WAITING = 64;
+
+  /** A thousand topics a second may want theirs, and a read can take a tenth of a second. */
+  private static final int MOST_READS = 128;
+
+  private static final int MOST_WAITING = 2 * MOST_READS;
 
   private record Use(StoredKeys index, long idleFor) {}
 
