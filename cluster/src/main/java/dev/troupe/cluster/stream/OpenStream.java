@@ -61,6 +61,8 @@ final class OpenStream implements Stream {
   private long unacknowledgedBytes;
   private long sentAt;
   private long heardAt;
+  private long heardAtLastTick;
+  private int silentTicks;
   private long answeredAt;
   private long warnedAt;
   private boolean isWarned;
@@ -387,6 +389,7 @@ final class OpenStream implements Stream {
     if (!isOpen()) {
       return;
     }
+    countSilence();
     pacer.tick(now, stamp, streams);
     flushedInLastTick = now - sentAt < Timing.TICK;
     if (now - sentAt >= Timing.PING || (!flushedInLastTick && hasBytesToSend())) {
@@ -418,6 +421,15 @@ final class OpenStream implements Stream {
     if (isWarned && now - heardAt > Timing.OVERDUE && isOpen()) {
       isWarned = false;
       Arrays.stream(receivers).filter(Objects::nonNull).forEach(Receiver::onOverdue);
+    }
+  }
+
+  /** In ticks, so that this node's own pause does not count. */
+  private void countSilence() {
+    silentTicks = heardAt == heardAtLastTick ? silentTicks + 1 : 0;
+    heardAtLastTick = heardAt;
+    if (silentTicks == Timing.LONG_SILENCE / Timing.TICK) {
+      Arrays.stream(receivers).filter(Objects::nonNull).forEach(Receiver::onLongSilence);
     }
   }
 

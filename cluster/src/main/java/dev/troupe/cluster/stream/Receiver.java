@@ -30,6 +30,9 @@ public interface Receiver {
    */
   void onFrame(byte[] bytes, int offset, int length);
 
+  /** Nothing has come for {@link Timing#LONG_SILENCE}, so the stream will probably end. */
+  default void onLongSilence() {}
+
   /** The peer has fallen silent just when it was about to lose another; see {@link CutWarnings}. */
   default void onOverdue() {}
 

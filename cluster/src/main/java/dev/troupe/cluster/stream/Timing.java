@@ -16,6 +16,9 @@ public final class Timing {
   /** A stream ends after this long without an answer, or without progress on a lane. */
   public static final long PATIENCE = 3_000 * MILLISECOND;
 
+  /** A peer that is silent for this long is about to lose its leases, and then its streams. */
+  public static final long LONG_SILENCE = 2_250 * MILLISECOND;
+
   /** An answer that was held up restarts that wait, but not this one, which runs from its ping. */
   public static final long STALENESS = 4_500 * MILLISECOND;
 

@@ -28,7 +28,9 @@ final class SignInQueue {
   /** So few are no crowd, and need not give way to posts. */
   private static final int A_FEW = 16;
 
-  /** A sign-in may never end, as in a cut. So half of those that are open stop counting so often. */
+  /**
+   * A sign-in may never end, as in a cut. So half of those that are open stop counting so often.
+   */
   private static final Duration HALF_LIFE = Duration.ofMillis(250);
 
   private static final int TICKS_A_SECOND = (int) Duration.ofSeconds(1).dividedBy(HALF_LIFE);

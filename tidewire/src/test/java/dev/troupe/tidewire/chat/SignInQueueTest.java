@@ -21,7 +21,8 @@ class SignInQueueTest {
 
       List<CompletableFuture<WorkClass>> crowd =
           IntStream.range(0, SignInQueue.MOST_OPEN + 5000)
-              .mapToObj(_ -> queue.add(() -> CompletableFuture.completedFuture(WorkClass.current())))
+              .mapToObj(
+                  _ -> queue.add(() -> CompletableFuture.completedFuture(WorkClass.current())))
               .toList();
 
       assertThat(crowd.getFirst()).isCompletedWithValue(WorkClass.LIVE);

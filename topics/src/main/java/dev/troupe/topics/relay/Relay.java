@@ -514,7 +514,8 @@ final class Relay extends Upstream {
 
     @Override
     boolean run() {
-      if (isCurrent(number) && isAttached()) {
+      // A frame would make its readers live, and no second suspension would follow.
+      if (isCurrent(number) && isAttached() && suspension() == null) {
         assert entry.position().epoch() == epoch : "an attachment has one epoch";
         offset = entry.position().offset();
         if (tail != null && done == 0) {

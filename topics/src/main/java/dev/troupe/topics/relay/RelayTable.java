@@ -76,6 +76,11 @@ public final class RelayTable {
     tell(WorkClass.SIGNAL, relay -> relay.link() == link, relay -> relay.onEnded(link), 0);
   }
 
+  /** The same for a link that will probably end. */
+  public void onLongSilence(Link link) {
+    tell(WorkClass.SIGNAL, relay -> relay.link() == link, relay -> relay.onLongSilence(link), 0);
+  }
+
   /** Tells the relays that have lost their owner on that node, on a worker. */
   public void onOpened(Link link) {
     tell(

@@ -83,6 +83,11 @@ record Dispatcher(
   }
 
   @Override
+  public void onLongSilence(Link link) {
+    relays.onLongSilence(link);
+  }
+
+  @Override
   public void onEnded(Link link) {
     relays.onEnded(link);
   }

@@ -73,6 +73,9 @@ public interface Link {
 
     void onQuestion(TopicQuestion question, Reply reply);
 
+    /** See {@link dev.troupe.cluster.stream.Receiver#onLongSilence}. */
+    void onLongSilence(Link link);
+
     /** A link to another node has opened. */
     void onOpened(Link link);
 

@@ -239,6 +239,11 @@ final class StreamLink implements Link, Receiver {
   }
 
   @Override
+  public void onLongSilence() {
+    listener.onLongSilence(this);
+  }
+
+  @Override
   public void onEnded(StreamEnding ending) {
     endedAt = engine.nanoTime();
     onEnd.accept(this);

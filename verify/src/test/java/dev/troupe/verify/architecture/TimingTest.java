@@ -1,5 +1,6 @@
 package dev.troupe.verify.architecture;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,6 +40,13 @@ class TimingTest {
   void aSilentConnectionIsReplacedBeforeItsStreamEnds() {
     assertThat(Timing.PING + Timing.TICK).isLessThan(Timing.SILENCE);
     assertThat(Timing.SILENCE + Timing.TICK + Timing.CONNECT).isLessThan(Timing.PATIENCE);
+  }
+
+  @Test
+  void aLongSilenceIsNoStallAndComesBeforeTheStreamsEnd() {
+    assertThat(ofNanos(Timing.LONG_SILENCE))
+        .isGreaterThan(ofMillis(1500).plusNanos(Timing.PING + Timing.TICK + Timing.REDIAL))
+        .isLessThan(ofNanos(Timing.PATIENCE));
   }
 
   @Test
