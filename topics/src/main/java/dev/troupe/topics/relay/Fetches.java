@@ -176,9 +176,9 @@ final class Fetches {
     }
   }
 
-  /** Those whose fetch is not open. */
-  List<PageWaiter> waiters() {
-    var all = new ArrayList<PageWaiter>();
+  /** Those whose fetch is not open, and perhaps the others. */
+  List<PageWaiter> waiters(boolean withOpen) {
+    var all = new ArrayList<PageWaiter>(withOpen && open != null ? open.waiters : List.of());
     waiting.values().forEach(group -> all.addAll(group.waiters));
     putOff.forEach(group -> all.addAll(group.waiters));
     return all;

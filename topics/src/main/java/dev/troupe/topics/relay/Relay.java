@@ -269,7 +269,9 @@ final class Relay extends Upstream {
         subscriberList(), (subscriber, delivery) -> subscriber.onSuspended(suspended, delivery));
     if (fetches != null) {
       var delayed = new Update.Delayed<>(id);
-      inSlices(fetches.waiters(), (waiter, delivery) -> waiter.onDelayed(delayed, delivery));
+      // A fetch that is open on a silent link will not be answered either.
+      List<PageWaiter> waiters = fetches.waiters(reason == Reason.NO_CONNECTION);
+      inSlices(waiters, (waiter, delivery) -> waiter.onDelayed(delayed, delivery));
     }
   }
 
