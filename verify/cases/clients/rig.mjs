@@ -21,9 +21,10 @@ export function token(sub, secs = 3600) {
   const s = b64({alg: "HS256"}) + "." + b64({sub, exp: Math.floor(Date.now() / 1000 + secs)});
   return s + "." + createHmac("sha256", SECRET).update(s).digest("base64url");
 }
-export function start(i) {
+export const start = i => startFrom(ROOT, i);
+export function startFrom(checkout, i) {
   const out = fs.openSync(`${DIR}/n${i}.log`, "a");
-  nodes[i] = spawn(`${ROOT}/bin/tidewire`, ["serve", `c/n${i}/troupe.properties`, "--listen", `127.0.0.1:${8080 + i}`, "--api", `127.0.0.1:${8180 + i}`, ...extra],
+  nodes[i] = spawn(`${checkout}/bin/tidewire`, ["serve", `c/n${i}/troupe.properties`, "--listen", `127.0.0.1:${8080 + i}`, "--api", `127.0.0.1:${8180 + i}`, ...extra],
     {cwd: DIR, gid: canCut ? 5000 + i : undefined, stdio: ["ignore", out, out], env: {...process.env, JAVA_OPTS: process.env.NODE_JAVA_OPTS ?? "-Xmx600m -XX:TieredStopAtLevel=1", TROUPE_PREBUILT: "1", NODE_NUMBER: String(i)}});
 }
 export const stop = (i, sig = "SIGKILL") => new Promise(r => { nodes[i].once("exit", r); if (!nodes[i].kill(sig)) r(); });
@@ -34,14 +35,14 @@ export async function until(f, ms = 20000) {
 export async function ready(i) {
   if (!await until(() => fetch(`http://127.0.0.1:${8080 + i}/ready`).then(async r => (await r.text(), r.ok || (await sleep(200), false)), () => sleep(200)), 90000)) throw Error(`n${i} is not ready`);
 }
-export async function cluster(n, args = [], settings = process.env.SETTINGS ?? "") {
+export async function cluster(n, args = [], settings = process.env.SETTINGS ?? "", checkout = ROOT) {
   extra = args;
   const all = Array.from({length: n}, (_, i) => i + 1);
-  execFileSync(`${ROOT}/bin/troupe`, ["init", "c", ...all.map(i => `n${i}=127.0.0.1:${7400 + i}`)], {cwd: DIR});
+  execFileSync(`${checkout}/bin/troupe`, ["init", "c", ...all.map(i => `n${i}=127.0.0.1:${7400 + i}`)], {cwd: DIR});
   fs.writeFileSync(`${DIR}/tidewire.secret`, SECRET, {mode: 0o600});
   fs.writeFileSync(`${DIR}/tidewire.api-key`, KEY, {mode: 0o600});
   all.forEach(i => fs.appendFileSync(`${DIR}/c/n${i}/troupe.properties`, `\n${settings.replaceAll(" ", "\n")}\n`));
-  all.forEach(start);
+  all.forEach(i => startFrom(checkout, i));
   await Promise.all(all.map(ready));
   log("ready");
   return all;

@@ -34,20 +34,17 @@ record Absences(Chat chat, Missed.Notifier notifier) implements Exporter<Post> {
     offline.removeAll(chat.witnesses().sessionsOf(offline).get().keySet());
     Map<String, Map<String, Long>> joins =
         InChunks.each(offline, user -> joinsOf(user, byRoom.keySet())).get();
-    var missed = new ArrayList<Missed>();
-    byRoom.forEach(
-        (room, posts) -> {
-          var joined = new LinkedHashMap<String, Long>();
-          for (String user : members.getOrDefault(room, List.of())) {
-            if (joins.getOrDefault(user, Map.of()).get(room) instanceof Long offset) {
-              joined.put(user, offset);
-            }
-          }
-          missed.addAll(inRuns(room, posts, joined));
-        });
-    if (!missed.isEmpty()) {
-      notifier.onMissed(List.copyOf(missed));
+    var calls = new Calls(notifier);
+    for (var room : byRoom.entrySet()) {
+      var joined = new LinkedHashMap<String, Long>();
+      for (String user : members.getOrDefault(room.getKey(), List.of())) {
+        if (joins.getOrDefault(user, Map.of()).get(room.getKey()) instanceof Long offset) {
+          joined.put(user, offset);
+        }
+      }
+      addInRuns(room.getValue(), joined, calls);
     }
+    calls.flush();
   }
 
   private CompletableFuture<List<String>> membersOf(String room) {
@@ -82,29 +79,61 @@ record Absences(Chat chat, Missed.Notifier notifier) implements Exporter<Post> {
   }
 
   /** Posts that follow each other share an entry if the same users have missed them. */
-  private static List<Missed> inRuns(
-      String room, List<Event.Published<Post>> posts, Map<String, Long> joined) {
-    var runs = new ArrayList<Missed>();
-    var run = new ArrayList<Event.Published<Post>>();
+  private static void addInRuns(
+      List<Event.Published<Post>> posts, Map<String, Long> joined, Calls calls) throws Exception {
+    int first = 0;
     List<String> users = List.of();
-    for (Event.Published<Post> post : posts) {
-      List<String> owed =
-          joined.entrySet().stream()
-              .filter(
-                  it ->
-                      it.getValue() < post.position().offset()
-                          && !it.getKey().equals(post.message().author()))
-              .map(Map.Entry::getKey)
-              .toList();
+    for (int index = 0; index < posts.size(); index++) {
+      List<String> owed = whoIsOwed(posts.get(index), joined);
       if (!owed.equals(users)) {
-        runs.add(new Missed(room, List.copyOf(run), users));
-        run.clear();
+        calls.add(posts.subList(first, index), users);
+        first = index;
         users = owed;
       }
-      run.add(post);
     }
-    runs.add(new Missed(room, List.copyOf(run), users));
-    runs.removeIf(it -> it.users().isEmpty());
-    return runs;
+    calls.add(posts.subList(first, posts.size()), users);
+  }
+
+  private static List<String> whoIsOwed(Event.Published<Post> post, Map<String, Long> joined) {
+    return joined.entrySet().stream()
+        .filter(
+            it ->
+                it.getValue() < post.position().offset()
+                    && !it.getKey().equals(post.message().author()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * Each of a batch's thousands of posts may have thousands of users, so it takes several calls.
+   */
+  private static final class Calls {
+    private static final int ENOUGH_USERS = 50_000;
+
+    private final Missed.Notifier notifier;
+    private final List<Missed> unsent = new ArrayList<>();
+    private int users;
+
+    Calls(Missed.Notifier notifier) {
+      this.notifier = notifier;
+    }
+
+    void add(List<Event.Published<Post>> posts, List<String> offline) throws Exception {
+      if (!offline.isEmpty()) {
+        unsent.add(new Missed(posts.getFirst().topic(), List.copyOf(posts), offline));
+        users += offline.size();
+      }
+      if (users >= ENOUGH_USERS) {
+        flush();
+      }
+    }
+
+    void flush() throws Exception {
+      if (!unsent.isEmpty()) {
+        notifier.onMissed(List.copyOf(unsent));
+        unsent.clear();
+        users = 0;
+      }
+    }
   }
 }

@@ -21,8 +21,8 @@ public interface Hooks {
   }
 
   /**
-   * Whether a user may list a room's members. By default only they may. It must not block. If it
-   * fails, the list is unavailable.
+   * Whether a user may list a room's members, and so see their read marks. By default only they
+   * may. It must not block. If it fails, the list is unavailable.
    */
   default CompletableFuture<Boolean> mayList(String user, String room, boolean isMember) {
     return CompletableFuture.completedFuture(isMember);

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,9 @@ final class Moderator {
   private final boolean mayBlock;
   private final boolean isOn;
   private final Semaphore waitingBytes = new Semaphore(MOST_BYTES);
+
+  /** A call that hangs outlasts its post. */
+  private final Semaphore blocked = new Semaphore(MOST_BYTES / OVERHEAD_BYTES);
 
   /** Oldest first. It guards {@link #keptBytes} too. */
   private final SequencedMap<Subject, Check> kept = new LinkedHashMap<>();
@@ -128,7 +132,12 @@ final class Moderator {
   }
 
   private CompletableFuture<Boolean> askInAProcess(String room, Post post) {
+    if (!blocked.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new RejectedExecutionException("Too many calls of mayPost have not returned"));
+    }
     var answer = new CompletableFuture<Boolean>();
+    var _ = answer.whenComplete((_, _) -> blocked.release());
     node.spawn(
         Script.of(_ -> answer.completeAsync(() -> hooks.mayPost(room, post), Runnable::run)));
     return answer;

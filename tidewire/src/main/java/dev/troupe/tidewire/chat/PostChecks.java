@@ -6,9 +6,9 @@ import dev.troupe.topics.Key;
 import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Receipt;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -20,13 +20,15 @@ final class PostChecks {
   /** So that one author cannot take the room that the node has for all. */
   private static final int MOST_OF_AN_AUTHOR = 2000;
 
-  private record Waiting(Publish request, CompletableFuture<Ruling> ruling) {}
+  /** Its turn comes with its own ruling and those of its author's earlier posts. */
+  private record Waiting(
+      Publish request, CompletableFuture<Ruling> ruling, CompletableFuture<?> turn) {}
 
   private final Context<Publish> self;
   private final Publisher<Post> topic;
   private final Moderator moderator;
   private final Function<Publish, Receipt> publish;
-  private final Map<String, Queue<Waiting>> byAuthor = HashMap.newHashMap(1);
+  private final Map<String, Deque<Waiting>> byAuthor = HashMap.newHashMap(1);
 
   PostChecks(
       Context<Publish> self,
@@ -44,32 +46,31 @@ final class PostChecks {
       return;
     }
     Post post = request.post();
-    Queue<Waiting> earlier = byAuthor.get(post.author());
+    Deque<Waiting> earlier = byAuthor.get(post.author());
     if ((earlier != null && earlier.size() >= MOST_OF_AN_AUTHOR) || !moderator.letsWait(post)) {
       topic.turnAway(request.ticket());
       return;
     }
-    var waiting = new Waiting(request, moderator.check(topic.id(), post, request.ticket().key()));
-    byAuthor.computeIfAbsent(post.author(), _ -> new ArrayDeque<>(1)).add(waiting);
+    CompletableFuture<Ruling> ruling = moderator.check(topic.id(), post, request.ticket().key());
+    CompletableFuture<?> turn =
+        earlier == null ? ruling : CompletableFuture.allOf(earlier.getLast().turn(), ruling);
+    var _ = turn.whenComplete((_, _) -> moderator.onLeft(post)); // Also if the room is killed.
+    byAuthor
+        .computeIfAbsent(post.author(), _ -> new ArrayDeque<>(1))
+        .add(new Waiting(request, ruling, turn));
     if (earlier == null) {
       settleFor(post.author());
     }
   }
 
-  /** The room has stopped. Those who wait get no answer, and so try again. */
-  void close() {
-    byAuthor.values().forEach(all -> all.forEach(it -> moderator.onLeft(it.request().post())));
-    byAuthor.clear();
-  }
-
   private void settleFor(String author) {
-    Queue<Waiting> line = byAuthor.getOrDefault(author, new ArrayDeque<>(0));
+    Deque<Waiting> line = byAuthor.getOrDefault(author, new ArrayDeque<>(0));
     while (line.peek() instanceof Waiting next) {
       if (!next.ruling().isDone()) {
         self.onComplete(next.ruling(), _ -> settleFor(author), _ -> settleFor(author));
         return;
       }
-      moderator.onLeft(line.remove().request().post());
+      line.remove();
       settle(next.request(), next.ruling());
     }
     byAuthor.remove(author);

@@ -8,14 +8,18 @@ import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.conversation.Conversations;
 import dev.troupe.tidewire.stays.Stay;
+import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.topics.Reader;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * One session's read marks and lists of conversations. It runs inside the session, which makes one
@@ -33,27 +37,58 @@ final class Reading {
   private final Chat chat;
   private final Client client;
   private final Reader<Post> reader;
-  private final Trust session;
+  private final Supplier<Stays> copy;
+  private final Predicate<String> trusts;
+
+  /** Marks name members, so they are for those who may list the room. It is asked once a room. */
+  private final Map<String, CompletableFuture<Boolean>> mayList = HashMap.newHashMap(1);
+
+  /** A client that has not asked for {@link Notice.Read} may not know it. */
   private boolean isWatching;
+
   private int openMarks;
   private int openLists;
 
-  Reading(Context<SessionMessage> self, Client client, Reader<Post> reader, Trust session) {
+  /**
+   * {@code trusts} says whether the session's {@code copy} of the user's record holds for a room.
+   */
+  Reading(
+      Context<SessionMessage> self,
+      Chat chat,
+      Client client,
+      Reader<Post> reader,
+      Supplier<Stays> copy,
+      Predicate<String> trusts) {
     this.self = self;
+    this.chat = chat;
     this.client = client;
     this.reader = reader;
-    this.session = session;
-    chat = session.chat;
-  }
-
-  /** A client that has not asked for {@link Notice.Read} may not know it. */
-  boolean isWatching() {
-    return isWatching;
+    this.copy = copy;
+    this.trusts = trusts;
   }
 
   void watch(long tag) throws Exception {
     isWatching = true;
     client.onNotice(new Done(tag));
+  }
+
+  /** Another member's mark, in a room to which the session listens. */
+  void onReceipt(Notice.Read receipt) {
+    if (!isWatching) {
+      return;
+    }
+    if (mayList.size() > Chat.MAX_LISTENED) {
+      mayList.clear();
+    }
+    String room = receipt.room();
+    self.onComplete(
+        mayList.computeIfAbsent(room, this::askWhetherItMayList),
+        isAllowed -> {
+          if (isAllowed && isMember(room)) {
+            client.onNotice(receipt);
+          }
+        },
+        _ -> mayList.remove(room));
   }
 
   void onTold(Receipts.Told told) throws Exception {
@@ -109,16 +144,32 @@ final class Reading {
     if (admitsAList(tag)) {
       answer(
           tag,
-          chat.receipts().of(room),
-          found -> {
-            if (!session.trusts(room) || !reader.contains(room)) {
-              return new Refused(tag, Refusal.UNAVAILABLE);
-            }
-            return found
-                .<Answer>map(marks -> new Notice.Reads(tag, room, marks))
-                .orElseGet(() -> new Refused(tag, Refusal.TOO_MANY_MEMBERS));
-          });
+          askWhetherItMayList(room)
+              .thenCompose(
+                  isAllowed ->
+                      isAllowed
+                          ? readsOf(tag, room)
+                          : CompletableFuture.completedFuture(new Refused(tag, Refusal.FORBIDDEN))),
+          found -> isMember(room) ? found : new Refused(tag, Refusal.UNAVAILABLE));
     }
+  }
+
+  private CompletableFuture<Answer> readsOf(long tag, String room) {
+    return chat.receipts()
+        .of(room)
+        .thenApply(
+            found ->
+                found
+                    .<Answer>map(marks -> new Notice.Reads(tag, room, marks))
+                    .orElseGet(() -> new Refused(tag, Refusal.TOO_MANY_MEMBERS)));
+  }
+
+  private CompletableFuture<Boolean> askWhetherItMayList(String room) {
+    return Verdicts.inTime(() -> chat.hooks().mayList(client.user(), room, true));
+  }
+
+  private boolean isMember(String room) {
+    return reader.contains(room) && trusts.test(room);
   }
 
   void listConversations(Request.ListConversations request) throws Exception {
@@ -126,7 +177,7 @@ final class Reading {
     if (!chat.keepsPosts()) {
       client.onNotice(new Refused(tag, Refusal.NOT_DURABLE));
     } else if (admitsAList(tag)) {
-      Map<String, Stay> stays = session.copy().open();
+      Map<String, Stay> stays = copy.get().open();
       answer(
           tag,
           chat.conversations().page(client.user(), stays, request.after(), request.limit()),
@@ -139,12 +190,11 @@ final class Reading {
 
   /** A page must show no post that was made after a removal was answered. */
   private boolean isStillOwed(Conversations.Page<Post> page, Map<String, Stay> stays) {
-    Map<String, Stay> now = session.copy().open();
+    Map<String, Stay> now = copy.get().open();
     return page.conversations().stream()
         .allMatch(
             it ->
-                session.trusts(it.room())
-                    && Objects.equals(now.get(it.room()), stays.get(it.room())));
+                trusts.test(it.room()) && Objects.equals(now.get(it.room()), stays.get(it.room())));
   }
 
   private boolean admitsAList(long tag) throws Exception {

@@ -142,15 +142,15 @@ final class Signals {
     }
   }
 
-  void onHeard(Heard heard, boolean watchesReads) throws Exception {
+  void onHeard(Heard heard, @Nullable Reading reading) throws Exception {
     if (heard.update() instanceof Event.Published<Signal>(var room, var position, _, var signal, _)
         && isOpen.test(room)
         && rooms.get(room) instanceof Listening listening
         && listening.advanceTo(position)) {
       if (!(signal.read() instanceof Position read)) {
         client.onNotice(new Notice.Signalled(room, signal.author(), signal.data()));
-      } else if (watchesReads && !signal.author().equals(client.user())) {
-        client.onNotice(new Notice.Read(room, signal.author(), read));
+      } else if (reading != null && !signal.author().equals(client.user())) {
+        reading.onReceipt(new Notice.Read(room, signal.author(), read));
       }
     }
   }

@@ -31,7 +31,16 @@ class ConversationsTest {
 
   @BeforeAll
   static void start() throws IOException {
-    servers = new DurableServers(folder, Hooks.none());
+    servers =
+        new DurableServers(
+            folder,
+            new Hooks() {
+              @Override
+              public CompletableFuture<Boolean> mayList(
+                  String user, String room, boolean isMember) {
+                return CompletableFuture.completedFuture(isMember && !user.equals("snoop"));
+              }
+            });
     api = servers.api;
   }
 
@@ -157,6 +166,25 @@ class ConversationsTest {
         .singleElement()
         .satisfies(it -> assertThat(it.path("through").asString()).isEqualTo(position));
     assertThat(api.call("GET", "/v1/rooms/pair/reads").body().path("reads")).isEqualTo(reads);
+  }
+
+  @Test
+  void whoMayNotListTheMembersSeesNoneOfTheirMarks() {
+    Talker shy = servers.signIn(0, "shy", "masked");
+    Talker snoop = servers.signIn(1, "snoop", "masked");
+    Talker host = servers.signIn(1, "host", "masked");
+    for (Talker each : List.of(snoop, host)) {
+      each.ask("listen", "masked");
+      each.request("'type':'watch_reads'");
+    }
+
+    read(shy, "masked", servers.post("masked", "host", "hello"));
+
+    host.first("read");
+    shy.request("'type':'signal','room':'masked','data':1");
+    snoop.first("signal");
+    assertThat(reason(snoop.ask("reads", "masked"))).isEqualTo("forbidden");
+    assertThat(snoop.heard("read")).isEmpty();
   }
 
   @Test
