@@ -57,6 +57,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Blocks and pages](blocks-and-pages.md): the records of a log, their repair and expiry, and dropping empty heads.
 - [Slowness makes no work](slowness-makes-no-work.md): admission, urgent leases, and the budget of every other loop.
 - [Short pauses, serial threads and starved nodes](short-pauses-and-serial-threads.md): the pause goal, the compiler's traps, who gets a core first, and a node that yields.
+- [Heads in a table](heads-in-a-table.md): a writer that only journals, sealing and reads beside it, and how to erase a record.
 - [The loops of the logs](steady-logs.md): a budget for each hedge and retry, and shares of the store.
 - [The journal's own files](the-journals-own-files.md): what each torn, stale or damaged page means.
 - [Waiting once for a round](waiting-once-for-a-round.md): fewer threads and packets for a commit, and a home that is late.

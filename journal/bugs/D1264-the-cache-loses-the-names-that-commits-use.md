@@ -8,4 +8,4 @@
 
 **Fix.** The cache has a sixteenth of the heap, and keeps idle names while there is room. A scan reads changed names from memory, and a merge writes other names straight to their rows.
 
-**Test.** `CacheTest`.
+**Test.** `HeadTableTest`, since [a table](../heads-in-a-table.md) has taken the place of the cache.

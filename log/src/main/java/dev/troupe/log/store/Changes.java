@@ -29,10 +29,14 @@ final class Changes {
   private static final int LENGTH = WEIGHT + Integer.BYTES;
   private static final int ENTRY = LENGTH + Integer.BYTES;
 
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MOST_BYTES_TO_TOUCH = 512;
+
   private final ChunkPool pool;
   private View view = new View(1, new ByteBuffer[0]);
   private long heldBytes;
   private long last = NOWHERE;
+  private int lastEnd;
 
   Changes(ChunkPool pool) {
     this.pool = pool;
@@ -53,7 +57,8 @@ final class Changes {
     chunk.putLong(at + NUMBER, number).putLong(at + BEFORE, before);
     chunk.putInt(at + WEIGHT, weight).putInt(at + LENGTH, entry.length());
     entry.copyTo(chunk.array(), at + ENTRY);
-    chunk.putInt(0, at + ENTRY + entry.length());
+    lastEnd = at + ENTRY + entry.length();
+    chunk.putInt(0, lastEnd);
     last = view.placeOf(view.chunks.length - 1, at);
     return last;
   }
@@ -61,6 +66,21 @@ final class Changes {
   /** The highest place that was ever given. */
   long last() {
     return last;
+  }
+
+  /** Reads the cache lines that so many more bytes would take. It needs no lock. */
+  int touch(int bytes) {
+    ByteBuffer[] chunks = view.chunks;
+    if (chunks.length == 0) {
+      return 0;
+    }
+    byte[] chunk = chunks[chunks.length - 1].array();
+    int sum = chunk[0];
+    int end = Math.min(chunk.length, lastEnd + ENTRY + Math.min(bytes, MOST_BYTES_TO_TOUCH));
+    for (int at = lastEnd; at < end; at += CACHE_LINE_BYTES) {
+      sum += chunk[at];
+    }
+    return sum;
   }
 
   private ByteBuffer chunkWithRoom(int bytes) {

@@ -1,5 +1,6 @@
 package dev.troupe.log.store;
 
+import dev.troupe.log.wire.Reminder;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
@@ -14,10 +15,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The few fields of an encoded entry that a seat needs in order to take it.
  *
+ * @param reminders a hash of their times, which is 0 if it has none
  * @param newest null unless it has a chain
  */
 public record EntryOutline(
-    Ballot promise, Version version, boolean hasReminders, @Nullable Newest newest) {
+    Ballot promise, Version version, int reminders, @Nullable Newest newest) {
+  private static final long MIXER = 0x9E3779B97F4A7C15L;
+
   /** Where the block in a head lies in its log, and what it {@linkplain Block#weight weighs}. */
   public record Newest(long epoch, Mark start, Mark end, int weight) {
     /** Whether a seat that had that block in its head, or no chain, misses nothing up to this. */
@@ -40,7 +44,11 @@ public record EntryOutline(
       int weight = block.hasRecords() ? block.weight() : 0;
       newest = new Newest(chain.epoch().id(), block.start(), block.end(), weight);
     }
-    return new EntryOutline(entry.promise(), head.version(), !head.reminders().isEmpty(), newest);
+    int reminders = 0;
+    for (Reminder reminder : head.reminders()) {
+      reminders = hash(reminders, reminder.dueMillis(), reminder.periodMillis());
+    }
+    return new EntryOutline(entry.promise(), head.version(), reminders, newest);
   }
 
   /** Of what {@link LogLayout} has encoded. */
@@ -52,12 +60,18 @@ public record EntryOutline(
     var promise = new Ballot(in.getLong(), in.getLong());
     var version = new Version(new Ballot(in.getLong(), in.getLong()), in.getLong());
     skip(in, in.getInt());
-    int reminders = in.getShort();
-    for (int i = 0; i < reminders; i++) {
-      skip(in, in.getInt() + 2 * Long.BYTES);
+    int reminders = 0;
+    for (int left = in.getShort(); left > 0; left--) {
+      skip(in, in.getInt());
+      reminders = hash(reminders, in.getLong(), in.getLong());
       skip(in, in.getInt());
     }
-    return new EntryOutline(promise, version, reminders > 0, in.get() == 0 ? null : newest(in));
+    return new EntryOutline(promise, version, reminders, in.get() == 0 ? null : newest(in));
+  }
+
+  private static int hash(int soFar, long dueMillis, long periodMillis) {
+    long mixed = ((soFar * MIXER + dueMillis) * MIXER + periodMillis) * MIXER;
+    return (int) (mixed >>> Integer.SIZE) | 1;
   }
 
   private static Newest newest(ByteBuffer in) {

@@ -71,6 +71,20 @@ final class HeadTable {
     return ABSENT;
   }
 
+  int hashOf(Bytes name) {
+    return hashOf(name.toArray(), 0, name.length());
+  }
+
+  /** The row that a name with this hash most likely has, or {@link #ABSENT}. */
+  int guess(int hash) {
+    return (int) index[hash & (index.length - 1)] - 1;
+  }
+
+  /** Reads the cache lines of a row. */
+  int touch(int row) {
+    return row == ABSENT ? 0 : rows[row] + rows[row + NAME / 2] + rows[row + NAME - 1];
+  }
+
   boolean hasRoomFor(Bytes name) {
     return used + sizeOfRow(name) <= rows.length;
   }

@@ -1,5 +1,6 @@
 package dev.troupe.log.store;
 
+import dev.troupe.log.wire.LogMessage.Request;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Floor;
@@ -34,12 +35,38 @@ public final class Heads {
 
   private long bytesTouched;
   private long rowsTouched;
+  private int touched;
   private long stageOfLastDrop = -1;
 
   Heads(Table table, Journal journal, HeadMemory memory) {
     this.table = table;
     this.journal = journal;
     this.memory = memory;
+  }
+
+  /**
+   * Loads what these will need into the processor's cache. In loops this tight the misses overlap.
+   *
+   * @return a number without meaning, so that the loads are not optimized away
+   */
+  public int prefetch(List<Request> requests) {
+    var shards = new ShardHeads[requests.size()];
+    var rows = new int[shards.length];
+    for (int i = 0; i < shards.length; i++) {
+      if (!(memory.find(requests.get(i).shard()) instanceof ShardHeads found)) {
+        return 0;
+      }
+      shards[i] = found;
+      rows[i] = shards[i].table().hashOf(requests.get(i).operation().name());
+    }
+    for (int i = 0; i < shards.length; i++) {
+      rows[i] = shards[i].table().guess(rows[i]);
+    }
+    for (int i = 0; i < shards.length; i++) {
+      touched += shards[i].table().touch(rows[i]);
+      touched += shards[i].changes().touch(requests.get(i).operation().weight());
+    }
+    return touched;
   }
 
   /** A name that is unknown here has no promise and no head. */

@@ -67,12 +67,14 @@ final class ShardHeads {
   }
 
   private static final long HAS_CHAIN = 1 << 2;
-  private static final long HAS_REMINDERS = 1 << 3;
 
   /** A holder has used it: ever, and since rows were last dropped. */
   private static final long USED = 1 << 4;
 
   private static final long USED_OF_LATE = 1 << 5;
+
+  /** Beside the flags lies {@link EntryOutline#reminders}. */
+  private static final long REMINDERS = -1L << Integer.SIZE;
 
   /** Below every place, for a doubt that no change has caused. */
   private static final long FROM_THE_START = 1;
@@ -120,6 +122,16 @@ final class ShardHeads {
     return filter instanceof NameFilter known && known.rulesOut(name);
   }
 
+  /** For {@link Heads#prefetch}. Only the writing thread may use it, and only to read. */
+  HeadTable table() {
+    return table;
+  }
+
+  /** The same. */
+  Changes changes() {
+    return changes;
+  }
+
   /** Null if the name has no row. */
   synchronized @Nullable EntryDigest digestOf(Bytes name) {
     int row = table.find(name);
@@ -160,7 +172,8 @@ final class ShardHeads {
     if (next.promise().equals(Ballot.NONE) && filter instanceof NameFilter known) {
       known.onDeletion();
     }
-    if (next.hasReminders() || has(row, HAS_REMINDERS)) {
+    // Should two hashes be equal by chance, the index has the change once that is sealed anyway.
+    if (next.reminders() != (int) (table.get(row, Field.FLAGS) >> Integer.SIZE)) {
       setUrgent(row, Urgency.REMINDS, true);
     }
     EntryOutline.Newest newest = next.newest();
@@ -202,7 +215,8 @@ final class ShardHeads {
     table.set(row, Field.VERSION_ROUND, entry.version().ballot().round());
     table.set(row, Field.VERSION_PROPOSER, entry.version().ballot().proposer());
     table.set(row, Field.VERSION_NUMBER, entry.version().number());
-    set(row, HAS_REMINDERS, entry.hasReminders());
+    set(row, REMINDERS, false);
+    set(row, (long) entry.reminders() << Integer.SIZE, true);
     set(row, HAS_CHAIN, entry.newest() != null);
     if (entry.newest() instanceof EntryOutline.Newest newest) {
       table.set(row, Field.EPOCH, newest.epoch());

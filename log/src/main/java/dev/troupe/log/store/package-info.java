@@ -1,2 +1,5 @@
-/** One node's heads and promises on disk, with one sync for all names. */
+/**
+ * One node's heads, promises and blocks on disk. One thread decides on each change of a head and
+ * syncs it to the journal. Others seal the changes into rows later, and serve all reads.
+ */
 package dev.troupe.log.store;

@@ -68,6 +68,9 @@ public final class DiskFaults {
 
   /** For each start of a node. */
   public void onBoot(SimulatedNode node) {
+    // With much memory, changes stay unsealed for a minute, and a start has much to replay.
+    boolean hasMuchMemory = Math.floorMod(node.id().incarnation(), 3) == 0;
+    LogDisk.of(node.machine()).setMemoryBytes(hasMuchMemory ? 64 << 20 : 16 << 10);
     if (!lost.contains(node.machine().name())) {
       onSoundDisks.add(node);
     }

@@ -1,5 +1,7 @@
 package dev.troupe.log.store;
 
+import dev.troupe.log.store.ReminderIndex.Due;
+import dev.troupe.log.wire.Reminder;
 import static dev.troupe.log.store.Histories.entry;
 import static dev.troupe.log.store.Histories.name;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -121,6 +123,27 @@ class HeadTableTest {
     assertThat(store.syncedHeads().get(0, name)).isEqualTo(entry(name, 2));
     assertThat(store.stripe(0).get(0, name)).isEqualTo(entry(name, 2));
     assertThat(store.stripe(0).floor(0)).isEqualTo(floor);
+  }
+
+  @Test
+  void aNameIsSealedForItsRemindersOnlyWhenTheirTimesChange() {
+    List<Boolean> isSealed = new ArrayList<>();
+    Entries entries = store.stripe(0);
+    for (long due : new long[] {5, 5, 6}) {
+      SeatEntry plain = entry(name("room"), isSealed.size() + 1);
+      var reminders = List.of(new Reminder(name("tea"), due, 0, Bytes.EMPTY));
+      heads.put(0, new SeatEntry(plain.name(), plain.promise(), plain.head().withReminders(reminders)));
+      heads.commit();
+      long version = disk.version();
+      entries.advance();
+      entries.indexReminders();
+      entries.writeChanges();
+      isSealed.add(disk.version() != version);
+
+      assertThat(entries.reminderIndex().between(Due.before(0), 9, 9))
+          .containsExactly(new Due(due, 0, plain.name()));
+    }
+    assertThat(isSealed).containsExactly(true, false, true);
   }
 
   private static SeatEntry promised(int id) {

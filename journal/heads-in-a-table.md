@@ -1,0 +1,68 @@
+# Heads in a table, and sealing beside the writer
+
+## The problem
+
+One thread did all of a node's work on its logs: commits, the writing of their rows, reads of history and of records, merges and repairs. On thirty machines it was 99% busy in calm. After the loss of a zone, reads waited for 0.6 to 12 s, and 28,000 reopened rooms a node waited for their keys. Its cache had an object and an array for each name, and had grown to 900 MB.
+
+## The design
+
+| Part | Thread | What it does |
+| --- | --- | --- |
+| `Heads` | The writer | Decides on a commit from a row of `HeadTable`, and adds it to the journal and to its shard's `Changes`. Floors, merged entries and deletions go the same way, so it writes no row |
+| `Entries`, `Sealer` | One for each of four stripes of shards | Applies a name's changes to its row with `Blocks`, which is unchanged. It seals a shard at a time, in the order of the names. It also runs history, the pages of merges, repairs and expiry |
+| `SyncedHeads` | Three | Reads a record: its last synced change, or else its row |
+
+The writer never waits for another thread's disk. It shares only a lock for each shard, which is held for work in memory. The stripes need no lock among themselves.
+
+| Invariant | How it holds | Planted bug |
+| --- | --- | --- |
+| Fencing | A name has a row in memory while it has unsealed changes, and otherwise its row on disk is current. Names are compared whole, and hashed with a secret seed | `log-promise-ignored`, `log-unsealed-row-dropped`, `log-names-by-their-hashes` |
+| No read shows what is not synced, and no row is ahead of the journal | All threads but the writer stop at the number that was last synced. A start that finds rows ahead reports damage | `log-read-before-the-sync`, `log-sealed-before-the-sync` |
+| No read or merge misses a commit that came earlier | It begins once those are synced | `log-merge-overtakes-a-commit` |
+| Keys in unsealed blocks | Every read of a name applies its unsealed changes first | The simulator's `records` and `durable-topics` |
+| The journal drops only what rows have | A shard's pass ends after a sync of the rows | `log-unsealed-change-dropped` |
+| A replay applies each change once | A row has the number that it has reached, and so has each shard | `log-sealed-twice` |
+| What no replay would restore is synced before an answer | Answers about that shard wait for the sync, and others do not | `log-rows-answered-before-the-sync` |
+| A missed block is noticed | A change that does not continue the last marks its name, until a stripe has seen it whole | `log-gap-overlooked` |
+| A quiet node seals too | A change is due after a minute | `RetentionStoriesTest` |
+
+**Memory** is a sixteenth of the heap. Three quarters of that, up to 320 MiB, hold changes, in chunks that are used again. Commits wait while those are full. The rest holds rows of 100 bytes and a name. Past that, rows of merged names go first, and then those that were not used of late. A name without a row costs its commit one read.
+
+## What each change gained
+
+FIGURES
+
+## Options that were not built
+
+- **Reading unsealed changes from the journal's files,** as first planned. Those are written past the page cache, so each change of a room would be a read of the disk.
+- **A lock for each shard around all of its work.** A batch of commits touches most shards, so each would wait for some reader's disk.
+- **One ring of changes, sealed oldest first.** It seals names in random order, and holds a whole round in memory where shards in turn hold half.
+- **Each name's whole row in memory.** It would spare a record's read its 20 µs, which is 5% of the CPU in `five`'s recovery. But `five` would need 310 MB for it and has 270 to spare, beside the table.
+- **Rows without RocksDB's own log.** That log is 2.3% of `busy`'s CPU and a third of its bytes. But a repair's rows must be synced, and would then survive a crash without the sealed rows that they build on.
+- **A column family for heads,** with filters that stay in memory. A third of a record's read is the probing of nine tables' filters. It needs a migration.
+
+## Wrong guesses
+
+- **That sealing could run at full speed.** After a minute all shards came due together, and took four threads at once. `SealingPace` now gives it a sixteenth of each stripe while it keeps up.
+- **That a slice of 2 ms for reads would do.** On a full node the way back through the log's thread took ten times as long, so a stripe with 500 waiting reads was mostly idle. A slice is now as long as that way.
+- **That a scan should seal the names that have no row yet.** A start knows that of no name, so it sealed its whole journal before it could vote. Scans now put those names in their places.
+- **The tests of slow disks had counted each byte once.** With the simulator's 16 KB of memory, the old store put a page and deleted it in one write, so only the row reached the disk. No real node did that. `OverloadStoriesTest` now has a real node's memory on the same disks, and one more case with no memory and disks twice as fast.
+
+## What stands in the way
+
+- **Sealing through RocksDB** still costs more than the commits themselves. Sorted files of our own took 1.3 µs a post in a model, but need their own collector.
+- **A promise reads its head on the writer,** and journals all of it again. A large saved state is so written twice at each opening.
+- **A post without a position makes a reopened room read all of its history for the keys.** With an hour of it, that is by calculation 6 GB on each survivor of a lost zone. Rows of keys alone would be a twentieth of that, for one more row at each sealing.
+- **A new home fetches its blocks a name at a time,** at about 100 µs each on both sides together.
+
+## Replacing and erasing a record
+
+This is a design, and is not built. It needs no new field on disk today. Times and references lie in a record's payload, which the store does not read.
+
+An edit or a deletion is a new record in the log's order. The store needs only two more things: to blank the payloads at some offsets, and to cut a log through an offset.
+
+1. **The head carries the erasures,** as a list of offsets and one offset for a cut. So fencing, merges and backups bring them to every seat, also to one that was down.
+2. **A seat applies them when it seals,** in `Blocks.onChange`. It writes zeros over the payload in its run, stray or head, and sets a bit in the record's length. Offsets, keys, weights and `bytesBefore` stay, so blocks still vouch for each other. A cut raises the slot's floor.
+3. **Reads and repairs apply the head's list to each block that passes.** A seat that is behind may hand out a text, and nobody who has the later head shows or stores it.
+4. **The holder drops an entry from the list** only once it is also in a record of the log, and all seats have said that they are whole and sealed beyond it. A seat that returns later fetches that record among its gaps, and applies it as it files it. So the store must know that one kind of record.
+5. **The text is gone from the files** once the journal has overwritten its segment, within about two minutes, and RocksDB has compacted the run's blob file and flushed its own log. That compaction must be forced for the name's range, at most every few minutes, and bounds the time that can be promised.
