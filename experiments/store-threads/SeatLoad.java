@@ -33,6 +33,7 @@ public class SeatLoad {
   public static void main(String[] args) throws Exception {
     Arrays.fill(round, 1);
     start(args[0]);
+    loop.execute(() -> Adapter.tidy(store));
     for (int id = 0; id < USERS; id += 200) {
       List<LogMessage.Request> all = new ArrayList<>();
       for (int user = id; user < id + 200; user++) {
@@ -67,6 +68,7 @@ public class SeatLoad {
         all.add(new LogMessage.Request(id % SHARDS, 1, new LogOperation.Promise(name("room/", id), new Ballot(++round[id], 1))));
       }
       write("commit", all);
+      if (tick % 200 == 0) loop.execute(() -> Adapter.tidy(store));
       for (int i = 0; i < records / 200; i++) {
         int id = random.nextInt(USERS);
         reads.add(new LogMessage.Request(id % SHARDS, 1, new LogOperation.Read(name("user/", id))));

@@ -10,6 +10,10 @@ class Adapter {
     store.submit(JobPriority.COMMIT, heads -> all.stream().map(it -> Acceptor.apply(heads, it.shard(), it.operation())).toList(), done::accept, () -> done.accept(null));
   }
 
+  static void tidy(StorePipeline store) {
+    store.submit(JobPriority.REPAIR, heads -> heads.tidy(0), _ -> {}, () -> {});
+  }
+
   static void lookUp(StorePipeline store, List<LogMessage.Request> all, Consumer<Object> done) {
     store.rows().lookUp(null, heads -> all.stream().map(it -> heads.get(it.shard(), it.operation().name())).toList(), done::accept, () -> done.accept(null));
   }

@@ -13,6 +13,8 @@ class Adapter {
     }, done::accept, () -> done.accept(null));
   }
 
+  static void tidy(StorePipeline store) {}
+
   static void lookUp(StorePipeline store, List<LogMessage.Request> all, Consumer<Object> done) {
     write(store, all, done);
   }

@@ -1,11 +1,11 @@
 package dev.troupe.log.store;
 
-import dev.troupe.log.wire.Reminder;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.Mark;
+import dev.troupe.log.wire.Reminder;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;

@@ -2,6 +2,7 @@ package dev.troupe.log.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,11 @@ final class HeadMemory {
   private final ChunkPool pool;
   private volatile List<@Nullable ShardHeads> shards = List.of();
   private volatile List<ShardHeads> inUse = List.of();
+
+  /** What the tables leave of their part is for {@link RowCopies}. */
+  private final AtomicLong roomForCopies = new AtomicLong();
+
+  private long givenToCopies;
   private volatile long synced;
   private volatile long dueBelow;
 
@@ -61,7 +67,7 @@ final class HeadMemory {
     if (find(shard) instanceof ShardHeads found) {
       return found;
     }
-    var made = new ShardHeads(pool, this::bytesOfATable, seed);
+    var made = new ShardHeads(pool, this::bytesOfATable, roomForCopies, seed);
     List<@Nullable ShardHeads> all = new ArrayList<>(shards);
     while (all.size() <= shard) {
       all.add(null);
@@ -76,6 +82,15 @@ final class HeadMemory {
 
   private int bytesOfATable() {
     return (int) Math.min(tableBytes / inUse.size(), MOST_TABLE_BYTES);
+  }
+
+  /** Gives back what is not needed, and fits the copies to the tables. For the writing thread. */
+  void trim() {
+    inUse.forEach(ShardHeads::trim);
+    long left = Math.max(0, tableBytes - inUse.stream().mapToLong(ShardHeads::bytesOfTable).sum());
+    roomForCopies.addAndGet(left - givenToCopies);
+    givenToCopies = left;
+    inUse.stream().takeWhile(_ -> roomForCopies.get() < 0).forEach(ShardHeads::dropCopies);
   }
 
   /** No shard from here on is in use. */

@@ -29,6 +29,7 @@ final class HeadTable {
     LAST,
     SEALED,
     DOUBTED,
+    COPY,
     FLAGS
   }
 
@@ -122,6 +123,11 @@ final class HeadTable {
     for (int row = 0; row < used; row += sizeOf(row)) {
       visitor.accept(row);
     }
+  }
+
+  /** With its index. */
+  long bytes() {
+    return rows.length + (long) index.length * Long.BYTES;
   }
 
   /** What the rows may take until the next {@link #rebuild}. */

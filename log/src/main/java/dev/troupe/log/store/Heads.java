@@ -1,10 +1,10 @@
 package dev.troupe.log.store;
 
-import dev.troupe.log.wire.LogMessage.Request;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.Head;
+import dev.troupe.log.wire.LogMessage.Request;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * The methods block, and throw {@link StorageException}, after which the store must be opened anew.
  *
  * <p>A change goes to the {@link Journal} and to its shard's {@link ShardHeads}, and nowhere else.
- * The disk is read only for a name that memory has no row of, or for a head that is sealed.
+ * The disk is read only for a name that memory has no row of, or for a sealed head that it has no
+ * copy of.
  *
  * <p><b>Invariant:</b> the journal drops a change only once the rows that have it are synced.
  */
@@ -98,7 +99,8 @@ public final class Heads {
   }
 
   private LogSlot stored(int shard, Bytes name) {
-    return new LogSlot(shard, name, read(LogLayout.headKey(shard, name)));
+    byte[] copy = memory.of(shard).copyOf(name);
+    return new LogSlot(shard, name, copy != null ? copy : read(LogLayout.headKey(shard, name)));
   }
 
   private byte @Nullable [] read(byte[] key) {
@@ -191,7 +193,7 @@ public final class Heads {
    */
   public long tidy(long sealBelow) {
     memory.setDueBelow(Math.max(sealBelow, journal.tooOldBelow()));
-    memory.inUse().forEach(ShardHeads::trim);
+    memory.trim();
     dropSealed();
     return journal.next();
   }

@@ -32,6 +32,9 @@ final class LogSlot {
   /** The place among its shard's {@link Changes} of the last that it has. */
   long place = Changes.NOWHERE;
 
+  /** That of its head, as it was read or last written. */
+  byte @Nullable [] row;
+
   /** The records up to this offset have expired. */
   long floor;
 
@@ -64,6 +67,7 @@ final class LogSlot {
   LogSlot(int shard, Bytes name, byte @Nullable [] row) {
     this.shard = shard;
     this.name = name;
+    this.row = row;
     if (row != null) {
       entry = read(LogLayout.open(row));
       counted = row[0] == LogLayout.COUNTED ? bytesInHead() : 0;
@@ -122,11 +126,13 @@ final class LogSlot {
     long indexed = expiry;
     expiry = expiry(by);
     if (entry.promise().equals(Ballot.NONE)) {
+      row = null;
       draft.delete(LogLayout.headKey(shard, name));
     } else {
-      var row = ByteBuffer.allocate(HEADER_BYTES + LogLayout.sizeOf(entry)).put(LogLayout.COUNTED);
-      put(row);
-      draft.put(LogLayout.headKey(shard, name), row.array());
+      var out = ByteBuffer.allocate(HEADER_BYTES + LogLayout.sizeOf(entry)).put(LogLayout.COUNTED);
+      put(out);
+      row = out.array();
+      draft.put(LogLayout.headKey(shard, name), row);
     }
     if (expiry != indexed && indexed != NEVER) {
       draft.delete(LogLayout.expiryKey(indexed, shard, name));

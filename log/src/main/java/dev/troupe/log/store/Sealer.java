@@ -46,9 +46,7 @@ final class Sealer {
       }
       List<Bytes> next =
           pass.names.subList(pass.done, Math.min(pass.names.size(), pass.done + pass.atOnce));
-      if (next.size() >= LEAST_TO_READ_AHEAD) {
-        draft.readAhead(next.stream().map(name -> LogLayout.headKey(pass.shard, name)).toList());
-      }
+      readAhead(pass.shard, next);
       int count = 0;
       while (count < next.size() && entries.bytesTouched() < enough) {
         entries.seal(pass.shard, next.get(count++));
@@ -63,6 +61,17 @@ final class Sealer {
       }
     }
     return true;
+  }
+
+  private void readAhead(int shard, List<Bytes> names) {
+    List<byte[]> keys =
+        names.stream()
+            .filter(name -> !memory.of(shard).hasCopyOf(name))
+            .map(name -> LogLayout.headKey(shard, name))
+            .toList();
+    if (keys.size() >= LEAST_TO_READ_AHEAD) {
+      draft.readAhead(keys);
+    }
   }
 
   private @Nullable Pass beginNext() {

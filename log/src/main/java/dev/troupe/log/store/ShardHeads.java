@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What memory has of one shard: its {@link Changes}, and a row of a {@link HeadTable} for each name
  * that was used of late. A row has the name's promise, version and the end of its newest block, the
- * place of its last change, and that of the last which is sealed.
+ * place of its last change, and that of the last which is sealed. While there is room, it also has
+ * a copy of the name's row on disk, from when that was last written.
  *
  * <p><b>Invariant:</b> a name without a row has no change that is not sealed. A change counts as
  * sealed only once the name's rows on disk have it.
@@ -81,6 +83,7 @@ final class ShardHeads {
 
   private final HeadTable table;
   private final Changes changes;
+  private final RowCopies copies;
   private final ChunkPool pool;
   private final IntSupplier tableBytes;
   private final int[] urgent = new int[Urgency.values().length];
@@ -92,7 +95,8 @@ final class ShardHeads {
   private volatile @Nullable NameFilter filter;
 
   /** Its rows take more than {@code tableBytes} only for changes that are not sealed. */
-  ShardHeads(ChunkPool pool, IntSupplier tableBytes, long seed) {
+  ShardHeads(ChunkPool pool, IntSupplier tableBytes, AtomicLong roomForCopies, long seed) {
+    copies = new RowCopies(roomForCopies);
     this.pool = pool;
     this.tableBytes = tableBytes;
     table = new HeadTable(seed);
@@ -231,6 +235,21 @@ final class ShardHeads {
     return unsealed.isEmpty() ? null : unsealed.view().entryAt(unsealed.last(), name);
   }
 
+  /** Null unless it has a copy of the name's row on disk. */
+  synchronized byte @Nullable [] copyOf(Bytes name) {
+    int row = table.find(name);
+    return row == ABSENT || copyIn(row) == RowCopies.NONE ? null : copies.get(copyIn(row));
+  }
+
+  synchronized boolean hasCopyOf(Bytes name) {
+    int row = table.find(name);
+    return row != ABSENT && copyIn(row) != RowCopies.NONE;
+  }
+
+  private int copyIn(int row) {
+    return (int) table.get(row, Field.COPY);
+  }
+
   /** Only the thread that seals this shard may read the changes afterwards. */
   synchronized Unsealed unsealed(Bytes name, long below) {
     int row = table.find(name);
@@ -254,10 +273,19 @@ final class ShardHeads {
     }
   }
 
-  /** The name's rows on disk have its changes up to a place. */
-  synchronized void onSealed(Bytes name, long place, boolean hasHeadRow) {
+  /**
+   * The name's rows on disk have its changes up to a place.
+   *
+   * @param stored the row of its head, if it has one
+   */
+  synchronized void onSealed(Bytes name, long place, byte @Nullable [] stored) {
     int row = table.find(name);
-    if (row == ABSENT || place <= table.get(row, Field.SEALED)) {
+    if (row == ABSENT) {
+      return;
+    }
+    copies.remove(copyIn(row));
+    table.set(row, Field.COPY, stored == null ? RowCopies.NONE : copies.add(stored));
+    if (place <= table.get(row, Field.SEALED)) {
       return;
     }
     Changes.View view = changes.view();
@@ -267,7 +295,7 @@ final class ShardHeads {
     }
     unsealedWeight = unsealedWeight - weight;
     table.set(row, Field.SEALED, place);
-    setUrgent(row, Urgency.UNLISTED, !hasHeadRow && isAhead(row));
+    setUrgent(row, Urgency.UNLISTED, stored == null && isAhead(row));
     if (!isAhead(row)) {
       setUrgent(row, Urgency.REMINDS, false);
     }
@@ -321,6 +349,15 @@ final class ShardHeads {
     }
   }
 
+  synchronized void dropCopies() {
+    copies.clear();
+    table.forEach(row -> table.set(row, Field.COPY, RowCopies.NONE));
+  }
+
+  synchronized long bytesOfTable() {
+    return table.bytes();
+  }
+
   synchronized int tableCapacity() {
     return table.capacity();
   }
@@ -335,7 +372,9 @@ final class ShardHeads {
     return row;
   }
 
-  /** It grows by half while it may. Then it drops the rows that are least likely to be needed. */
+  /**
+   * It grows by a third while it may. Then it drops the rows that are least likely to be needed.
+   */
   private void makeRoom(int bytes) {
     long most = tableBytes.getAsInt();
     long ahead = bytesOf(this::isAhead);
@@ -347,8 +386,9 @@ final class ShardHeads {
             this::isAhead);
     for (IntPredicate isKept : choices) {
       long needed = bytes + bytesOf(isKept);
-      if ((needed - ahead) * 3 / 2 <= most || isKept == choices.getLast()) {
-        table.rebuild(Math.toIntExact(needed * 3 / 2), isKept);
+      if ((needed - ahead) * 4 / 3 <= most || isKept == choices.getLast()) {
+        table.forEach(row -> copies.remove(isKept.test(row) ? RowCopies.NONE : copyIn(row)));
+        table.rebuild(Math.toIntExact(needed * 4 / 3), isKept);
         if (choices.indexOf(isKept) > 1) {
           table.forEach(row -> set(row, USED_OF_LATE, false));
         }

@@ -37,6 +37,9 @@ public final class SyncedHeads {
     if (heads != null && heads.latest(name, memory.synced()) instanceof SeatEntry unsealed) {
       return unsealed;
     }
+    if (heads != null && heads.copyOf(name) instanceof byte[] copy) {
+      return new LogSlot(shard, name, copy).entry;
+    }
     boolean isUnknown = heads != null && heads.surelyLacks(name);
     return new LogSlot(shard, name, isUnknown ? null : table.get(LogLayout.headKey(shard, name)))
         .entry;

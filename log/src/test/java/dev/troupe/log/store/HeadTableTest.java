@@ -1,18 +1,22 @@
 package dev.troupe.log.store;
 
-import dev.troupe.log.store.ReminderIndex.Due;
-import dev.troupe.log.wire.Reminder;
 import static dev.troupe.log.store.Histories.entry;
 import static dev.troupe.log.store.Histories.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.log.store.ReminderIndex.Due;
 import dev.troupe.log.wire.Ballot;
+import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Floor;
+import dev.troupe.log.wire.KeptLimits;
+import dev.troupe.log.wire.Reminder;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** Which names have a row in memory. A commit to one of those reads nothing from the disk. */
@@ -132,7 +136,8 @@ class HeadTableTest {
     for (long due : new long[] {5, 5, 6}) {
       SeatEntry plain = entry(name("room"), isSealed.size() + 1);
       var reminders = List.of(new Reminder(name("tea"), due, 0, Bytes.EMPTY));
-      heads.put(0, new SeatEntry(plain.name(), plain.promise(), plain.head().withReminders(reminders)));
+      heads.put(
+          0, new SeatEntry(plain.name(), plain.promise(), plain.head().withReminders(reminders)));
       heads.commit();
       long version = disk.version();
       entries.advance();
@@ -144,6 +149,53 @@ class HeadTableTest {
           .containsExactly(new Due(due, 0, plain.name()));
     }
     assertThat(isSealed).containsExactly(true, false, true);
+  }
+
+  @Test
+  void aRowThatWasWrittenIsNotReadAgainAndItsCopyFollowsEachWrite() {
+    Bytes name = name("room");
+    var _ = heads.tidy(0);
+    heads.put(0, entry(name, 1));
+    heads.commit();
+    store.sealAll();
+    Entries entries = store.stripe(0);
+    var rules = List.of(new Cutoff.Rule(name, new KeptLimits(1_000, 1_000), true));
+    entries.blocks().expire(entries.slot(0, name), new Cutoff(1L << 40, rules));
+    SeatEntry expired = entries.get(0, name);
+    entries.writeChanges();
+    entries.advance();
+
+    disk.become(MemoryStorage.Condition.DAMAGED);
+
+    assertThat(List.of(heads.get(0, name), store.syncedHeads().get(0, name), entries.get(0, name)))
+        .containsOnly(expired)
+        .doesNotContain(entry(name, 1));
+  }
+
+  @Test
+  void copiesKeepTheirBytesAndTheirBoundWhileTheyComeAndGo() {
+    var random = new SplittableRandom(1);
+    var room = new AtomicLong(100_000);
+    var copies = new RowCopies(room);
+    var slots = new int[300];
+    var rows = new byte[slots.length][];
+    int made = 0;
+    for (int step = 0; step < 20_000; step++) {
+      int id = random.nextInt(slots.length);
+      if (slots[id] != RowCopies.NONE) {
+        assertThat(copies.get(slots[id])).isEqualTo(rows[id]);
+        made++;
+      }
+      copies.remove(slots[id]);
+      rows[id] = new byte[random.nextInt(1_100)];
+      random.nextBytes(rows[id]);
+      slots[id] = copies.add(rows[id]);
+    }
+
+    assertThat(made).isBetween(5_000, 18_000);
+    assertThat(room.get()).isNotNegative();
+    copies.clear();
+    assertThat(room).hasValue(100_000);
   }
 
   private static SeatEntry promised(int id) {

@@ -102,7 +102,9 @@ class SealingTest {
   }
 
   private static OpenStore open(MemoryStorage disk) {
-    return new OpenStore(disk, 1, 1 << 24, 0);
+    var store = new OpenStore(disk, 1, 1 << 24, 0);
+    var _ = store.heads().tidy(0);
+    return store;
   }
 
   private static boolean commit(OpenStore store, SeatEntry entry) {

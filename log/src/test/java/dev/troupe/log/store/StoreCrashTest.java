@@ -134,8 +134,9 @@ class StoreCrashTest {
     return Histories.name("room/" + id);
   }
 
-  private static OpenStore open(Disk disk) {
-    return new OpenStore(disk, STRIPES, 24 << 10, 0);
+  private OpenStore open(Disk disk) {
+    int memoryBytes = random.nextBoolean() ? 24 << 10 : 200 << 10;
+    return new OpenStore(disk, STRIPES, memoryBytes, 0);
   }
 
   /** Only a sync puts its table's writes on the disk. */

@@ -35,7 +35,7 @@ class StoreThreadsTest {
       throws Exception {
     var storage = RocksStorage.forBulk(folder.resolve("logs"), OpenStore.SHORT_LIVED);
     try {
-      for (int memoryBytes : new int[] {1 << 22, 1 << 16, 1 << 18, 0}) {
+      for (int memoryBytes : new int[] {1 << 22, 1 << 16, 1 << 20, 1 << 18, 0}) {
         var store = new OpenStore(storage, STRIPES, memoryBytes, memoryBytes);
         for (int id = 0; id < NAMES; id++) {
           checkBlocks(store.stripe(id % STRIPES), id, synced.get(id));
@@ -79,6 +79,7 @@ class StoreThreadsTest {
         assertThat(heads.digestOf(id % SHARDS, name(id)).version().number()).isEqualTo(last[id]);
         heads.put(id % SHARDS, entry(name(id), ++last[id]));
       }
+      var _ = heads.tidy(0);
       if (batch < 150) {
         copy(last, syncing);
         heads.commit();
