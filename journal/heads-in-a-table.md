@@ -30,7 +30,7 @@ The writer never waits for another thread's disk. It shares only a lock for each
 
 ## What each change gained
 
-FIGURES
+To be measured on a quiet machine.
 
 ## Options that were not built
 
