@@ -1,11 +1,11 @@
 // A user in ROOMS rooms signs in on a new device, and must have its 50 latest conversations with the right counts
-// within a second: in calm, with a node killed, and after a restore from a backup.
-// With --sleeping it first waits until all rooms sleep, which takes 20 minutes, and counts how many a list wakes.
+// within a second for 2,000 rooms: in calm, with a node killed, and after a restore from a backup.
+// Each time the rooms sleep at first, and a list through the server API must not wake them.
 import fs from "node:fs";
 import {DIR, client, cluster, each, log, must, range, ready, sleep, start, stop, troupe, until, verdict} from "../clients/rig.mjs";
 
-const ROOMS = Number(process.env.ROOMS ?? 2000), LIMIT_MILLIS = 1000, SLEEPING = process.argv.includes("--sleeping");
-const all = await cluster(5, ["--keep-posts", "86400"], "retention-s=15");
+const ROOMS = Number(process.env.ROOMS ?? 2000), OTHER_ROOMS = 50, LIMIT_MILLIS = ROOMS / 2;
+const all = await cluster(5, ["--keep-posts", "86400"]);
 const admin = (i, ...args) => troupe(...args, "-c", `c/n${i}/troupe.properties`);
 const faults = [];
 
@@ -65,40 +65,56 @@ async function awake() {
   return counts.reduce((sum, count) => sum + count);
 }
 async function listWhileAllSleep(what, mostWoken) {
-  if (!SLEEPING) return;
-  while (await awake() > 0) await sleep(5000);
-  const began = performance.now(), page = await must(nodes[0], "GET", "/users/ada/conversations");
-  const took = Math.round(performance.now() - began), woken = await awake();
-  log(`${what}: the server API listed sleeping rooms in ${took} ms, and woke ${woken}`);
+  const before = await awake(), began = performance.now();
+  const page = await must(nodes[0], "GET", "/users/ada/conversations");
+  const took = Math.round(performance.now() - began), woken = await awake() - before;
+  log(`${what}: with ${before} topics awake, the server API listed them in ${took} ms, and woke ${woken}`);
   judge(what, page);
+  if (before > OTHER_ROOMS + 50) faults.push(`${what}: the rooms did not sleep`);
   if (woken > mostWoken) faults.push(`${what}: a list woke ${woken} rooms`);
 }
+/** After a start every room sleeps. Another user then has each node load its code. */
+async function startAll() {
+  all.forEach(start);
+  await Promise.all(all.map(ready));
+  nodes = all;
+  if ((await admin(1, "status")).out.includes("accept-loss")) await admin(1, "accept-loss");
+  await awaitWell();
+  for (const i of all) {
+    const other = client("bob", i);
+    await other.conversations();
+    other.close();
+  }
+}
+const stopAll = () => Promise.all(nodes.map(i => stop(i)));
+const awaitWell = () => until(async () => /All is well(?![^]*on its way home)/.test((await admin(1, "status")).out), 20000);
 
 await inLanes(rooms.keys(), async name => { await must(1, "PUT", `/rooms/${name}/members/ada`); await post(name); }, 100);
 await inLanes([...rooms.keys()].filter((_, k) => k % 10 === 0), name => mark(name, 1), 120);
+await inLanes(range(OTHER_ROOMS), async k => {
+  await must(1, "PUT", `/rooms/other-${k}/members/bob`);
+  await must(1, "POST", `/rooms/other-${k}/posts`, {author: "ada", text: "hello", key: "hello"});
+});
 await stir(1);
-for (const i of all) await must(i, "GET", "/users/ada/conversations"); // A node's first list also loads its code.
+await awaitWell();
+const backedUp = structuredClone(rooms);
+await stopAll();
+all.forEach(i => fs.cpSync(`${DIR}/c/n${i}/data`, `${DIR}/backup${i}`, {recursive: true}));
+
+await startAll();
 await listWhileAllSleep("calm", 0);
 await newDevice("calm");
+await stir(2); // The restore will lose these posts and marks.
 
-await stir(2);
+await stopAll();
+await startAll();
 await stop(5);
 nodes = [1, 2, 3, 4];
 await sleep(8000);
 await listWhileAllSleep("one node killed", 50);
 await newDevice("one node killed");
-start(5);
-await ready(5);
-nodes = all;
-await until(async () => /All is well(?![^]*on its way home)/.test((await admin(1, "status")).out), 90000);
 
-const backedUp = structuredClone(rooms);
-await Promise.all(all.map(i => stop(i)));
-all.forEach(i => fs.cpSync(`${DIR}/c/n${i}/data`, `${DIR}/backup${i}`, {recursive: true}));
-all.forEach(start);
-await Promise.all(all.map(ready));
-await stir(3); // The restore loses these posts and marks.
-await Promise.all(all.map(i => stop(i)));
+await stopAll();
 for (const i of all) {
   const file = `${DIR}/c/n${i}/troupe.properties`;
   fs.rmSync(`${DIR}/c/n${i}/data`, {recursive: true});
@@ -108,12 +124,9 @@ for (const i of all) {
   if (code !== 0) throw Error(out);
 }
 rooms = backedUp;
-all.forEach(start);
-await Promise.all(all.map(ready));
-if ((await admin(1, "status")).out.includes("accept-loss")) await admin(1, "accept-loss");
-judge("just restored", await must(1, "GET", "/users/ada/conversations"));
-await stir(2); // Their numbers leap.
-for (const i of all) await must(i, "GET", "/users/ada/conversations");
+await startAll();
+await listWhileAllSleep("restored", 50);
+await stir(3); // Their numbers leap.
 await newDevice("restored");
 
 verdict(faults.length > 0, faults.join("; ") || "every list was right and in time");

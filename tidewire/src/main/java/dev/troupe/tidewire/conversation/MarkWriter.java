@@ -59,6 +59,16 @@ final class MarkWriter {
     final CompletableFuture<Void> written = new CompletableFuture<>();
     @Nullable Pid<?> origin;
     int failures;
+
+    /** Its marks share one timer too. */
+    private CompletableFuture<Void> answer = completedFuture(null);
+
+    CompletableFuture<Void> answer() {
+      if (answer.isDone()) {
+        answer = written.copy().orTimeout(TO_ANSWER.toMillis(), TimeUnit.MILLISECONDS);
+      }
+      return answer.copy();
+    }
   }
 
   private static final class Account {
@@ -113,11 +123,11 @@ final class MarkWriter {
 
   CompletableFuture<Void> add(
       String user, String room, Position position, @Nullable Pid<?> origin) {
-    Batch batch;
+    CompletableFuture<Void> answer;
     boolean wakes = false;
     synchronized (lock) {
       Account account = accounts.computeIfAbsent(user, Account::new);
-      batch = account.waiting;
+      Batch batch = account.waiting;
       if (batch == null) {
         batch = account.waiting = new Batch();
         batch.origin = origin;
@@ -125,6 +135,7 @@ final class MarkWriter {
         batch.origin = null;
       }
       batch.marks.merge(room, position, Marks::later);
+      answer = batch.answer();
       if (!account.isBusy) {
         account.isBusy = true;
         wakes = enqueue(account);
@@ -133,7 +144,7 @@ final class MarkWriter {
     if (wakes) {
       process.send(new Tick());
     }
-    return batch.written.copy().orTimeout(TO_ANSWER.toMillis(), TimeUnit.MILLISECONDS);
+    return answer;
   }
 
   Map<String, Position> unwrittenOf(String user) {

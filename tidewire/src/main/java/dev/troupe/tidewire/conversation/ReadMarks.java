@@ -49,7 +49,7 @@ public final class ReadMarks {
   /**
    * Raises a mark, unless it is further already.
    *
-   * @return completes once it is on disk. It fails after 10 s, and may take effect all the same
+   * @return completes once it is on disk. It fails within 10 s, and may take effect all the same
    */
   public CompletableFuture<Void> mark(
       String user, String room, Position position, @Nullable Pid<?> origin) {
