@@ -15,8 +15,11 @@ import java.util.stream.Stream;
 
 /** This node's part in the kills and drains of a run: clients come from others, and leave it. */
 final class Moves {
-  /** So many seconds before a kill the node begins to save its clients. */
+  /** At least so many seconds before a kill the node begins to save its clients. */
   private static final double LEAD = 2;
+
+  /** A busy node saves the clients of so many users a second. The unsaved would return as new. */
+  private static final double USERS_A_SECOND = 50_000;
 
   /** Between machines they must also be sent, and a dense node has 100 MB of them. */
   private static final double LEAD_TO_SEND = 10;
@@ -147,7 +150,8 @@ final class Moves {
 
   /** A node saves nothing while it is paused, and little while it catches up afterwards. */
   private double savingBegins(Fault fault) {
-    double lead = sharesFolder ? LEAD : LEAD_TO_SEND;
+    double toSave = stage.workload().usersPerNode() / USERS_A_SECOND;
+    double lead = Math.max(toSave, sharesFolder ? LEAD : LEAD_TO_SEND);
     double begins = fault.at() - lead;
     for (Event.Pause pause : stage.workload().events(Event.Pause.class).reversed()) {
       if (pause.nodes().contains(stage.index()) && pause.until() >= begins) {
