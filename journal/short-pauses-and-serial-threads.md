@@ -44,6 +44,30 @@ Three nodes of 4 cores had 13,500 posts a second each. *Waits* are seconds in a 
 
 Several loops, each with some peers, were not built. Streams, handshakes and their receivers rest on one thread, and so does the simulator.
 
+## The beat
+
+Six nodes of two cores had an everyday load, of 1,190 posts a second each. No stream flushed often enough to try the beat.
+
+| | Packets a second | µs a post | The median second's p99, ms |
+| --- | --- | --- | --- |
+| No beat | 41,000 | 839 | 19 |
+| **A beat of 1 ms** | 26,600 | 813 | 22 |
+| That, and naps of 2 ms for the threads of names and state | 26,600 | 793 | 19 |
+| A beat of 1.5 ms | 19,700 | 750 | 20 |
+| A beat of 2 ms | 15,300 | 769 | 22 |
+
+The machine's noise hid the latency there. Each millisecond of beat adds 2 ms to a post on average, so a longer one cannot meet `everyday`'s p99 of 10 ms, and a shorter one cannot meet its 1.1 cores.
+
+Four nodes of two cores had 3,200 posts a second each.
+
+| | Packets a second | µs a post | The p99 of a good second, ms |
+| --- | --- | --- | --- |
+| A beat of 1 ms | 12,400 | 320 | 10.6 |
+| **2 ms** | 6,700 | 293 | 13.6 |
+| That, and [naps of 1 ms](../experiments/protocol-naps) for all protocols | 6,700 | 293 | 14.0 |
+
+So the beat doubles while a node uses over 62% of its cores, where waiting for one costs more than 3 ms. **Wrong guess: that naps would save the protocols' wake-ups.** On a beat their messages come together anyway.
+
 ## A starved node
 
 Six nodes had two cores each, and used 1.1 to 1.2. For 30 s one of them shared one core with three spinners. The second run also has the new store.

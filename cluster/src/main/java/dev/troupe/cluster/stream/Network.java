@@ -20,6 +20,11 @@ public interface Network {
     return false;
   }
 
+  /** Whether the node's threads queue for its cores. */
+  default boolean isShortOfCores() {
+    return false;
+  }
+
   /** Runs a task after a delay. */
   void schedule(long delayNanos, Runnable task);
 

@@ -373,8 +373,8 @@ final class OpenStream implements Stream {
     pings.onSent(stamp, sentAt);
   }
 
-  /** Takes how many streams the node has. */
-  void tick(long now, int streams) {
+  /** Takes how many streams the node has, and their beat. */
+  void tick(long now, int streams, long beat) {
     endIfUnanswered(now);
     for (Lane lane : LANES) {
       endIfStuck(lane, now);
@@ -390,7 +390,7 @@ final class OpenStream implements Stream {
       return;
     }
     countSilence();
-    pacer.tick(now, stamp, streams);
+    pacer.tick(now, stamp, streams, beat);
     flushedInLastTick = now - sentAt < Timing.TICK;
     if (now - sentAt >= Timing.PING || (!flushedInLastTick && hasBytesToSend())) {
       flush();

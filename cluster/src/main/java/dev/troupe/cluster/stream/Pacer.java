@@ -71,9 +71,13 @@ final class Pacer {
     tickedAt = network.nanoTime();
   }
 
-  /** The nanoseconds between beats, for a node with so many streams. */
-  static long beatAmong(int streams) {
-    return Math.clamp(streams / STREAMS_A_MILLISECOND, 1, LONGEST_BEAT_MILLIS) * Timing.MILLISECOND;
+  /**
+   * The nanoseconds between beats, for a node with so many streams. One that is short of cores
+   * loses more time to its packets than it would by waiting for the next.
+   */
+  static long beatAmong(int streams, boolean isShortOfCores) {
+    int millis = Math.max(1, streams / STREAMS_A_MILLISECOND) * (isShortOfCores ? 2 : 1);
+    return Math.min(millis, LONGEST_BEAT_MILLIS) * Timing.MILLISECOND;
   }
 
   /** Asks for a flush. Any thread. */
@@ -99,10 +103,10 @@ final class Pacer {
     flush.run();
   }
 
-  /** Takes the stream's total of flushes, and how many streams its node has. */
-  void tick(long now, long flushes, int streams) {
+  /** Takes the stream's total of flushes, how many streams its node has, and their beat. */
+  void tick(long now, long flushes, int streams, long nextBeat) {
     double rate = rateSinceTick(now);
-    beat = beatAmong(streams);
+    beat = nextBeat;
     int busyFrom = Math.clamp(BUSY_FLUSHES_OF_A_NODE / streams, 1, BUSY_FLUSHES_PER_BEAT);
     boolean busy = (flushes - flushesAtTick) * beat > busyFrom * (now - tickedAt);
     tickedAt = now;

@@ -43,6 +43,7 @@ public final class StreamManager implements Streams {
   private boolean stopped;
   private long tickedAt;
   private boolean excusedSilence;
+  private volatile long beat = Pacer.beatAmong(0, false);
 
   /** Does nothing until {@link #start}. */
   public StreamManager(StreamSettings settings, Network network) {
@@ -53,6 +54,11 @@ public final class StreamManager implements Streams {
     handshakes = new Handshakes(settings, network, openStreams, new KeptMembers());
     dialer = new Dialer(network, connection -> begin(connection, true), this::isReached);
     detours = new Detours(self().id(), network, openStreams, this::begin);
+  }
+
+  @Override
+  public long beatNanos() {
+    return beat;
   }
 
   @Override
@@ -243,8 +249,9 @@ public final class StreamManager implements Streams {
     excusedSilence = !excusedSilence && now - tickedAt > 3 * Timing.TICK;
     tickedAt = now;
     int streams = openStreams.all().size();
+    beat = Pacer.beatAmong(streams, network.isShortOfCores());
     for (OpenStream stream : openStreams.all()) {
-      stream.tick(now, streams);
+      stream.tick(now, streams, beat);
       Address address = stream.peer().address();
       if (stream.isHealthy(now) && stream.isDetoured()) {
         dialer.dial(address, Timing.DIAL, now);

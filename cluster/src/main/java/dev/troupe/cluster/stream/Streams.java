@@ -8,8 +8,8 @@ import java.util.function.Function;
 /** One node's streams. Thread-safe. */
 public interface Streams {
   /** See {@link dev.troupe.cluster.protocol.Host#beatNanos}. */
-  static long beatAmong(int streams) {
-    return Pacer.beatAmong(streams);
+  default long beatNanos() {
+    return 0;
   }
 
   /** This node. */

@@ -52,6 +52,7 @@ final class SocketNetwork implements Network {
   private final ByteBufAllocator allocator = ByteBufAllocator.DEFAULT;
   private final byte[] scratch = new byte[SocketConnection.BUFFER_BYTES];
   private final Complaints complaints = new Complaints(LOG);
+  private final CoreUse coreUse = CoreUse.ofThisJvm();
   private final InetAddress local;
   private final SharedEventLoop loop;
   private final SocketThreads socketThreads;
@@ -178,6 +179,11 @@ final class SocketNetwork implements Network {
   @Override
   public long nanoTime() {
     return System.nanoTime();
+  }
+
+  @Override
+  public boolean isShortOfCores() {
+    return coreUse.isHigh(nanoTime());
   }
 
   @Override

@@ -39,7 +39,7 @@ class PacerTest implements Network {
       tasks.removeAll(due);
       due.forEach(it -> it.task.run());
       if (now % Timing.TICK == 0) {
-        pacer.tick(now, flushes, 4);
+        pacer.tick(now, flushes, 4, Timing.MILLISECOND);
       }
     }
     return flushes - before;

@@ -118,6 +118,27 @@ class StreamStoriesTest {
   }
 
   @Test
+  void aNodeThatIsShortOfCoresSendsHalfAsManyPackets() {
+    long usual = flushesOfABusySecond();
+    near.isShortOfCores = true;
+
+    assertThat(flushesOfABusySecond()).isLessThan(usual * 2 / 3);
+  }
+
+  private long flushesOfABusySecond() {
+    End here = near.to(far);
+    long before = 0;
+    for (int at = 0; at < 1_200; at++) {
+      before = at == 200 ? near.board.statistics().total().flushes() : before;
+      for (int tenth = 0; tenth < 10; tenth++) {
+        near.schedule(tenth * ToyWorld.MILLISECOND / 10, () -> here.send(LIVE, 100));
+      }
+      world.run(1);
+    }
+    return near.board.statistics().total().flushes() - before;
+  }
+
+  @Test
   void simultaneousDialsOpenOneStream() {
     Node third = world.start("third");
     near.board.dial(third.address());

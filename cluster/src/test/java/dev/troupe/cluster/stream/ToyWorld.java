@@ -144,11 +144,17 @@ final class ToyWorld {
     private boolean paused;
     private boolean hasPower = true;
     boolean dead;
+    boolean isShortOfCores;
 
     private Node(Member member, Channel recorded) {
       this.member = member;
       board = new StreamManager(settings.apply(StreamSettings.of("test", member)), this);
       recorder = new Recorder(board, recorded);
+    }
+
+    @Override
+    public boolean isShortOfCores() {
+      return isShortOfCores;
     }
 
     Address address() {
