@@ -65,7 +65,19 @@ class JoinDuringABanTest {
   /** A member's join alters nothing and meets no challenge, so the ban comes during its hook. */
   @Test
   void norDoesThatOfAMember() {
+    banDuringTheHook(new Person(chat, "eve", ROOM));
+  }
+
+  @Test
+  void norDoesOneThatFollowsTheClientsOwnLeave() {
     var eve = new Person(chat, "eve", ROOM);
+    eve.send(new Request.Leave(0, ROOM));
+    assertThat(eve.next(Notice.Answer.class)).isInstanceOf(Notice.Done.class);
+
+    banDuringTheHook(eve);
+  }
+
+  private void banDuringTheHook(Person eve) {
     var lateYes = new CompletableFuture<Boolean>();
     nextPermission.set(lateYes);
     eve.send(new Request.Join(1, ROOM));

@@ -15,6 +15,7 @@ import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Stay;
 import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.topics.Position;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -58,15 +59,17 @@ class MemberListsTest {
   @Test
   void aCrowdJoinsWithoutAStartForEachUser() {
     var chat = new Chat(node, RestartLimit.DEFAULT);
+    var servers = new HashSet<Object>();
+    var names = new HashSet<String>();
 
-    long started =
-        IntStream.range(0, 200)
-            .mapToObj(it -> new Person(chat, "user " + it, "hall"))
-            .map(person -> chat.user(person.user()).id())
-            .distinct()
-            .count();
+    for (int number = 0; number < 200; number++) {
+      var clerk = chat.user(new Person(chat, "user " + number, "hall").user());
+      servers.add(clerk.reach().join());
+      names.add(clerk.id());
+    }
 
-    assertThat(started).as("entities that have served them").isLessThanOrEqualTo(64);
+    assertThat(names).hasSizeLessThanOrEqualTo(64);
+    assertThat(servers).as("processes that have served them").hasSameSizeAs(names);
   }
 
   /** W638. */
