@@ -28,6 +28,8 @@ In a group of five, new rounds passed over any home that was late, and the home 
 
 The budget was the first choice, and the worst. It left nothing for hedges, and is large enough for three commits in ten.
 
+**A hedge is charged what it costs.** On thirty machines that were short of CPU, each node made 1,300 hedges a second in calm. Its repairs never caught up with them, and took 0.2 cores. The budget allowed three times as many. It is now one for a hundred requests, and a home that is far behind is replaced without it.
+
 ## Not built
 
 **Packing requests past the codec.** A commit's entry is encoded once already, and the codec only copies it. Its whole work for requests and answers is 1.8% of a node in `busy`. One array for a whole message needs two more copies, since `Bytes` has no slices ([the code](../experiments/packed-requests)).
@@ -47,4 +49,4 @@ The budget was the first choice, and the worst. It left nothing for hedges, and 
 | 450; 780 | 72, 70, 77 | 28 |
 | 2,900; 1,900 | 74, 78, 73 | 22 |
 
-**Fixed partners** were not asked for by any run on thirty machines.
+**Fixed partners.** Thirty machines were bound by CPU, and not by beats, so no run has asked for them.

@@ -4,28 +4,38 @@ package dev.troupe.cluster.protocol;
  * What one node may send to a further seat because the first is late. When all seats are behind,
  * every request is late, and each hedge would put them further behind.
  *
- * <p><b>Invariant:</b> hedges are at most a tenth of the requests that have succeeded, and {@link
- * #BURST} more.
+ * <p><b>Invariant:</b> hedges are at most a fixed part of the requests that have succeeded, and
+ * {@link #BURST} more.
  */
 public final class HedgeBudget {
   /** About what a busy node has on its way to one seat when that stops. */
   public static final int BURST = 256;
 
-  private static final int SUCCESSES_A_HEDGE = 10;
-
-  private int credit = BURST * SUCCESSES_A_HEDGE;
+  private final int successesAHedge;
+  private int credit;
   private volatile long spent;
 
+  /** For hedges that cost what their requests do. They may be a tenth of those. */
+  public HedgeBudget() {
+    this(1);
+  }
+
+  /** For hedges that each cost as much as so many requests. They may add a tenth to the work. */
+  public HedgeBudget(int cost) {
+    successesAHedge = 10 * cost;
+    credit = BURST * successesAHedge;
+  }
+
   public void onSuccess(int requests) {
-    credit = Math.min(credit + requests, BURST * SUCCESSES_A_HEDGE);
+    credit = Math.min(credit + requests, BURST * successesAHedge);
   }
 
   /** Returns whether one hedge may be sent. */
   public boolean trySpend() {
-    if (credit < SUCCESSES_A_HEDGE) {
+    if (credit < successesAHedge) {
       return false;
     }
-    credit -= SUCCESSES_A_HEDGE;
+    credit -= successesAHedge;
     spent = spent + 1;
     return true;
   }

@@ -15,7 +15,7 @@ public final class LogTiming {
 
   /**
    * A seat whose oldest request has waited so long, and three times as long as makes a round late,
-   * is far behind. New rounds ask a spare in its place.
+   * is far behind. Rounds ask a spare in its place, whatever the budget says.
    */
   public static final Duration FAR_BEHIND = Duration.ofMillis(100);
 

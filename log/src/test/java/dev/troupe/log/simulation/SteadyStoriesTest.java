@@ -6,6 +6,7 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.protocol.HedgeBudget;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.View;
 import dev.troupe.log.runtime.DurableKind;
@@ -83,6 +84,7 @@ class SteadyStoriesTest extends RecordsStories {
     awaitCalm(logs);
 
     assertThat(toIt[0]).isEqualTo(commits.size());
+    assertThat(requests - 3 * commits.size()).isLessThan(HedgeBudget.BURST + requests / 100);
   }
 
   /** A round may wait longer than a commit's own limit, as long as enough seats work on it. */
