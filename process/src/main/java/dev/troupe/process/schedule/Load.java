@@ -5,8 +5,10 @@ final class Load {
   /** The mean is that of about so many ticks. */
   private static final double TICKS = 500;
 
-  private static final double HIGH_FROM = 2;
-  private static final double LOW_FROM = 1;
+  /** With 2, a loop on its own thread still woke workers so often that it cost 4% of the CPU. */
+  private static final double HIGH_FROM = 3.5;
+
+  private static final double LOW_FROM = 2.5;
 
   private double awake;
   private volatile boolean isHigh;
