@@ -40,7 +40,7 @@ Three nodes of 4 cores had 13,500 posts a second each. *Waits* are seconds in a 
 | And the loop on its own thread | 153 | 0.08; 0.60 | 13.3 to 15.0 |
 | And quiet topics' frames on workers | 149 | 0.08; 0.76 | 13.1 to 14.5 |
 
-**Here that only moves the waiting,** since no serial thread was near its limit. It was kept for thirty machines, where one was. Only a node of 8 cores takes the niceness: on fewer, such threads could starve the workers in a recovery, when signals are due.
+**Here that only moves the waiting,** since no serial thread was near its limit. It was kept for thirty machines, where one was. On thirty machines the loop's wait fell from 6 ms, and over 100 on the slowest, to between 2 and 5. A loop on its own thread from two busy workers on cost the gate's `busy` 4% more CPU, so it now takes 3.5. Socket threads from 0.6 cores on added about 3% there, so they now begin at 0.8. Only a node of 8 cores takes the niceness: on fewer, such threads could starve the workers in a recovery, when signals are due.
 
 Several loops, each with some peers, were not built. Streams, handshakes and their receivers rest on one thread, and so does the simulator.
 
@@ -64,9 +64,11 @@ Four nodes of two cores had 3,200 posts a second each.
 | --- | --- | --- | --- |
 | A beat of 1 ms | 12,400 | 320 | 10.6 |
 | **2 ms** | 6,700 | 293 | 13.6 |
-| That, and [naps of 1 ms](../experiments/protocol-naps) for all protocols | 6,700 | 293 | 14.0 |
+| That, and naps of 1 ms for all protocols | 6,700 | 293 | 14.0 |
 
-So the beat doubles while a node uses over 62% of its cores, where waiting for one costs more than 3 ms. **Wrong guess: that naps would save the protocols' wake-ups.** On a beat their messages come together anyway.
+So the beat doubles while a node uses over 62% of its cores, where waiting for one costs more than 3 ms.
+
+Naps gained nothing there, since nodes on one machine share a clock, and so their packets come together anyway. On thirty machines they do not, and waking the protocols took about 5% of a node's samples. So threads nap for 2 ms only on a beat of 10 ms. What that gains by itself was not measured.
 
 ## A starved node
 

@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * The thread of one protocol, and the helpers for its blocking work. Steps and timers run in the
@@ -26,6 +27,9 @@ import java.util.function.Consumer;
  * has thrown, none runs.
  *
  * <p>Handing it a step takes no lock, since the network's thread and virtual ones both do that.
+ *
+ * <p>Among many peers it takes a <i>nap</i> after its last step, from which only timers and helpers
+ * wake it. What comes meanwhile shares one wake-up.
  */
 final class ProtocolThread {
   private static final int HELPERS = 12;
@@ -42,6 +46,9 @@ final class ProtocolThread {
   private final Consumer<Throwable> onFailure;
   private final AtomicLong rounds = new AtomicLong();
   private long timersMade;
+  private LongSupplier napNanos = () -> 0;
+  private boolean hasWorked;
+  private volatile boolean napping;
   private volatile boolean sleeping;
   private volatile boolean stopped;
 
@@ -73,6 +80,11 @@ final class ProtocolThread {
     };
   }
 
+  /** Before the start. It takes no nap while this gives 0. */
+  void napFor(LongSupplier nanos) {
+    napNanos = nanos;
+  }
+
   /** Until now, steps have only been queued. */
   void start() {
     thread.start();
@@ -85,6 +97,14 @@ final class ProtocolThread {
       if (sleeping) {
         LockSupport.unpark(thread);
       }
+    }
+  }
+
+  /** For a helper's result, since its next work may wait for that step. Any thread. */
+  void executeAtOnce(Runnable task) {
+    execute(task);
+    if (napping) {
+      LockSupport.unpark(thread);
     }
   }
 
@@ -124,9 +144,13 @@ final class ProtocolThread {
       Step step = steps.peek();
       long timerDue = timers.isEmpty() ? Long.MAX_VALUE : timers.first().due();
       if (step != null && step.due() <= timerDue) {
+        hasWorked = true;
         run(steps.remove().task());
       } else if (timerDue <= now()) {
         run(timers.removeFirst().task());
+      } else if (hasWorked) {
+        hasWorked = false;
+        nap(Math.min(napNanos.getAsLong(), timerDue - now()));
       } else {
         sleeping = true;
         if (steps.isEmpty() && !Thread.interrupted()) {
@@ -134,6 +158,16 @@ final class ProtocolThread {
         }
         sleeping = false;
       }
+    }
+  }
+
+  private void nap(long nanos) {
+    if (nanos > 0) {
+      napping = true;
+      if (steps.isEmpty()) {
+        LockSupport.parkNanos(nanos);
+      }
+      napping = false;
     }
   }
 

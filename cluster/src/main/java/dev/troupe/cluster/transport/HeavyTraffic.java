@@ -15,11 +15,11 @@ final class HeavyTraffic implements IntPredicate {
 
   private static final long FEW_BYTES_A_SECOND = MANY_BYTES_A_SECOND / 2;
 
-  /** Of a core. A thread that needs more is behind after each wait for one. */
-  private static final double FULL = 0.6;
+  /** Of a core. The socket threads cost a quarter more, so they are a last resort. */
+  private static final double FULL = 0.8;
 
-  /** What is left to that thread without the sockets, at half of that load. */
-  private static final double RELIEVED = 0.12;
+  /** What is left to that thread without the sockets, at two thirds of that load. */
+  private static final double RELIEVED = 0.3;
 
   private static final int PERIODS_TO_CHANGE = 4;
   private static final long PERIOD = Duration.ofMillis(250).toNanos();

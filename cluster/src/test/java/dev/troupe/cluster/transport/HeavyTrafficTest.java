@@ -28,7 +28,7 @@ class HeavyTrafficTest {
     assertThat(isHeavyAfter(2000, 40, 0.5)).isFalse();
     assertThat(isHeavyAfter(500, 40, 0.9)).isFalse();
     assertThat(isHeavyAfter(1000, 40, 0.9)).isTrue();
-    assertThat(isHeavyAfter(2000, 30, 0.2)).isTrue();
+    assertThat(isHeavyAfter(2000, 30, 0.4)).isTrue();
     assertThat(isHeavyAfter(1500, 30, 0.1)).isFalse();
   }
 

@@ -10,12 +10,16 @@ final class TaskPicker {
 
   private static final int ARRIVALS_WHEN_FREE = 12;
 
+  /** It takes a system call, and a worker seldom changes its carrier without sleeping. */
+  private static final long BETWEEN_NOTES_NANOS = 400_000;
+
   private final Worker worker;
   private final Scheduler scheduler;
   private final int slot;
   private final RunQueue queue;
   private final Shares shares;
   private boolean inBatch;
+  private long carrierNotedAt = System.nanoTime() - BETWEEN_NOTES_NANOS;
 
   TaskPicker(Worker worker, Shares shares) {
     this.worker = worker;
@@ -34,7 +38,7 @@ final class TaskPicker {
   @Nullable Task next(long now) {
     inBatch = false;
     if (shares.isStintOver(now)) {
-      worker.noteCarrier();
+      noteCarrierIfDue(now);
       scheduler.evenOut(worker);
       if (scheduler.heldUp && queue.size() == 0) {
         steal();
@@ -47,6 +51,13 @@ final class TaskPicker {
       next = take(shares.serving());
     }
     return next != null ? next : takeAny();
+  }
+
+  private void noteCarrierIfDue(long now) {
+    if (now - carrierNotedAt >= BETWEEN_NOTES_NANOS) {
+      carrierNotedAt = now;
+      worker.noteCarrier();
+    }
   }
 
   private void turn(long now) {

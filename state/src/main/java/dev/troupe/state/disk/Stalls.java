@@ -9,6 +9,10 @@ final class Stalls {
   /** RocksDB delays a write by a millisecond at least, so a quicker one has not been stalled. */
   private static final long SHORTEST_NANOS = Duration.ofMillis(1).toNanos();
 
+  /** Most synced writes are that slow, and asking takes as much CPU as one. */
+  private static final long WORTH_ASKING_NANOS = Duration.ofMillis(50).toNanos();
+
+  private long uncountedNanos;
   private long microsOfThisOpening;
   private volatile long micros;
 
@@ -19,7 +23,9 @@ final class Stalls {
 
   /** On the writing thread, so that no reader of the figure waits for a stalled store. */
   void afterWrite(RocksDB database, long tookNanos) throws RocksDBException {
-    if (tookNanos >= SHORTEST_NANOS) {
+    uncountedNanos += tookNanos >= SHORTEST_NANOS ? tookNanos : 0;
+    if (uncountedNanos >= WORTH_ASKING_NANOS) {
+      uncountedNanos = 0;
       long counted =
           Long.parseLong(
               database
