@@ -101,7 +101,7 @@ final class Repair {
     if (seats.isHome(shard)) {
       onDisk(entries -> entries.blocks().lackOf(shard, name), this::onLack);
     } else {
-      onDisk(entries -> entries.get(shard, name), this::offer);
+      onDisk(entries -> entries.syncedHeads().get(shard, name), this::offer);
     }
   }
 

@@ -296,7 +296,8 @@ public final class Blocks {
     long through = Math.min(gap.through(), chain.epoch().sharedThrough(gap.epoch()));
     List<Block> found = consecutive(slot, gap.after(), through, 1);
     if (found.isEmpty() && gap.after() < through) {
-      draft.scan(
+      slot.scan(
+          draft,
           LogLayout.strayKey(shard, slot.name, new Mark(gap.after() + 1, 0)),
           LogLayout.strayKey(shard, slot.name, new Mark(through + 1, 0)),
           (_, row) -> {
@@ -396,7 +397,8 @@ public final class Blocks {
     slot.oldestMillis = slot.oldestBytes = LogSlot.NEVER;
     List<byte[]> keys = new ArrayList<>();
     long enough = draft.bytesTouched() + EFFORT_BYTES;
-    draft.scan(
+    slot.scan(
+        draft,
         LogLayout.runKey(slot.shard, slot.name, slot.floor + 1),
         LogLayout.runKey(slot.shard, slot.name, Long.MAX_VALUE),
         (key, row) -> {
@@ -420,7 +422,8 @@ public final class Blocks {
 
   private void deleteStrays(LogSlot slot, Predicate<Block> isUnwanted) {
     List<Block> strays = new ArrayList<>();
-    draft.scan(
+    slot.scan(
+        draft,
         LogLayout.strayKey(slot.shard, slot.name, new Mark(0, 0)),
         LogLayout.strayKey(slot.shard, slot.name, new Mark(Long.MAX_VALUE, 0)),
         (_, row) -> strays.add(LogLayout.block(ByteBuffer.wrap(row))));
@@ -437,7 +440,8 @@ public final class Blocks {
   private void forgetAbove(LogSlot slot, long offset) {
     slot.writeRun(draft);
     List<byte[]> keys = new ArrayList<>();
-    draft.scan(
+    slot.scan(
+        draft,
         LogLayout.runKey(slot.shard, slot.name, offset + 1),
         LogLayout.runKey(slot.shard, slot.name, Long.MAX_VALUE),
         (key, row) -> {
@@ -484,7 +488,8 @@ public final class Blocks {
           }
         };
     if (!slot.hasRunFrom(after)) {
-      draft.scan(
+      slot.scan(
+          draft,
           LogLayout.runKey(slot.shard, slot.name, after + 1),
           LogLayout.runKey(slot.shard, slot.name, Long.MAX_VALUE),
           (_, row) -> reader.take(ByteBuffer.wrap(row)));

@@ -10,6 +10,7 @@ import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One name on one disk: its entry, which of its blocks are here, and those not yet in a row. */
@@ -57,6 +58,9 @@ final class LogSlot {
 
   long runLast;
 
+  /** Whether it had a run or a stray when it was made. */
+  private final boolean hadBlocks;
+
   /** As it is in the index. */
   private long expiry = NEVER;
 
@@ -73,6 +77,16 @@ final class LogSlot {
       counted = row[0] == LogLayout.COUNTED ? bytesInHead() : 0;
     } else {
       entry = new SeatEntry(name, Ballot.NONE, Head.NONE);
+    }
+    hadBlocks = oldestMillis != NEVER;
+  }
+
+  /** Visits some of its runs or strays. Most slots of a spare, or of a new home, have none. */
+  void scan(Draft draft, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+    if (hadBlocks) {
+      draft.scan(from, to, visitor);
+    } else {
+      draft.scanChanges(from, to, visitor);
     }
   }
 
