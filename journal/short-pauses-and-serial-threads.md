@@ -16,6 +16,27 @@ Three nodes of 4 cores each had half of `four-of-thirty.json`, and one collector
 
 Shenandoah's 16% are what a starved node or a recovery lacks. The goal holds from 4 cores on, since it had slowed a recovery on 2.
 
+**The goal costs a recovery CPU.** Sessions that sign in are promoted half made, and each later change leaves a card. In the gate's `five`, pauses and refinement took 0.6 to 0.75 cores of a recovery, against 0.26 before. On thirty machines they took 1.07 after a lost zone, against 0.35.
+
+| In `five`'s recovery | Pauses | Cores for pauses; refinement |
+| --- | --- | --- |
+| A young generation of at least 2% | 22 ms, 2.5 a second | 0.28; 0.30 |
+| **`GCPauseIntervalMillis=2000`** | 53 ms, 0.9 a second | 0.27; 0.30 |
+
+**Wrong guess: that fewer pauses would win that back.** What a sign-in touches lives for seconds. The interval stays for small heaps, where `death` had nine pauses a second without it. G1 has no goal that can be changed while it runs.
+
+The old generation was collected 78 times in one run on thirty machines, with 64 steps each. No full collection was needed.
+
+| On those machines | Median; longest, ms |
+| --- | --- |
+| A young pause | 17; 111 |
+| Remark | 29; 59 |
+| A mixed pause | 38; 197 |
+
+Those include both recoveries. It now takes 32 steps, since they are a second apart, and that was not measured. Nor was a run of ten minutes.
+
+**What is promoted** came from two histograms without a collection, at 7,000 posts and 800 sign-ins a second. Of 9 MB a second, the topics' keys and offsets were 3.7, the holders' heads 1, and the rest mostly sessions. A pause goes more on cards than on copying. A frame no longer leaves one in its relay, which was not measured alone.
+
 ## The compiler's traps
 
 A trap limit of 0 had been chosen so that a fault throws no compiled code away. It also turns off intrinsics, and made 3.7% of a node's samples native calls that allocate lambdas and records. With 1, code that has guessed wrong once guesses no more.
@@ -84,3 +105,11 @@ Sending its clients away too was not built. That is a crowd of sign-ins for all 
 ## Presence
 
 A presence write lingered only while another was in flight. At everyday rates each had ended before the next began, so none lingered, and any join flushed those for all peers. In the simulator, 200 writes at intervals of 15 ms took 213 syncs of a home, and now take fewer than 80.
+
+## What stands in the way
+
+- **CPU, in a flat profile.** On thirty machines a calm node has workers at 30% of its samples, the store at 25%, the network at 11 to 15%, the log's thread at 8% and state at 7%. Switching threads is a fifth of all that. `dense-death` uses 5.7 of 8 cores in calm, so three survivors cannot carry four nodes' load, and it still carries 83%.
+- **The network's thread is over a third busy:** 0.46 cores in `five`, and 0.54 on thirty machines before the longer beat. Half of it is TLS and system calls, and half is decoding and handing over.
+- **The guest kernel leaves cores idle while threads wait.** Workers waited 0.4 to 0.8 s a second on nodes that used half of their cores. A worker for each core, pinned, might end that, but the JVM chooses a virtual thread's carrier.
+- **The heap's shares still sum to over 100%.** Cutting the tables of keys to fit would lower documented limits, and no run has filled them together with the queues.
+- **No further check of admission was deleted.** Each that [was kept](slowness-makes-no-work.md#one-decision-at-each-end) guards a topic or a link that the node's figures do not show.

@@ -86,7 +86,7 @@ So fewer checks went than we had meant. In `SlowStoreTest`'s first form the disk
 | An entity or a child restarts | Its restart limit and backoff |
 | **State:** a read moves on from a slow home | Each home once, after `Patience`, which grows when most are slow. 512 of recovery's for each peer, and 2,048 in all |
 | An agreed read asks again | Every 200 ms for 4 s, with one read open at each home, and only while homes differ or may change |
-| A write asks a stand-in | `Patience`, within a window of 2,048. **It has no budget by successes,** since the write's deadline needs it ([S413](bugs/S413-hints-never-end-under-load.md)) |
+| A write asks a stand-in | `Patience`, within a window of 2,048. Passing over a node that still answers takes [a hedge](bugs/S1520-a-busy-home-doubles-its-writes.md). A silent one is always passed over, since the write's deadline needs it ([S413](bugs/S413-hints-never-end-under-load.md)) |
 | A refused write is retried | `RetryQueue` pulls two for each write that ends. Otherwise 20 ms, doubling to 0.5 s |
 | A subscription seeks a home | Every 500 ms, 64 at a time for each home |
 | Presence is removed again | Every 250 ms for each shard |
@@ -104,7 +104,7 @@ So fewer checks went than we had meant. In `SlowStoreTest`'s first form the disk
 
 ## What is left
 
-- **A node that lacks cores does not rest.** It refuses its part of the posts, and catches up when they return. Resting would add a crowd of sign-ins and moves to nodes that are 70% busy, and could strike any starved test. `queue_wait_seconds` tells the operator.
+- **A node that lacks cores keeps its clients.** It [hands over its rooms](bugs/O1522-a-starved-node-delays-all-others.md). If that is not enough it refuses its part of the posts, and catches up when the cores return.
 - **No report has called a surge over within 5 s.** Once the advised wait passes 2 s it becomes three quarters of the overload so far, so clients give up posts that they would have delivered late. What that costs after a death is not known, since the two runs had unlike hosts.
 - **On full cores a recovery gets too little.** `dense-death` on three cores a node **failed its audit**: the displaced clients took 32 s to sign in, and it carried 91%. Recovery is sure of half of one worker in three, and its turns got 0.13 cores, while the door took the posts for usual and let them fill the rest. A share on all workers once a recovery has lasted some seconds should help, and was not tried.
 - A post that waits for a room without an owner is still sent after its ticket has ended.
