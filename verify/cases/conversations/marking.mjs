@@ -1,6 +1,7 @@
 // USERS clients, each in 4 rooms of 8 members, post RATE times a second. First nobody marks anything, then every client
 // marks every post that it gets. It prints each phase's CPU and latencies, and then checks that nothing is unread.
 import fs from "node:fs";
+import {Worker} from "node:worker_threads";
 import {client, cluster, each, log, must, nodes, range, sleep, until, verdict} from "../clients/rig.mjs";
 
 const USERS = Number(process.env.USERS ?? 4000), RATE = Number(process.env.RATE ?? 400), SECONDS = Number(process.env.SECONDS_EACH ?? 15);
@@ -28,15 +29,25 @@ for (const user of range(USERS)) {
   if (user % 50 === 49) await until(() => chat.of("live").length >= ROOMS_OF_A_USER);
 }
 
+// The crowd's one thread may be the slowest part, so a bystander on another times the nodes alone.
+const bystander = new Worker(`
+  import(${JSON.stringify(new URL("../clients/rig.mjs", import.meta.url))}).then(async ({client, sleep}) => {
+    const chat = client("bystander", 1);
+    chat.on("post", ({text}) => require("node:worker_threads").parentPort.postMessage(performance.now() - Number(text)));
+    await chat.join("aside");
+    for (;; await sleep(25)) await chat.post("aside", String(performance.now()));
+  });`, {eval: true});
+bystander.on("message", millis => phase?.aside.push(millis));
+
 const cpuMillis = () => all.reduce((sum, i) => sum + fs.readFileSync(`/proc/${nodes[i].pid}/stat`, "utf8").split(" ").slice(13, 15).reduce((a, b) => a + 10 * b, 0), 0);
 const quantiles = values => [0.5, 0.99].map(q => Math.round(values.sort((a, b) => a - b)[Math.floor(q * values.length)] ?? 0)).join(" / ");
 let failed = 0;
 async function run(name, marks) {
   isMarking = marks;
-  phase = {deliveries: [], marks: [], failed: 0};
-  const began = performance.now(), cpu = cpuMillis();
+  phase = {deliveries: [], marks: [], aside: [], failed: 0};
+  const began = performance.now(), cpu = cpuMillis(), loop = performance.eventLoopUtilization();
   for (let sent = 0; sent < RATE * SECONDS; await sleep(2)) {
-    for (; sent < RATE * (performance.now() - began) / 1000; sent++) {
+    for (; sent < RATE * Math.min(SECONDS, (performance.now() - began) / 1000); sent++) {
       const user = Math.floor(USERS * Math.random() ** 2); // A few are far busier than the rest.
       clients[user].post(roomsOf(user)[sent % ROOMS_OF_A_USER], String(performance.now())).catch(() => phase.failed++);
     }
@@ -45,7 +56,7 @@ async function run(name, marks) {
   await until(() => openMarks === 0, 60000);
   const used = cpuMillis() - cpu;
   failed += phase.failed;
-  log(`${name}: ${Math.round(1000 * used / (RATE * SECONDS))} µs of CPU a post; ${phase.deliveries.length} deliveries, p50 / p99 ${quantiles(phase.deliveries)} ms; ${phase.marks.length} marks, ${quantiles(phase.marks)} ms; ${phase.failed} failed`);
+  log(`${name}: ${Math.round(1000 * used / (RATE * SECONDS))} µs of CPU a post; ${phase.deliveries.length} deliveries, p50 / p99 ${quantiles(phase.deliveries)} ms; ${phase.marks.length} marks, ${quantiles(phase.marks)} ms; ${phase.failed} failed; the bystander ${quantiles(phase.aside)} ms; the crowd's thread was ${Math.round(100 * performance.eventLoopUtilization(loop).utilization)}% busy`);
 }
 await run("warm-up", true);
 await run("warm-up", true);

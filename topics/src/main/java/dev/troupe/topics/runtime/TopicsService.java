@@ -171,7 +171,10 @@ public final class TopicsService implements PubSub, AutoCloseable {
   public <E> Topics<E> topics(String kind, Class<E> type) {
     EntityTopics<PlainEntity.Publish, E> topics =
         entityTopics(
-            kind, type, publisher -> PlainEntity.of(publisher, type, parts.codec()), PLAIN);
+            kind,
+            type,
+            publisher -> PlainEntity.of(publisher, type, parts.codec()),
+            PLAIN.withStartOnDemand());
     return new PlainTopics<>(topics, type, parts.codec(), false);
   }
 
