@@ -1,12 +1,16 @@
 package dev.troupe.tidewire.ledger;
 
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +25,14 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
   /** Neighbouring slots would share a cache line. */
   private static final int SPACING = 16;
 
+  /** So much is appended in one system call, which no other thread's bytes can interrupt. */
+  private static final int WHOLE_BYTES = 4096;
+
   private final OutputStream file;
+
+  /** Small writes share it, or every worker would queue behind each one that lost its core. */
+  private final ReadWriteLock writing = new ReentrantReadWriteLock();
+
   private final int boundOfEach;
   private volatile boolean writingThrough;
 
@@ -34,10 +45,10 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
 
   /** Starts a new file. Whoever adds to more than {@code bound} waiting bytes writes them out. */
   public LedgerWriter(Path path, int bound) throws IOException {
-    this(Files.newOutputStream(path), bound);
+    this(new FileOutputStream(Files.write(path, new byte[0]).toFile(), true), bound);
   }
 
-  /** The same, on any stream. */
+  /** The same, on any thread-safe stream. */
   public LedgerWriter(OutputStream file, int bound) {
     this.file = file;
     this.boundOfEach = bound / BUFFERS;
@@ -105,11 +116,15 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
     return buffers.getAndSet(slot, null);
   }
 
-  private synchronized void write(FastByteArrayOutputStream bytes) {
+  private void write(FastByteArrayOutputStream bytes) {
+    Lock lock = bytes.length <= WHOLE_BYTES ? writing.readLock() : writing.writeLock();
+    lock.lock();
     try {
       file.write(bytes.array, 0, bytes.length);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot write the ledger", e);
+    } finally {
+      lock.unlock();
     }
   }
 }

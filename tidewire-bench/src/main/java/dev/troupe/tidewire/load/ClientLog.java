@@ -9,6 +9,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * A file that is appended to through shared memory. That takes no system call, so it can be done
@@ -18,11 +20,14 @@ import java.nio.file.StandardOpenOption;
 final class ClientLog {
   private static final int HEADER = Long.BYTES;
   private static final int WINDOW = 1 << 20;
+  private static final int SPINS = 1000;
+  private static final long NAP_NANOS = 50_000;
 
   private final FileChannel file;
   private final MappedByteBuffer header;
+  private final AtomicBoolean isAppending = new AtomicBoolean();
   private MappedByteBuffer window;
-  private long length;
+  private volatile long length;
 
   /** Starts a new one. It is never closed: its node ends soon afterwards. */
   ClientLog(Path path) throws IOException {
@@ -53,12 +58,32 @@ final class ClientLog {
     return in.read(header, 0) == HEADER ? header.getLong(0) : 0;
   }
 
-  synchronized long length() {
+  long length() {
     return length;
   }
 
-  /** Appends up to a megabyte. A reader sees all of it or none. */
-  synchronized void append(ByteBuffer bytes) {
+  /**
+   * Appends up to a megabyte. A reader sees all of it or none.
+   *
+   * <p>Every delivery comes here. At a lock with a queue, the workers of a busy node would each
+   * wait for the one before to get a core.
+   */
+  void append(ByteBuffer bytes) {
+    for (int tries = 0; isAppending.get() || !isAppending.compareAndSet(false, true); tries++) {
+      if (tries < SPINS) {
+        Thread.onSpinWait();
+      } else {
+        LockSupport.parkNanos(NAP_NANOS);
+      }
+    }
+    try {
+      write(bytes);
+    } finally {
+      isAppending.set(false);
+    }
+  }
+
+  private void write(ByteBuffer bytes) {
     if (window.remaining() < bytes.remaining()) {
       try {
         window = file.map(FileChannel.MapMode.READ_WRITE, HEADER + length, WINDOW);
@@ -66,9 +91,10 @@ final class ClientLog {
         throw new UncheckedIOException("Cannot save the clients' positions", e);
       }
     }
-    length += bytes.remaining();
+    long end = length + bytes.remaining();
     window.put(bytes);
     VarHandle.releaseFence();
-    header.putLong(0, length);
+    header.putLong(0, end);
+    length = end;
   }
 }

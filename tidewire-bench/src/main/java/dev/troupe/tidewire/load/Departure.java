@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +28,18 @@ import org.jspecify.annotations.Nullable;
  * has departed, nothing more of it is written here.
  */
 final class Departure implements Backup {
-  /** One route's log. Its lock guards the rest. */
-  private record Exit(Route route, ClientLog log, LongSet departed, ByteBuffer line) {}
+  private static final int STRIPES = 4099;
+
+  private record Exit(Route route, ClientLog log) {}
 
   private final Stage stage;
   private final Hosting hosting;
   private final int move;
   private final Int2ObjectMap<Exit> exits = new Int2ObjectOpenHashMap<>();
+
+  /** The clients that have departed. Each set is the lock of its users, and so seldom awaited. */
+  private final List<LongSet> departed =
+      Stream.<LongSet>generate(LongOpenHashSet::new).limit(STRIPES).toList();
 
   Departure(Stage stage, Hosting hosting, int move) throws IOException {
     this.stage = stage;
@@ -43,7 +49,7 @@ final class Departure implements Backup {
     for (int heir : survivors.isEmpty() ? List.of(stage.index()) : survivors) {
       Route route = new Route(move, stage.index(), heir);
       ClientLog log = new ClientLog(route.file(stage));
-      exits.put(heir, new Exit(route, log, new LongOpenHashSet(), ByteBuffer.allocate(Line.BYTES)));
+      exits.put(heir, new Exit(route, log));
     }
   }
 
@@ -76,20 +82,20 @@ final class Departure implements Backup {
   }
 
   void opened(Draft post) {
-    int user = post.user();
-    synchronized (exitOf(user).log) {
-      if (post.after() instanceof Position after) {
-        append(Line.AFTER, user, post.device(), after.epoch(), after.offset(), 0, 0);
-      }
-      append(Line.POST, user, post.device(), post.tag(), post.room(), post.due(), post.textSeed());
+    long client = Popularity.session(post.user(), post.device());
+    ByteBuffer lines = ByteBuffer.allocate(2 * Line.BYTES);
+    if (post.after() instanceof Position after) {
+      put(lines, Line.AFTER, client, after.epoch(), after.offset(), 0, 0);
     }
+    put(lines, Line.POST, client, post.tag(), post.room(), post.due(), post.textSeed());
+    append(client, lines);
   }
 
   /** The ledger comes first: a kill in between makes one more retry, and loses nothing. */
   void concluded(Draft post, Entry entry) {
-    Exit exit = exitOf(post.user());
-    synchronized (exit.log) {
-      if (!exit.departed.contains(Popularity.session(post.user(), post.device()))) {
+    LongSet gone = departedBeside(post.user());
+    synchronized (gone) {
+      if (!gone.contains(Popularity.session(post.user(), post.device()))) {
         stage.ledger().accept(entry);
         append(Line.CONCLUDED, post.user(), post.device(), post.tag(), 0, 0, 0);
       }
@@ -97,10 +103,10 @@ final class Departure implements Backup {
   }
 
   void departed(Recorder client) {
-    Exit exit = exitOf(client.userNumber());
-    synchronized (exit.log) {
+    LongSet gone = departedBeside(client.userNumber());
+    synchronized (gone) {
       append(Line.DEPARTED, client.userNumber(), client.device(), stage.clock().micros(), 0, 0, 0);
-      exit.departed.add(Popularity.session(client.userNumber(), client.device()));
+      gone.add(Popularity.session(client.userNumber(), client.device()));
     }
   }
 
@@ -122,17 +128,27 @@ final class Departure implements Backup {
   }
 
   private void append(Line kind, int user, int device, long a, long b, long c, long d) {
-    Exit exit = exitOf(user);
     long client = Popularity.session(user, device);
-    synchronized (exit.log) {
-      if (!exit.departed.contains(client)) {
-        exit.line.clear().putLong((long) kind.ordinal() << Line.KIND_SHIFT | client);
-        exit.log.append(exit.line.putLong(a).putLong(b).putLong(c).putLong(d).flip());
+    append(client, put(ByteBuffer.allocate(Line.BYTES), kind, client, a, b, c, d));
+  }
+
+  private void append(long client, ByteBuffer lines) {
+    int user = Popularity.user(client);
+    LongSet gone = departedBeside(user);
+    synchronized (gone) {
+      if (!gone.contains(client)) {
+        exits.get(hosting.host(user, move + 1)).log.append(lines.flip());
       }
     }
   }
 
-  private Exit exitOf(int user) {
-    return exits.get(hosting.host(user, move + 1));
+  private static ByteBuffer put(
+      ByteBuffer lines, Line kind, long client, long a, long b, long c, long d) {
+    lines.putLong((long) kind.ordinal() << Line.KIND_SHIFT | client);
+    return lines.putLong(a).putLong(b).putLong(c).putLong(d);
+  }
+
+  private LongSet departedBeside(int user) {
+    return departed.get(user % STRIPES);
   }
 }
