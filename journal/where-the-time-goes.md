@@ -8,6 +8,7 @@ One machine holds only four nodes of `thirty.json`'s size, so each has three pee
 2. Are all 400,000 durable posts a second accepted in calm, and how far is their p99 above a bare echo's? `b09d7e51` collapsed before any fault.
 3. Where does the time of a death go, and can 19 survivors take a lost zone?
 4. Is anything lost, repeated or gapped, and why (L763)?
+5. Does the new journal keep all that was confirmed through a real loss of unsynced writes on all machines?
 
 ## Method
 
@@ -102,4 +103,104 @@ Why the last were last (cores, rooms owned, and pauses in 1 s):
 
 **The last were last because of their hosts.** Nodes 3 and 9 had lost 1.6 cores. After the death their loops fell 220 ms behind, their streams ended as too slow, and their clients were never all live again. Node 4 refused most of its posts for another reason ([T1580](bugs/T1580-a-slow-node-refuses-its-own-posts-for-good.md)).
 
-**The audit failed.** It counted no repeat, no gap and no wrong order in 1.2 billion deliveries. But 4.2 million rooms were not live for a client at the end, 26.9 million deliveries were missed, and 20,293 of those counted as lost. No room was read back.
+**The audit failed.** It counted no repeat, no gap and no wrong order in 1.2 billion deliveries. But 4.2 million rooms were not live for a client at the end, 26.9 million deliveries were missed, and 20,293 of those [counted as lost](#every-counted-loss). No room was read back.
+
+## Run 3: the new store
+
+At `24aff499`, with the journal in files of its own, the table of heads, and pauses that aim at 8 ms. It ran without the ahead-of-time cache, which a JVM refuses if it starts with an agent. Of 35 fresh machines, the five with the most stolen time in a minute of training were left out.
+
+Seconds until so many of the machines had finished:
+
+| | Limit | Half | 90% | The last |
+| --- | --- | --- | --- | --- |
+| Set-up: memberships | 2.1 | 101.0 | 101.2 | 101.2 |
+| Set-up: rooms | 0.1 | 9.5 | 11.2 | 13.7 |
+| Set-up: sessions | 0.4 | 48.4 | 52.6 | 56.5 |
+| One death: noticed | 3.0 | 3.3 | 3.5 | 3.8 |
+| One death: rooms run | 3.0 | 6.0 | 6.0 | 6.0 |
+| One death: clients live | 3.0 | 10.0 | 15.0 | 45.0 |
+| One death: repair | 60.6 | not in time | not in time | not in time |
+| 10 deaths: noticed | 3.0 | 4.5 | 4.8 | 5.0 |
+| 10 deaths: rooms run | 3.1 | 9.0 | 10.0 | 11.0 |
+| 10 deaths: clients live | 3.6 | not in time | not in time | not in time |
+| 10 deaths: repair | 74.1 | not in time | not in time | not in time |
+
+Requests, in milliseconds, as typical/slowest 1%:
+
+| | Posts back at their authors, a second | µs of CPU a post (limit 17) | A post | Its limit: two echoes and a sync | An echo | A sign-in | A join or leave |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Calm | 379,466 | 354 | 156/1.43k | 7.51 | 3.25/14.8 | 116/1.2k | 1.21k/2.9k |
+| One death: until clients are live | 339,120 | 435 | 375/6.46k | 8.12 | 3.56/37.4 | 1.86k/7.57k | 2.02k/2.97k |
+| One death: afterwards | 299,918 | 457 | 289/6.85k | 8.74 | 3.87/26.4 | 251/4.85k | 1.86k/2.98k |
+| 10 deaths: until clients are live | 82,508 | 1.37k | 475/9.76k | 8.34 | 3.67/23.8 | 14.4k/55.3k | 2.39k/3.21k |
+
+The cores' time, up to the 90%:
+
+| | Computing | Collecting | Compiling | Disk | Sending | Outside the JVM | Stolen | Idle, disk awaited | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up: memberships | 18% | 1% | 3% | 3% | 3% | 12% | 7% | 6% | 47% |
+| Set-up: rooms | 24% | 1% | 3% | 3% | 4% | 14% | 6% | 6% | 39% |
+| Set-up: sessions | 24% | 4% | 2% | 7% | 3% | 10% | 4% | 2% | 44% |
+| Calm | 38% | 4% | 1% | 11% | 4% | 13% | 2% | 4% | 25% |
+| One death: until clients are live | 40% | 5% | 3% | 13% | 3% | 12% | 2% | 3% | 20% |
+| One death: afterwards | 37% | 6% | 1% | 12% | 3% | 12% | 4% | 3% | 21% |
+| 10 deaths: until clients are live | 42% | 15% | 1% | 14% | 3% | 9% | 2% | 1% | 14% |
+
+Milliseconds that work waited on the median machine, for:
+
+| | A worker | The network's loop | The log's thread | The names' thread | The state's thread | The store's commit | The store's read | A sync | A core, summed over threads, in 1 s | Pauses, in 1 s | The longest pause |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up: memberships | 0.33 | 0.7 | 0.17 | 0.04 | 0.21 | 2.34 | 0.01 | 0.73 | 923 | 8.86 | 32 |
+| Set-up: rooms | 0.24 | 0.5 | 0.33 | 0.35 | 0.1 | 2.45 | 0 | 0.64 | 1.08k | 13 | 23 |
+| Set-up: sessions | 0.17 | 0.99 | 0.93 | 0.69 | 1.05 | 0 | 6.85 | 0 | 2.89k | 43.4 | 866 |
+| Calm | 0.53 | 6.09 | 2.69 | 0.6 | 0.77 | 3.96 | 4.06 | 0.72 | 7.08k | 22.2 | 32 |
+| One death: until clients are live | 1.06 | 15.4 | 7.72 | 1.68 | 2.02 | 9.73 | 180 | 0.8 | 9.97k | 39.5 | 42.5 |
+| One death: afterwards | 1.43 | 14.6 | 6.04 | 0.78 | 1.98 | 7.33 | 16.6 | 0.97 | 9.48k | 33.3 | 51.4 |
+| 10 deaths: until clients are live | 6.36 | 24 | 13.1 | 3.59 | 4.66 | 21.7 | 2.5k | 0.98 | 13.3k | 75.4 | 81 |
+
+Why the last were last (cores, rooms owned, and pauses in 1 s):
+
+| | The last tenth | They had | All had |
+| --- | --- | --- | --- |
+| Set-up: memberships | 4, 19, 13 | 0.4 stolen, 2.4 busy, 3.6 idle, 1.9k rooms, 15 ms paused | 0.3 stolen, 2.2 busy, 3.8 idle, 2.07k rooms, 9 ms paused |
+| Set-up: rooms | 1, 6, 9 | 2.1 stolen, 2.7 busy, 1.6 idle, 59.4k rooms, 21 ms paused | 0.3 stolen, 2.7 busy, 3.3 idle, 66.7k rooms, 13 ms paused |
+| Set-up: sessions | 24, 27, 1 | 0.3 stolen, 3.7 busy, 2.7 idle, 66.7k rooms, 35 ms paused | 0.2 stolen, 3.1 busy, 3.5 idle, 66.7k rooms, 43 ms paused |
+| One death: rooms run | 27, 28, 29 | 0.0 stolen, 5.0 busy, 1.7 idle, 69k rooms, 38 ms paused | 0.1 stolen, 5.2 busy, 1.5 idle, 68.9k rooms, 41 ms paused |
+| One death: clients live | 6, 1, 27 | 0.2 stolen, 5.6 busy, 1.1 idle, 69k rooms, 55 ms paused | 0.1 stolen, 5.0 busy, 1.6 idle, 69k rooms, 39 ms paused |
+| 10 deaths: rooms run | 26, 29 | 0.2 stolen, 5.6 busy, 1.2 idle, 102k rooms, 80 ms paused | 0.1 stolen, 5.6 busy, 1.2 idle, 105k rooms, 85 ms paused |
+| Calm: the typical post | 6, 1, 27 | 0.2 stolen, 5.3 busy, 1.3 idle, 66.7k rooms, 43 ms paused | 0.1 stolen, 4.4 busy, 2.0 idle, 66.7k rooms, 22 ms paused |
+
+**The store was no longer the limit, and the slowest machines' network loops were.** A commit needs all three of its homes, so a round took 67 ms even on a node whose own queues were all under 3 ms. Nodes 1 and 27 had little stolen time, but needed a fifth more CPU for the same work, and their loops waited 100 ms. After the zone the collector took over a core, three times as much as with the old options. The audit failed as before, with 826,068 missed deliveries, of which 166 counted as lost.
+
+## Run 4: the loop on a thread of its own
+
+At `f590e299`, also without the cache. Of 36 fresh machines, the six that took longest to train were left out. **A mistake in a script deleted this run's samples,** so there are only the nodes' own results, and what was looked at during the run.
+
+| | Posts back at their authors, a second | A post | A sign-in |
+| --- | --- | --- | --- |
+| Calm, seconds 30 to 45 | 397,000 | 128/696 | 96/403 |
+| The 15 s after one death | 368,000 | 205/3.62k | 815/3.49k |
+| The last 15 s | 52,800 | 815/31.7k | 46.7k/68.2k |
+
+The loop's wait fell to 2 to 5 ms, and the waiting moved to the workers. Two starved nodes handed over their rooms in calm. The audit failed, with 19.8 million missed deliveries.
+
+**The idle cores are not to be had.** We had read a quarter of idle time as a sign that the machines only waited. A C program on a spare machine says otherwise. Its threads each worked for 200 µs and slept at random:
+
+| Threads; mean sleep | Cores used | Threads waiting for a core |
+| --- | --- | --- |
+| 8; 100 µs | 4.2 | 0.03 |
+| 16; 400 µs | 4.7 | 1.2 |
+| 24; 600 µs | 5.5 | 1.8 |
+| 24; 200 µs | 6.7 | 7.6 |
+
+So with many short tasks these machines give about 6.7 of their 8 cores, and queue from 5 on. Their kernel is started with an option that seems to pack threads onto few cores; we left it alone. A node used 5.2 cores in calm, and its tunnel one more. **The machines are busy, so each needs less to do.**
+
+## Run 5: the power of all thirty is cut
+
+At `f954f208`, with the cache, on run 4's machines without the six that trained slowest or had lost the most time. `machines/thirty-power-cut.json` lost its power at second 35, which dropped all unsynced writes.
+
+**Nothing was lost.** All 24,471,031 accepted posts were read back, and all 14.7 million confirmed memberships, from the users' records and the rooms' lists. The cluster had formed again 7 s after the restart. **The rooms ran after 85 s, where the target is 60,** and `b09d7e51` took 8 minutes. The one machine that we looked at was 64% idle meanwhile. What it waited for was not sampled.
+
+Before the cut, seconds 0 to 30 had 393,000 posts a second. A post took 95 to 115 ms, and the slowest 1% 0.5 to 1.4 s.
+
+**The benchmark had been crippling its own victims.** For 10 s before a kill, a node saves each change of its clients' positions. That took a monitor on every delivery, and the workers queued there: in this run the rate fell to a third. So in runs 2 to 4 the dying nodes had stalled before they died. Those locks have no queue now.
