@@ -1,0 +1,50 @@
+# A recovery that does less
+
+**The problem.** After a death in `five`, each survivor took 17.7 s to sign in 125,000 clients, at about 5,000 a second with cores idle. The target is 7 s, of which clients wait 3.
+
+## What a death costs
+
+[`death4`](../experiments/recovery) has four nodes of two cores, and each survivor gains as many sessions for each core as in `five`. Its first profile had, above calm and for 125,000 sessions:
+
+| | CPU, s | µs a session |
+| --- | --- | --- |
+| The compilers | 4.6 | 37 |
+| The sessions, forwarders and relays, on the workers | 7.9 | 63 |
+| Of that, working out what a returning client is owed | 1.4 | 11 |
+| Sockets | 1.8 | 15 |
+| Presence, on the state's threads | 1.9 | 15 |
+| The collector | 1.3 | 10 |
+| The benchmark's clients, on their own threads | 1.0 | 8 |
+
+The rows add up to more than the 15.3 s of the whole, since the calm load gets cheaper meanwhile. The profiler saw 70% of what the kernel counted, so the true total is about **170 µs and 29 KB a session**. A user costs one read of its record, whatever its sessions. The path of a returning client had never run before the fault, and was all streams and lambdas in unoptimised code.
+
+At full size the limit was first the windows, and then the CPU. Four survivors carry the load of five, which takes 4.5 of their 6 cores. Signals and recovery got 0.45 cores, and a node's sign-ins need 3.5 core-seconds on the workers alone.
+
+## The changes
+
+Each run was made once, with a profiler, on a machine whose other cores were busy. The calm load's cost varied by a sixth between runs, so differences under a second mean little. Others changed the store and the JVM's options meanwhile.
+
+| `death4`, each with all above it | All live, s | Bystanders' worst second, ms |
+| --- | --- | --- |
+| At first | 12.0 | 1,081 |
+| Loops for streams; wider windows; presence after the crowd | 12.1 | 1,516 |
+| The cache | **8.5** | 1,081 |
+| *Beside that:* `-XX:+AOTCompileEagerly -XX:+SkipTier2IfPossible` | 7.9 | 1,057 |
+| The new store, trap limits of 1, [quiet rooms](quiet-rooms.md), the relay's tail, early classes, pauses in the training | 8.9 | 385 |
+| A longer beat; sign-ins paced by the workers' queue | 8.0 | 1,090 |
+
+- **The sign-in's path** lost its streams where nothing is owed. That took `Session.onCopied` from 2.1 s to 0.7 s, and did not show in the time, since the compilers took the cores that it freed.
+- **Presence** waits while a crowd signs in, for 20 s at most. It then takes a second or two.
+- **The cache** is trained by real servers and WebSocket clients, so it has the server's jars alone and fits the benchmark's nodes too. It holds profiles and no code, and the compilers still take a third of a small node's recovery. Some builds of JDK 25 are said not to notice a changed jar, so the file is named after a checksum. A JVM finds moved jars by the prefix that its whole class path shares, so the tools' jars must lie under the server's folder. A `-javaagent` turns the cache off.
+- **Compiling at the start** made the set-up a quarter longer, for a gain within the noise. It is not on.
+- **Early classes.** With trap limits of 0, a death still threw away 30 compiled methods, the session's handler among them. A cached server now initialises its classes at the start. Trap limits of 1 came at the same time and threw away 89, nearly all for other reasons, so the gain is not known.
+- **The relay's tail** serves a crowd's later readers from the first one's page and the frames since. Fetching had been a fifth of the workers' part. Its gain was not measured apart.
+- **The beat.** While recovery has a backlog, streams flush every 5 ms. The workers' time in sockets fell from 1.8 s above calm to 0.3 s.
+- **Pacing.** The window of sign-ins was halved every 250 ms, in case they hung, so it let in 12,000 a second however few finished. Each slice of 512 now queues behind the turns that wait. That took the workers' queue from 8,000 tasks to 2,000, and does not depend on how long a read takes. A process cannot do that by a message to itself, which it takes in the same turn.
+- **Windows.** On thirty machines a read took 1.2 s after a zone's loss, so 2,048 at once made 1,600 a second. There 42,000 topics also stood in line to read their keys, in calm, four at a time.
+- **Suspensions begin after 2.25 s of silence,** and not at the stream's end. They took the workers for 0.8 s just when the recovery began, and a node has little to do before that. In `death`, survivors were then told after 2.4 s. At first a reader whose fetch was open on that link was never told, which `ReaderStoriesTest` caught.
+
+## Not built
+
+- **A death as a move** needs leases of 1.9 s. Staggered full collections of 1 s have already caused signals, and starved nodes could not be compared in the time. A grace without shorter leases would leave under a second of the promised five, which the signals of a zone have used up before.
+- **Ending a post's wait for its room with its ticket.** It waits for 10 s, and its asker for 3. A search ends with its last sender, so a line of over 3 s might never be passed. That needs a test under load.
