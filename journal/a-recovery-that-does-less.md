@@ -36,7 +36,7 @@ Each run was made once, with a profiler, on a machine whose other cores were bus
 - **The sign-in's path** lost its streams where nothing is owed. That took `Session.onCopied` from 2.1 s to 0.7 s, and did not show in the time, since the compilers took the cores that it freed.
 - **Presence** waits while a crowd signs in, for 20 s at most. It then takes a second or two.
 - **The cache** is trained by real servers and WebSocket clients, so it has the server's jars alone and fits the benchmark's nodes too. It holds profiles and no code, and the compilers still take a third of a small node's recovery. Some builds of JDK 25 are said not to notice a changed jar, so the file is named after a checksum. A JVM finds moved jars by the prefix that its whole class path shares, so the tools' jars must lie under the server's folder. A `-javaagent` turns the cache off.
-- **Compiling at the start** made the set-up a quarter longer, for a gain within the noise. It is not on.
+- **Compiling at the start** made the set-up a quarter to a half longer. With all of the table it gave 7.7 s, and a niceness of 10 for the optimising compiler, set after the warm-up, 7.5 s. Both ran without the profiler, so neither gain is beyond the noise, and neither is on.
 - **Early classes.** With trap limits of 0, a death still threw away 30 compiled methods, the session's handler among them. A cached server now initialises its classes at the start. Trap limits of 1 came at the same time and threw away 89, nearly all for other reasons, so the gain is not known.
 - **The relay's tail** serves a crowd's later readers from the first one's page and the frames since. Fetching had been a fifth of the workers' part. Its gain was not measured apart.
 - **The beat.** While recovery has a backlog, streams flush every 5 ms. The workers' time in sockets fell from 1.8 s above calm to 0.3 s.
