@@ -61,7 +61,7 @@ Three nodes of 4 cores had 13,500 posts a second each. *Waits* are seconds in a 
 | And the loop on its own thread | 153 | 0.08; 0.60 | 13.3 to 15.0 |
 | And quiet topics' frames on workers | 149 | 0.08; 0.76 | 13.1 to 14.5 |
 
-**Here that only moves the waiting,** since no serial thread was near its limit. It was kept for thirty machines, where one was. On thirty machines the loop's wait fell from 6 ms, and over 100 on the slowest, to between 2 and 5. A loop on its own thread from two busy workers on cost the gate's `busy` 4% more CPU, so it now takes 3.5. Socket threads from 0.6 cores on added about 3% there, so they now begin at 0.8. Only a node of 8 cores takes the niceness: on fewer, such threads could starve the workers in a recovery, when signals are due.
+**Here that only moves the waiting,** since no serial thread was near its limit. It was kept for thirty machines, where one was. On thirty machines the loop's wait fell from 6 ms, and over 100 on the slowest, to between 2 and 5. A loop on its own thread from two busy workers on cost the gate's `busy` 4% more CPU, so it now takes 3.5. Socket threads from 0.6 cores on added about 3% there, so they now begin at 0.8. Only a node of 8 cores favours its protocols: on fewer that showed no gain, and such threads could starve the workers in a recovery, when signals are due.
 
 Several loops, each with some peers, were not built. Streams, handshakes and their receivers rest on one thread, and so does the simulator.
 

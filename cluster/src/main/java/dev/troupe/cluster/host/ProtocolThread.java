@@ -75,7 +75,7 @@ final class ProtocolThread {
 
   private static Runnable goingFirst(Runnable body) {
     return () -> {
-      ThreadPriorities.wakeCallerFirst();
+      ThreadPriorities.wakeCallerFirstOnALargeNode();
       body.run();
     };
   }

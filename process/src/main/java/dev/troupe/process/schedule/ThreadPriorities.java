@@ -59,6 +59,13 @@ public final class ThreadPriorities {
     wakeCallerFirst(Runtime.getRuntime().availableProcessors());
   }
 
+  /** The same, but only on 8 cores or more. On fewer it gained nothing, and made more switches. */
+  public static void wakeCallerFirstOnALargeNode() {
+    if (Runtime.getRuntime().availableProcessors() >= CORES_FOR_A_LARGER_SHARE) {
+      wakeCallerFirst();
+    }
+  }
+
   static void wakeCallerFirst(int cores) {
     ifSupported(
         () -> {
