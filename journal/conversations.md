@@ -72,8 +72,9 @@ A check in the author's session would run again after each reconnect, and a bloc
 | 60 posts, each checked for 200 ms | Time | Checks | Given up |
 | --- | --- | --- | --- |
 | `b09d7e51`, as the trial measured it | 58 s | 284 | 40 |
-| A blocking `mayPost` | 1.1 s | 60 | 0 |
-| A webhook | 1.2 s | 60 | 0 |
+| `9946d3e8` | 20 s | 103 | 0 |
+| Now, with a blocking `mayPost` | 1.1 s | 60 | 0 |
+| Now, with a webhook | 1.2 s | 60 | 0 |
 
 Four tests had held a room up by blocking in `mayPost`, and now do so in `checkPost`. One had crashed rooms there, and now does in `onPublished`. Their assertions are the same. The cases on real nodes that post `boom` no longer crash a room with it.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The room first asks whether a ticket is a retry. Checks run side by side and are shared by key, and only an author's own posts wait for each other. See [conversations](../conversations.md).
 
-**Test.** `ModerationTest`, and `verify/cases/conversations/run . moderation`. Both need the new API, so it was the trial's own script that failed before the fix.
+**Test.** `ModerationTest`, which fails with the hook put back into the room, and `verify/cases/conversations/run . moderation`.
 
 **Cost.** Hooks that have `mayPost` start a process for each post. Hooks without a check cost nothing.
