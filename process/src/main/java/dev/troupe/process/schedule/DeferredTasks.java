@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * and for the network's thread, and they take no recovery while a signal waits. But tasks that have
  * kept coming for half a second are <em>overdue</em>, and every slot takes them. Overdue signals
  * get most of its time: a node is missed after 3 s, and its signals are promised within 5. Overdue
- * recovery gets from the lower slots only the time in which they would sleep.
+ * recovery gets from the lower slots only the time in which they would sleep, until it has had a
+ * backlog for a second. The node is then short of CPU, and what live work loses by a larger share
+ * it would lose anyway, for longer. So every slot gives it its share.
  *
  * <p>A process is in each queue at most once, which bounds them.
  */
@@ -21,9 +23,17 @@ final class DeferredTasks {
   /** A calm node has a few at a time, from clients that come and go. */
   private static final int BACKLOG = 512;
 
+  private static final long PRESSING_AFTER_NANOS = 1_000_000_000;
+  private static final long BETWEEN_BACKLOGS_NANOS = 200_000_000;
+
   private final Waves signals = new Waves();
   private final Waves recovery = new Waves();
   private final int firstSlot;
+
+  // The watchdog writes these three.
+  private long backlogSeenAt = System.nanoTime() - BETWEEN_BACKLOGS_NANOS;
+  private long backlogBegan;
+  private volatile boolean isPressing;
 
   DeferredTasks(int slots) {
     firstSlot = slots - Math.max(1, slots / 2);
@@ -46,6 +56,18 @@ final class DeferredTasks {
     return signals.size.sum() + recovery.size.sum() >= BACKLOG;
   }
 
+  /** For the watchdog, in each tick. */
+  void onLook(long now) {
+    boolean goesOn = now - backlogSeenAt < BETWEEN_BACKLOGS_NANOS;
+    if (hasBacklog()) {
+      backlogBegan = goesOn ? backlogBegan : now;
+      backlogSeenAt = now;
+    }
+    if (isPressing != (goesOn && now - backlogBegan > PRESSING_AFTER_NANOS)) {
+      isPressing = !isPressing;
+    }
+  }
+
   /** Whether signals are overdue. */
   boolean isOverdue() {
     return signals.isOverdue();
@@ -53,22 +75,26 @@ final class DeferredTasks {
 
   /** The slots from this one on take these tasks at present. */
   int firstSlot() {
-    return signals.isOverdue() || recovery.isOverdue() ? 0 : firstSlot;
+    return isPressing || signals.isOverdue() || recovery.isOverdue() ? 0 : firstSlot;
   }
 
   /** Whether a task waits that has a claim to a share of the slot's time. */
   boolean hasTaskFor(int slot) {
-    return slot >= firstSlot ? !isEmpty() : isOverdue();
+    return takesRecovery(slot) ? !isEmpty() : isOverdue();
   }
 
   @Nullable Task poll(int slot) {
     Task signal = hasTaskFor(slot) ? signals.poll() : null;
-    return signal == null && slot >= firstSlot ? recovery.poll() : signal;
+    return signal == null && takesRecovery(slot) ? recovery.poll() : signal;
   }
 
   /** A task for a slot that has found no other on the whole node. */
   @Nullable Task pollInsteadOfSleeping() {
     return recovery.isOverdue() ? recovery.poll() : null;
+  }
+
+  private boolean takesRecovery(int slot) {
+    return slot >= firstSlot || isPressing;
   }
 
   /** A queue that knows since when its tasks have kept coming. */

@@ -96,6 +96,7 @@ final class Watchdog {
       LockSupport.parkNanos(this, ticks * TICK_NANOS);
       refillSlots();
       boolean worked = scheduler.awake() > 0;
+      scheduler.deferred.onLook(System.nanoTime());
       scheduler.load.onLook(scheduler.awake(), ticks);
       boolean heldUp = false;
       boolean amiss = false;

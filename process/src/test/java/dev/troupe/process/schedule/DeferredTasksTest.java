@@ -88,6 +88,32 @@ class DeferredTasksTest {
   }
 
   @Test
+  void aLowerSeatSharesItsTimeWithABacklogThatHasLastedASecondAndOnlyWhileThatLasts() {
+    var deferred = new DeferredTasks(4);
+    for (int i = 0; i < 600; i++) {
+      deferred.addRecovery(_ -> {});
+    }
+    long began = System.nanoTime();
+
+    look(deferred, began, 0, 1000);
+    assertThat(deferred.poll(0)).isNull();
+    look(deferred, began, 1000, 1200);
+    assertThat(deferred.hasTaskFor(0)).isTrue();
+    for (int i = 0; i < 500; i++) {
+      assertThat(deferred.poll(0)).isNotNull();
+    }
+    look(deferred, began, 1200, 1500);
+
+    assertThat(deferred.hasTaskFor(0)).isFalse();
+  }
+
+  private static void look(DeferredTasks deferred, long began, int fromMillis, int toMillis) {
+    for (int millis = fromMillis; millis < toMillis; millis += 10) {
+      deferred.onLook(began + millis * 1_000_000L);
+    }
+  }
+
+  @Test
   void signalsGoAheadOfRecovery() {
     var deferred = new DeferredTasks(1);
     Task recovery = _ -> {};
