@@ -8,7 +8,6 @@ import dev.troupe.cluster.view.Shards;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.OpenStore;
 import dev.troupe.log.store.ReminderIndex;
-import dev.troupe.log.store.SpiedSegments;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;

@@ -3,6 +3,7 @@ package dev.troupe.log.store;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.log.simulation.SpiedSegments;
 import dev.troupe.log.store.JournalRig.Found;
 import dev.troupe.log.store.JournalRig.Medium;
 import dev.troupe.state.disk.Segments;

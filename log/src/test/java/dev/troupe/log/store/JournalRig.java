@@ -2,6 +2,7 @@ package dev.troupe.log.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.log.simulation.SpiedSegments;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.disk.RocksStorage;

@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troupe.log.simulation.SpiedSegments;
 import dev.troupe.log.store.JournalRig.Found;
 import dev.troupe.log.store.JournalRig.Medium;
 import dev.troupe.log.wire.Ballot;

@@ -1,4 +1,4 @@
-package dev.troupe.log.store;
+package dev.troupe.log.simulation;
 
 import dev.troupe.state.disk.Segments;
 import java.nio.ByteBuffer;
