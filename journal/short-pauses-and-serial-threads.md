@@ -61,7 +61,9 @@ Three nodes of 4 cores had 13,500 posts a second each. *Waits* are seconds in a 
 | And the loop on its own thread | 153 | 0.08; 0.60 | 13.3 to 15.0 |
 | And quiet topics' frames on workers | 149 | 0.08; 0.76 | 13.1 to 14.5 |
 
-**Here that only moves the waiting,** since no serial thread was near its limit. It was kept for thirty machines, where one was. On thirty machines the loop's wait fell from 6 ms, and over 100 on the slowest, to between 2 and 5. A loop on its own thread from two busy workers on cost the gate's `busy` 4% more CPU, so it now takes 3.5. Socket threads from 0.6 cores on added about 3% there, so they now begin at 0.8. Only a node of 8 cores favours its protocols: on fewer that showed no gain, and such threads could starve the workers in a recovery, when signals are due.
+**Here that only moves the waiting,** since no serial thread was near its limit. It was kept for thirty machines, where one was. On thirty machines the loop's wait fell from 6 ms, and over 100 on the slowest, to between 2 and 5. A loop on its own thread from two busy workers on cost the gate's `busy` 4% more CPU, so it now takes 3.5. Only a node of 8 cores favours its protocols: on fewer that showed no gain, and such threads could starve the workers in a recovery, when signals are due.
+
+**Lost: [socket threads whenever that thread is full](../experiments/stream-tuning/sockets-by-load.patch).** On thirty machines the first burst switched them on for good. The network's thread fell from 0.54 to 0.32 cores, but they took 0.47, on machines that had none to spare.
 
 Several loops, each with some peers, were not built. Streams, handshakes and their receivers rest on one thread, and so does the simulator.
 
@@ -99,6 +101,8 @@ Six nodes had two cores each, and used 1.1 to 1.2. For 30 s one of them shared o
 | --- | --- | --- | --- | --- |
 | It keeps its rooms | Until the cores came back | 42,617 | 12 | Passed |
 | **It yields** | For 17 s, and none in the last 8 | 38,385 | 0 | Passed |
+
+In one run on thirty machines five nodes yielded, and one of them was then held back by its own door.
 
 Sending its clients away too was not built. That is a crowd of sign-ins for all others, and a node without rooms has far less to do.
 

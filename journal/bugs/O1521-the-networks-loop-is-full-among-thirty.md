@@ -4,6 +4,6 @@
 
 **Cause.** Whichever worker served the loop waited for a core like any other thread. And the loop itself handed each frame to its subscribers, who were in no cache.
 
-**Fix.** While three or four workers are awake, the loop has its own thread. That thread goes first when it wakes, and from 8 cores on so do the protocols'. A quiet topic's frames are handed out by workers. If the thread still needs 0.8 of a core, others take over the ciphers and system calls. See [the runs](../short-pauses-and-serial-threads.md#serial-threads).
+**Fix.** While three or four workers are awake, the loop has its own thread. That thread goes first when it wakes, and from 8 cores on so do the protocols'. A quiet topic's frames are handed out by workers. See [the runs](../short-pauses-and-serial-threads.md#serial-threads).
 
-**Test.** `SharedEventLoopTest#aNodesOneLoopHasItsOwnThreadWhileSeveralWorkersAreBusy`, `HeavyTrafficTest` and `ThreadPrioritiesTest`. They show the rules, and not the wait, which takes many machines.
+**Test.** `SharedEventLoopTest#aNodesOneLoopHasItsOwnThreadWhileSeveralWorkersAreBusy` and `ThreadPrioritiesTest`. They show the rules, and not the wait, which takes many machines.
