@@ -106,6 +106,10 @@ In one run on thirty machines five nodes yielded, and one of them was then held 
 
 Sending its clients away too was not built. That is a crowd of sign-ins for all others, and a node without rooms has far less to do.
 
+## A surge
+
+Four nodes of two cores were offered six times their rate for 30 s, with the code of this page. The audit passed. They accepted **89.3%** of their best rate, at a p99 of 1.4 s for accepted posts. Refusals ended within a second of the surge, and their retries within five. The report said calm after **13 s**, since one later second passed twice the calm p99. Nodes of that size keep their pauses of about 50 ms, which would explain it.
+
 ## Presence
 
 A presence write lingered only while another was in flight. At everyday rates each had ended before the next began, so none lingered, and any join flushed those for all peers. In the simulator, 200 writes at intervals of 15 ms took 213 syncs of a home, and now take fewer than 80.
