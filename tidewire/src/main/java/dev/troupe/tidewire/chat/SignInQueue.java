@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -46,9 +47,11 @@ final class SignInQueue {
   private final AtomicInteger endedLately = new AtomicInteger();
   private volatile int crowdedTicks;
 
+  private final BooleanSupplier isOverloaded;
   private final Pid<Call> usher;
 
-  SignInQueue(Processes node) {
+  SignInQueue(Processes node, BooleanSupplier isOverloaded) {
+    this.isOverloaded = isOverloaded;
     usher = node.spawn(new Usher());
   }
 
@@ -71,7 +74,7 @@ final class SignInQueue {
     }
   }
 
-  /** Whether many were signing in at once within the last second. */
+  /** Whether many are signing in, or the node has not been calm for a second since they were. */
   boolean isCrowded() {
     return crowdedTicks > 0 || areMany();
   }
@@ -89,7 +92,8 @@ final class SignInQueue {
 
   /** While many end, those that are open are real. */
   private void onTick() {
-    crowdedTicks = areMany() ? TICKS_A_SECOND : Math.max(0, crowdedTicks - 1);
+    boolean goesOn = areMany() || (crowdedTicks > 0 && isOverloaded.getAsBoolean());
+    crowdedTicks = goesOn ? TICKS_A_SECOND : Math.max(0, crowdedTicks - 1);
     if (endedLately.getAndSet(0) < SLICE) {
       open.updateAndGet(count -> count / 2);
     }

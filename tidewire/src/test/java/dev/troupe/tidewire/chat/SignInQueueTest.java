@@ -8,6 +8,7 @@ import dev.troupe.process.WorkClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,9 +16,10 @@ class SignInQueueTest {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   @Test
-  void aCrowdBeginsAsRecoveryThoughNoSignInEverEndsAndIsThenForgotten() {
+  void aCrowdBeginsAsRecoveryThoughNoSignInEverEndsAndLastsWhileTheNodeIsOverloaded() {
     try (Node node = Node.start()) {
-      var queue = new SignInQueue(node);
+      var overloadedLooks = new AtomicInteger(6);
+      var queue = new SignInQueue(node, () -> overloadedLooks.decrementAndGet() > 0);
 
       List<CompletableFuture<WorkClass>> crowd =
           IntStream.range(0, SignInQueue.MOST_OPEN + 5000)
@@ -29,6 +31,7 @@ class SignInQueueTest {
       assertThat(crowd.getLast()).succeedsWithin(PATIENCE).isEqualTo(WorkClass.RECOVERY);
       assertThat(crowd).allMatch(CompletableFuture::isDone);
       await().atMost(PATIENCE).until(() -> !queue.isCrowded());
+      assertThat(overloadedLooks).hasValueLessThanOrEqualTo(0);
     }
   }
 }
