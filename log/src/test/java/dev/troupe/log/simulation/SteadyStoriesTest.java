@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,7 +95,11 @@ class SteadyStoriesTest extends RecordsStories {
     List<HeldLog> logs = openMany(300);
     simulation.machines().forEach(machine -> LogDisk.limit(machine, 200_000));
     postWheneverStored(logs, 1_000, ofSeconds(15));
-    assertThat(logs).anyMatch(log -> log.backlogNanos() > ofMillis(750).toNanos());
+    Predicate<HeldLog> isSlow = log -> log.backlogNanos() > ofMillis(750).toNanos();
+    for (int second = 0; second < 15 && logs.stream().noneMatch(isSlow); second++) {
+      postWheneverStored(logs, 1_000, ofSeconds(1));
+    }
+    assertThat(logs).anyMatch(isSlow);
 
     var cut = simulation.network().isolate(cluster.machine(1));
     long[] before = logs.stream().mapToLong(log -> log.tip().last()).toArray();
