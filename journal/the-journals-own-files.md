@@ -24,6 +24,8 @@ The mark is the file `JOURNALED`, with a copy beside the folder that shows an ol
 
 `JournalCrashTest` cuts the power at each write of a history, tears that write in eighths of a sector, and cuts twice more during the next starts. It runs 40 histories in memory and one on real files. Six planted bugs, `journal-*`, are caught.
 
+On five real nodes under load, with small file systems of their own, disks were filled, filled across restarts and across a crash of all, emptied while running, and had bytes of their segments damaged. All 7,262 confirmed writes were there, and both damaged journals were reported and set aside. That was one run, on tmpfs. No real power cut was tried.
+
 **Earlier formats need no conversion.** Their rows `p` stay as the journal's beginning, and are deleted once they are sealed. The first start writes one row, so a kill finds no step half done. `FormerFormatsTest` opens logs that `b09d7e51` and `9946d3e8` left with unsealed changes. An outside rig wrote state, saves, reminders and topics with each of them, killed all nodes, and found all 157 values again after the upgrade. It passed in full once for each. A first run for `b09d7e51`, on three cores of a machine at a load of 60, stopped later at a read of shared state that one home did not answer; its logs were not kept, so that is not traced.
 
 ## Segments

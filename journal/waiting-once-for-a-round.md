@@ -16,6 +16,33 @@ From ten peers on, the streams' beat is 2 ms or more. A node whose pause between
 
 Answers still wait for their beat. Flushing them at once would save up to 4 ms among thirty, for 5,800 more packets a second, or about half a core of the one network loop.
 
+## Lingering, which lost
+
+[The patch](../experiments/lingering/lingering.patch) is for `ef7cb2c0`. With fewer than ten peers, a node with over 750 commits a second begins them only every 4 ms, or every 2 ms above 8,000. All nodes take those moments from their time of day, so a seat gets everybody's requests together. It waits a third of that period for them, and syncs once. Clocks that differ cost only syncs.
+
+Callers who wait for each answer would be slowed by that: one that saves in sequence would fall from 2,000 saves a second to 250. Their commits all come at one point of the period, so a node goes on only while the last third of its periods brings about a third of its commits. Otherwise it rests, for up to 30 s. `LingeringTest` has such callers lose under 2%. One of them beside a steady load does wait.
+
+| One run each on quiet cores: cores a node, or µs a post; p50; p99 in ms | Without | Lingering |
+| --- | --- | --- |
+| `everyday`, with seats that sync as before | 1.67; 5.0; 13.8 | 1.57; 5.6; 13.1 |
+| The same, once the streams were on their beat at this load | 1.48; 6.0; 14.8 | 1.57; 7.6; 16.9 |
+| With seats that wait a fifth of the period. The store had also become cheaper than in the run without | 1.48; 6.0; 14.8 | 1.38; 7.8; 16.3 |
+| `busy`, with that | 78.6; 6.9; 19.1 | 80.9; 7.2; 18.6 |
+
+**It is not in the product.** The streams' beat takes most of the same gain, and with both a post waits twice.
+
+These were swapped every four seconds in one run of six nodes of two cores, three times each. Good seconds had a p99 of 6 to 7 ms without, and 7 to 9 with 4 ms.
+
+| Period | µs a post | Packets a second | Syncs a second |
+| --- | --- | --- | --- |
+| None | 806, 718, 766 | 59,000 | 540 |
+| 2 ms | 827, 708, 761 | 53,000 | 650 |
+| 3 ms | 835, 748, 732 | 47,000 | 790 |
+| 4 ms | 676, 699, 725 | 43,000 | 690 |
+| 4 ms, with clocks that differ | 735, 742, 722 | 45,000 | 1,030 |
+
+Lingering made more syncs, which we had not expected: the first request of a burst got one by itself. In a second such run, on a far busier machine, a wait of nothing, a fifth and a third of the period gave 720, 520 and 340 syncs a second, at medians of 862, 835 and 781 µs a post. In `busy`, a period of 2 ms changed neither CPU nor p99 by more than the noise.
+
 ## A late home still gets its commits
 
 In a group of five, new rounds passed over any home that was late, and the home then fetched each commit from a spare, at about ten times the cost ([D1400](bugs/D1400-a-late-home-is-passed-over.md)). These are simulated, with 5,000 commits beside a disk that hangs for 90 ms in each 100, and with all five disks too slow.
@@ -29,6 +56,13 @@ In a group of five, new rounds passed over any home that was late, and the home 
 The budget was the first choice, and the worst. It left nothing for hedges, and is large enough for three commits in ten.
 
 **A hedge is charged what it costs.** On thirty machines that were short of CPU, each node made 1,300 hedges a second in calm. Its repairs never caught up with them, and took 0.2 cores. The budget allowed three times as many. It is now one for a hundred requests, and a home that is far behind is replaced without it.
+
+Rounds also wait in a plain queue until they are late. Among thirty they outlasted the 5 ms after which they used to join a priority queue, and looking them over took 0.8% of a node. Neither of these two gains was measured.
+
+## What stands in the way
+
+- **`busy`, 79 µs against 55.** Of 75 µs in a profiled run, the log's thread took 7.7 and the writer 6.7, of which the page's write and sync are 1.4. Sealing and RocksDB took 17, and the workers 33. No pacing changed the sum.
+- **`everyday`, 1.5 cores and 15 ms against 1.1 and 10.** A sync takes 0.14 ms there, so the time goes to hops and beats. Each way that was tried to save packets lengthened the tail.
 
 ## Not built
 
