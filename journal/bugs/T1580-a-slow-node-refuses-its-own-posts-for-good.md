@@ -4,14 +4,15 @@
 
 **Cause.** The load began at its full rate, so the door closed before it had learned a calm rate, and it learns none while it is closed. All traffic then counted as a surge, whose probes must take 15 ms. They took 20 to 60, because of the posts that 29 peers sent to this node's rooms. No refusal could shorten that. The faster nodes reached 15 ms, and opened again.
 
-**Fix.** What a node serves for others also counts as usual. It shows what their doors let through, needs no calm, and measures the work that this door cannot refuse.
+**Fix.** The answer to each probe tells the peer's own calm rate, and that counts as usual too. No surge raises it, since it is learned only in calm.
 
-| Option, not built | Why it lost |
+| Option | Why it lost |
 | --- | --- |
+| Count the requests that the node answers for others | The first fix, and the only other that was built. In run 6 a starved node handed over its rooms, and so answered none. It then accepted 310 posts a second |
 | Call a rate usual once it has lasted | A lasting overload would wait 125 ms instead of 15 |
 | Give up the short target after a second at the narrowest window | Node 4's window swung between 16 and 134, so it often was not there |
 | Try the long target now and then | In a real overload each trial raises the p99 |
 
-**Test.** `AdmissionWindowTest#aSlowNodeThatHasSeenNoCalmAdmitsAsMuchAsItServesForItsPeers`.
+**Test.** `AdmissionWindowTest#aSlowNodeThatHasSeenNoCalmAdmitsWhatItsPeersHaveInCalm`.
 
-**Cost.** Where nearly all posts cross nodes, an overload of less than twice the capacity has the target of 125 ms, as one that creeps up always had.
+**Cost.** A node that usually has far less traffic than a peer holds a surge to 125 ms instead of 15, up to twice that peer's rate.

@@ -12,9 +12,9 @@ import java.time.Duration;
  * So the limits that the user gives hold only for more than that. For usual traffic a probe is late
  * after half a second, and its target is an eighth of a second.
  *
- * <p>So is up to twice what the node {@linkplain #onServedForOthers serves for others}. That work
- * waits in the same queues, and no refusal here lessens it. Without this, a slow node that had seen
- * no calm would refuse its own requests for good to make room for its peers'.
+ * <p>So is up to twice {@linkplain #onPeersCalm what a peer has in calm}. Most of a node's work
+ * comes from its peers, and no refusal here lessens that. So a slow node that has seen no calm
+ * would otherwise refuse its own requests for good.
  *
  * <p>All is admitted until probes have been late for a quarter of a second, or for 2,048 requests
  * of a flood. From then on it is <i>shedding</i>: a round admits only a <i>window</i> of requests,
@@ -60,6 +60,8 @@ public final class AdmissionWindow {
   /** The survivors of a failure take over the requests of up to half of the nodes. */
   private static final int USUAL_RISE = 2;
 
+  private static final double SECOND = Duration.ofSeconds(1).toNanos();
+
   private final long late;
   private final int windowsInACrowd;
   private final long target;
@@ -78,10 +80,8 @@ public final class AdmissionWindow {
   /** Requests in a nanosecond, as of the last time without shedding. */
   private double calmRate;
 
-  /** What other nodes have admitted: requests in a nanosecond, and those of this round. */
-  private double othersRate;
-
-  private long servedForOthers;
+  /** The highest such rate that a peer has lately told. */
+  private double peersCalmRate;
 
   private long askedAt;
   private long lull;
@@ -120,9 +120,14 @@ public final class AdmissionWindow {
     narrowest = requests;
   }
 
-  /** So many more requests of other nodes have gone through this node's queues. */
-  void onServedForOthers(long requests) {
-    servedForOthers += requests;
+  /** The requests in a second of this node's own last calm. */
+  long calmPerSecond() {
+    return Math.round(calmRate * SECOND);
+  }
+
+  /** Takes another node's {@link #calmPerSecond}. */
+  void onPeersCalm(long perSecond) {
+    peersCalmRate = Math.max(peersCalmRate, perSecond / SECOND);
   }
 
   /** Whether to take on one request. After this, see whether to {@link #beginProbe}. */
@@ -171,8 +176,7 @@ public final class AdmissionWindow {
     } else if (lastProbeTook <= late) {
       calmRate += (asked - calmRate * age) / Math.max(USUAL_OVER, age);
     }
-    othersRate += (servedForOthers - othersRate * age) / Math.max(USUAL_OVER, age);
-    servedForOthers = 0;
+    peersCalmRate -= peersCalmRate * age / Math.max(USUAL_OVER, age);
     isProbeOut = true;
     probeBegan = now;
     lullBeforeRound = lull;
@@ -252,6 +256,6 @@ public final class AdmissionWindow {
   }
 
   private double usualRate() {
-    return Math.max(calmRate, othersRate);
+    return Math.max(calmRate, peersCalmRate);
   }
 }

@@ -79,7 +79,6 @@ public final class NodeAdmission implements AdmissionControl {
 
   private final RefusedRequests refused = new RefusedRequests();
   private long round;
-  private long servedForOthers;
 
   /** When this round's first ping left. Null unless a pong is awaited. */
   private @Nullable Long firstPingAt;
@@ -154,16 +153,21 @@ public final class NodeAdmission implements AdmissionControl {
     return lock.get(() -> window.isShedding(engine.nanoTime()));
   }
 
+  /** The answer to a peer's ping. */
+  public TopicMessage.Pong pong(long ofRound) {
+    return new TopicMessage.Pong(ofRound, lock.get(window::calmPerSecond));
+  }
+
   /** From the network's thread. */
-  public void onPong(Link from, long ofRound) {
-    lock.run(
-        () -> {
-          if (ofRound == round && firstPingAt instanceof Long sent) {
-            long now = engine.nanoTime();
-            answeredLast = from;
-            end(now, quickest.merge(from.node().name(), now - sent, Math::min));
-          }
-        });
+  public void onPong(Link from, TopicMessage.Pong pong) {
+    lock.run(() -> {
+      window.onPeersCalm(pong.calmPerSecond());
+      if (pong.round() == round && firstPingAt instanceof Long sent) {
+        long now = engine.nanoTime();
+        answeredLast = from;
+        end(now, quickest.merge(from.node().name(), now - sent, Math::min));
+      }
+    });
   }
 
   /** Probes also wait behind these loops' tasks. Run the result once the loops have ended. */
@@ -189,12 +193,11 @@ public final class NodeAdmission implements AdmissionControl {
       rest.next().pass(() -> passLoops(rest, since));
       return;
     }
-    lock.run(
-        () -> {
-          firstPingAt = engine.nanoTime();
-          forgiven = (firstPingAt - since) / LOOPS_MAY_WAIT_TIMES * (LOOPS_MAY_WAIT_TIMES - 1);
-          ping(answeredLast != null ? answeredLast : nextPeer(), firstPingAt);
-        });
+    lock.run(() -> {
+      firstPingAt = engine.nanoTime();
+      forgiven = (firstPingAt - since) / LOOPS_MAY_WAIT_TIMES * (LOOPS_MAY_WAIT_TIMES - 1);
+      ping(answeredLast != null ? answeredLast : nextPeer(), firstPingAt);
+    });
   }
 
   private void ping(@Nullable Link peer, long now) {
@@ -208,9 +211,6 @@ public final class NodeAdmission implements AdmissionControl {
   private void end(long now, long way) {
     round++;
     firstPingAt = null;
-    long served = submissions.answeredToOthers();
-    window.onServedForOthers(served - servedForOthers);
-    servedForOthers = served;
     window.endProbe(now, way + forgiven);
   }
 

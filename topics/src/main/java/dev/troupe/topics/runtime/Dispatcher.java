@@ -45,8 +45,13 @@ record Dispatcher(
   }
 
   @Override
-  public void onPong(Link from, long round) {
-    door.onPong(from, round);
+  public void onPing(Link from, long round) {
+    from.send(door.pong(round));
+  }
+
+  @Override
+  public void onPong(Link from, TopicMessage.Pong pong) {
+    door.onPong(from, pong);
   }
 
   @Override

@@ -67,7 +67,9 @@ public interface Link {
 
     void onOutcome(TopicMessage.Outcome outcome);
 
-    void onPong(Link from, long round);
+    void onPing(Link from, long round);
+
+    void onPong(Link from, TopicMessage.Pong pong);
 
     void onCopied(TopicMessage.Copied copied);
 

@@ -274,8 +274,8 @@ final class StreamLink implements Link, Receiver {
       }
       case TopicMessage.DrainHeard(boolean isDraining) -> peerHasHeardOfDrain = isDraining;
       case TopicMessage.Searching(boolean isSearching) -> peerIsSearching = isSearching;
-      case TopicMessage.Ping(long round) -> send(new TopicMessage.Pong(round));
-      case TopicMessage.Pong(long round) -> listener.onPong(this, round);
+      case TopicMessage.Ping(long round) -> listener.onPing(this, round);
+      case TopicMessage.Pong pong -> listener.onPong(this, pong);
       case TopicMessage.Time(long micros) -> time.onHeard(micros);
       case TopicMessage.SteadyTime(long nanos) ->
           clocks.onHeard(node(), nanos, engine.nanoTime() - stream.lag());

@@ -109,7 +109,8 @@ public sealed interface TopicMessage {
   /** Asks for a {@link Pong} at once, to time the live lane's queues. */
   record Ping(long round) implements TopicMessage {}
 
-  record Pong(long round) implements TopicMessage {}
+  /** It also tells how many requests a second its sender was asked to admit in its last calm. */
+  record Pong(long round, long calmPerSecond) implements TopicMessage {}
 
   /** See {@link LatestTime}. */
   record Time(long micros) implements TopicMessage {}

@@ -26,10 +26,8 @@ class AdmissionWindowTest {
   /** Added to each probe, whatever is admitted. */
   private long behindOtherWork;
 
-  /** The requests of other nodes that are served for each that is offered here, or admitted. */
-  private int othersForEachOffered;
-
-  private int othersForEachAdmitted;
+  /** What each probe's answer tells. */
+  private long peersCalmPerSecond;
 
   private long probeEndsAt = NEVER;
 
@@ -127,8 +125,8 @@ class AdmissionWindowTest {
 
   /** T1580. */
   @Test
-  void aSlowNodeThatHasSeenNoCalmAdmitsAsMuchAsItServesForItsPeers() {
-    othersForEachOffered = 1;
+  void aSlowNodeThatHasSeenNoCalmAdmitsWhatItsPeersHaveInCalm() {
+    peersCalmPerSecond = 25_000;
     behindOtherWork = ofMillis(60).toNanos();
     idleAt = now + ofSeconds(1).toNanos();
     assertThat(offer(0.5, ofSeconds(1)).refused()).isPositive();
@@ -138,11 +136,20 @@ class AdmissionWindowTest {
   }
 
   @ParameterizedTest
-  @ValueSource(doubles = {3, 40})
-  void whatThePeersAdmitInTheSameOverloadDoesNotMakeItUsual(double load) {
-    othersForEachAdmitted = 1;
+  @ValueSource(doubles = {1.2, 3, 40})
+  void aSurgeAboveThePeersCalmIsNotUsual(double load) {
+    peersCalmPerSecond = 25_000;
 
     overloadKeepsTheQueueBusyAndShort(load);
+  }
+
+  /** Or two nodes would keep telling each other a rate that neither has any more. */
+  @Test
+  void aNodeTellsOnlyItsOwnCalm() {
+    peersCalmPerSecond = 40_000;
+    offer(0.1, ofSeconds(30));
+
+    assertThat(window.calmPerSecond()).isBetween(4_500L, 5_500L);
   }
 
   @Test
@@ -169,14 +176,13 @@ class AdmissionWindowTest {
     for (long end = now + time.toNanos(); now < end; ) {
       now += (long) (random.nextExponential() * COST / load);
       if (probeEndsAt <= now) {
+        window.onPeersCalm(peersCalmPerSecond);
         window.endProbe(probeEndsAt, 0);
         probeEndsAt = NEVER;
       }
       idleAt = Math.max(idleAt, now);
       boolean isRetry = retries > 0 && random.nextDouble(load) < retries;
-      window.onServedForOthers(othersForEachOffered);
       if (window.admits(isRetry, now)) {
-        window.onServedForOthers(othersForEachAdmitted);
         admitted++;
         idleAt += COST;
         longestWait = Math.max(longestWait, idleAt - now);
