@@ -25,6 +25,8 @@ Shenandoah's 16% are what a starved node or a recovery lacks. The goal holds fro
 
 **Wrong guess: that fewer pauses would win that back.** What a sign-in touches lives for seconds. The interval stays for small heaps, where `death` had nine pauses a second without it. G1 has no goal that can be changed while it runs.
 
+After a lost zone on thirty machines G1 still took 1.05 cores with that interval: half for refinement, and the rest for pauses and marking. Whatever waits for a second is promoted, and the heap reached 12.8 of 17 GB. **On machines without a spare core, that is the price of the calm p99.**
+
 The old generation was collected 78 times in one run on thirty machines, with 64 steps each. No full collection was needed.
 
 | On those machines | Median; longest, ms |
@@ -116,7 +118,7 @@ A presence write lingered only while another was in flight. At everyday rates ea
 
 ## What stands in the way
 
-- **CPU, in a flat profile.** On thirty machines a calm node has workers at 30% of its samples, the store at 25%, the network at 11 to 15%, the log's thread at 8% and state at 7%. Switching threads is a fifth of all that. `dense-death` uses 5.7 of 8 cores in calm, so three survivors cannot carry four nodes' load, and it still carries 83%.
+- **CPU, in a flat profile.** On thirty machines a calm node has workers at 30% of its samples, the store at 25%, the network at 11 to 15%, the log's thread at 8% and state at 7%. Switching threads is a fifth of all that. `dense-death` uses 5.7 of 8 cores in calm, so three survivors cannot carry four nodes' load. It carried 83% in its last run, which was before the longer beat.
 - **The network's thread is over a third busy:** 0.46 cores in `five`, and 0.54 on thirty machines before the longer beat. Half of it is TLS and system calls, and half is decoding and handing over.
 - **The guest kernel leaves cores idle while threads wait.** Workers waited 0.4 to 0.8 s a second on nodes that used half of their cores. A worker for each core, pinned, might end that, but the JVM chooses a virtual thread's carrier.
 - **The heap's shares still sum to over 100%.** Cutting the tables of keys to fit would lower documented limits, and no run has filled them together with the queues.
