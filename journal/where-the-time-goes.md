@@ -204,3 +204,73 @@ At `f954f208`, with the cache, on run 4's machines without the six that trained 
 Before the cut, seconds 0 to 30 had 393,000 posts a second. A post took 95 to 115 ms, and the slowest 1% 0.5 to 1.4 s.
 
 **The benchmark had been crippling its own victims.** For 10 s before a kill, a node saves each change of its clients' positions. That took a monitor on every delivery, and the workers queued there: in this run the rate fell to a third. So in runs 2 to 4 the dying nodes had stalled before they died. Those locks have no queue now.
+
+## Run 6: wider windows, and nodes that yield
+
+At `6ba25771`, with the cache. It has wider windows for sign-ins and keys, catching up from the relay, and copies of the heads in memory. Of run 4's machines, the five that trained slowest and the one that had lost the most time in run 5 were left out.
+
+Seconds until so many of the machines had finished:
+
+| | Limit | Half | 90% | The last |
+| --- | --- | --- | --- | --- |
+| Set-up: memberships | 2.1 | 182.7 | 183.0 | 183.1 |
+| Set-up: rooms | 0.1 | 4.9 | 5.3 | 11.0 |
+| Set-up: sessions | 0.4 | 51.3 | 56.3 | 74.8 |
+| One death: noticed | 3.0 | 3.3 | 3.6 | 3.7 |
+| One death: rooms run | 3.0 | 5.0 | 6.0 | 6.0 |
+| One death: clients live | 3.0 | 8.0 | 10.0 | 10.0 |
+| One death: repair | 60.7 | not in time | not in time | not in time |
+| 10 deaths: noticed | 3.0 | 4.3 | 5.2 | 5.6 |
+| 10 deaths: rooms run | 3.1 | 8.0 | 12.0 | 16.0 |
+| 10 deaths: clients live | 3.6 | 63.0 | not in time | not in time |
+| 10 deaths: repair | 75.5 | not in time | not in time | not in time |
+
+Requests, in milliseconds, as typical/slowest 1%:
+
+| | Posts back at their authors, a second | µs of CPU a post (limit 17) | A post | Its limit: two echoes and a sync | An echo | A sign-in | A join or leave |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Calm | 377,919 | 373 | 148/2.07k | 11.2 | 5.08/50.3 | 111/872 | 786/2.8k |
+| One death: until clients are live | 327,298 | 465 | 309/8.85k | 11.1 | 5.07/50 | 1.25k/3.49k | 1.68k/3.23k |
+| One death: afterwards | 353,438 | 402 | 178/6.82k | 9.8 | 4.4/37.1 | 138/1.29k | 795/2.93k |
+| 10 deaths: until clients are live | 169,531 | 656 | 803/8.98k | 12.1 | 5.53/60.7 | 1.65k/9.24k | 2.59k/3.96k |
+
+The cores' time, up to the 90%:
+
+| | Computing | Collecting | Compiling | Disk | Sending | Outside the JVM | Stolen | Idle, disk awaited | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up: memberships | 16% | 0% | 2% | 2% | 4% | 13% | 7% | 6% | 50% |
+| Set-up: rooms | 25% | 1% | 3% | 4% | 5% | 11% | 6% | 2% | 44% |
+| Set-up: sessions | 25% | 3% | 1% | 2% | 3% | 10% | 6% | 2% | 47% |
+| Calm | 43% | 3% | 1% | 7% | 5% | 16% | 5% | 3% | 17% |
+| One death: until clients are live | 46% | 4% | 2% | 9% | 6% | 16% | 4% | 2% | 13% |
+| One death: afterwards | 42% | 4% | 1% | 10% | 6% | 17% | 3% | 2% | 16% |
+| 10 deaths: until clients are live | 45% | 11% | 1% | 12% | 4% | 13% | 4% | 1% | 9% |
+
+Milliseconds that work waited on the median machine, for:
+
+| | A worker | The network's loop | The log's thread | The names' thread | The state's thread | The store's commit | The store's read | A sync | A core, summed over threads, in 1 s | Pauses, in 1 s | The longest pause |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up: memberships | 0.29 | 0.73 | 0.08 | 0.03 | 0.09 | 1.72 | 0 | 0.41 | 706 | 7.22 | 32.3 |
+| Set-up: rooms | 0.35 | 0.82 | 0.79 | 0.54 | 0 | 5.17 | 0 | 0.17 | 1.1k | 20.1 | 28.7 |
+| Set-up: sessions | 0.15 | 0.96 | 0.21 | 0.14 | 0.35 | 0 | 0.05 | 0 | 2.14k | 38.8 | 854 |
+| Calm | 5.17 | 3.16 | 4.22 | 0.55 | 0.55 | 5.51 | 13.4 | 0.7 | 12.3k | 27.1 | 49.1 |
+| One death: until clients are live | 38.5 | 5.42 | 10.2 | 1.21 | 1.21 | 7.89 | 39.1 | 0.57 | 14.9k | 42.4 | 68.1 |
+| One death: afterwards | 22.7 | 3.15 | 8.01 | 0.42 | 0.63 | 6.94 | 37.3 | 0.6 | 15.1k | 28.5 | 59.8 |
+| 10 deaths: until clients are live | 93.5 | 6.61 | 20.9 | 1.63 | 3.01 | 20.9 | 138 | 0.47 | 18.3k | 61.2 | 115 |
+
+Why the last were last (cores, rooms owned, and pauses in 1 s):
+
+| | The last tenth | They had | All had |
+| --- | --- | --- | --- |
+| Set-up: memberships | 2, 23, 29 | 0.4 stolen, 1.7 busy, 4.1 idle, 4.38k rooms, 7 ms paused | 0.3 stolen, 2.0 busy, 4.1 idle, 4.54k rooms, 7 ms paused |
+| Set-up: rooms | 20, 16, 11 | 3.4 stolen, 2.7 busy, 1.2 idle, 62.7k rooms, 40 ms paused | 0.2 stolen, 2.9 busy, 3.7 idle, 67.3k rooms, 20 ms paused |
+| Set-up: sessions | 20, 16, 11 | 2.5 stolen, 3.2 busy, 2.1 idle, 68.4k rooms, 38 ms paused | 0.2 stolen, 2.7 busy, 3.9 idle, 67.5k rooms, 39 ms paused |
+| One death: rooms run | 22, 24, 28 | 0.1 stolen, 5.7 busy, 0.7 idle, 76k rooms, 41 ms paused | 0.1 stolen, 5.4 busy, 1.0 idle, 75.9k rooms, 42 ms paused |
+| One death: clients live | 1, 5, 23 | 0.6 stolen, 5.4 busy, 0.7 idle, 76.1k rooms, 66 ms paused | 0.1 stolen, 5.3 busy, 1.0 idle, 76.1k rooms, 42 ms paused |
+| 10 deaths: rooms run | 7, 11 | 1.1 stolen, 5.5 busy, 0.5 idle, 70.9k rooms, 86 ms paused | 0.1 stolen, 5.9 busy, 0.8 idle, 117k rooms, 60 ms paused |
+| 10 deaths: clients live | 11, 19 | 0.7 stolen, 5.7 busy, 0.6 idle, 80.9k rooms, 79 ms paused | 0.1 stolen, 5.9 busy, 0.7 idle, 117k rooms, 61 ms paused |
+| Calm: the typical post | 6, 18, 11 | 1.2 stolen, 4.6 busy, 0.9 idle, 16.3k rooms, 46 ms paused | 0.2 stolen, 4.7 busy, 1.4 idle, 73.2k rooms, 27 ms paused |
+
+**The lost zone no longer collapses the cluster.** The 19 survivors carried about half of the posts, and half of them had their clients live after 63 s. They were out of CPU: the collector took 1.05 cores of each, reading missed posts 0.49, and looking up names 0.28.
+
+Five starved nodes handed over their rooms in calm. One of them then refused nearly all its own posts, which the first fix of T1580 had been meant to prevent. The preload took 183 s instead of 66, with half of the cores idle. We suspect that it went at the pace of a clerk on a starved node, since all windows fill with the slowest clerk's users. Threads of their own for the sockets had switched on at the first burst and stayed on, which raised the network's CPU from 0.54 to 0.79 cores.

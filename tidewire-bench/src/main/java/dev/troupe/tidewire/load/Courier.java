@@ -32,7 +32,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Courier {
   private static final Logger LOG = LoggerFactory.getLogger(Courier.class);
-  private static final Duration POLL = Duration.ofMillis(2);
+
+  /** At 2 ms, the senders to 19 heirs took 0.4 cores from a node that had none to spare. */
+  private static final Duration POLL = Duration.ofMillis(25);
+
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final Duration RETRY = Duration.ofMillis(200);
 
@@ -96,8 +99,9 @@ final class Courier {
       out.flush();
       long offset = in.readLong();
       sent.put(route, offset);
-      while (offset >= log.length()) {
+      for (boolean isDue = log.length() - offset >= Route.CHUNK_BYTES; !isDue; ) {
         Thread.sleep(POLL);
+        isDue = offset < log.length();
       }
       ByteBuffer lines = ClientLog.read(route.file(stage), offset, Route.CHUNK_BYTES);
       out.writeLong(offset);
