@@ -698,6 +698,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T1285](T1285-a-stop-in-a-cut-passes-for-a-death.md). The fault run takes a subscriber's own stop in a cut for a death
 - [W1201](W1201-spreading-feeds-itself.md). Spreading revisions feeds itself
 - [W1460](W1460-repeated-joins-crowd-out-the-rest.md). Repeated joins crowd out the rest
+- [W1640](W1640-a-push-trusts-an-incomplete-list.md). A push trusts an incomplete list of members
 - [W1461](W1461-ready-before-the-conversion-is-known.md). A node is ready before it knows of the conversion
 - [W1462](W1462-a-join-after-its-own-leave-needs-a-pong.md). A join after the session's own leave needs another pong
 - [T1580](T1580-a-slow-node-refuses-its-own-posts-for-good.md). A slow node that has seen no calm refuses its own posts for good

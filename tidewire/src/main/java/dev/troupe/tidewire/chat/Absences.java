@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.chat;
 
 import dev.troupe.state.SharedSet;
+import dev.troupe.state.StateUnavailableException;
 import dev.troupe.tidewire.stays.Stay;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
@@ -47,6 +48,7 @@ record Absences(Chat chat, Missed.Notifier notifier) implements Exporter<Post> {
     calls.flush();
   }
 
+  /** It fails while the list may lack a member, since no post comes by here a second time. */
   private CompletableFuture<List<String>> membersOf(String room) {
     SharedSet<String> list = chat.memberLists().of(room);
     return chat.memberLists()
@@ -55,6 +57,10 @@ record Absences(Chat chat, Missed.Notifier notifier) implements Exporter<Post> {
             found -> {
               if (found.total() > Missed.MAX_MEMBERS) {
                 return CompletableFuture.completedFuture(List.of());
+              }
+              if (!found.isComplete()) {
+                throw new StateUnavailableException(
+                    "The list of the members of '%s' may be incomplete".formatted(room));
               }
               return found.hasMore()
                   ? list.excerpt(2 * Missed.MAX_MEMBERS).thenApply(SharedSet.Excerpt::first)
