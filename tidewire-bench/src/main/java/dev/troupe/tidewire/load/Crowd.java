@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * The clients on this node. Each user has a fixed number of devices, with one recorder for each.
  */
 final class Crowd {
+  private static final int SAVERS = 8;
+
   /**
    * The session of a connection that was dropped lingers for so long, and gives its last answers.
    */
@@ -166,11 +169,10 @@ final class Crowd {
     }
     closeOld.run();
     connect(successor)
-        .exceptionally(
-            failure -> {
-              successor.onFailure(reason(failure), false);
-              return null;
-            });
+        .exceptionally(failure -> {
+          successor.onFailure(reason(failure), false);
+          return null;
+        });
   }
 
   /** As a real client would, one whose session was given up connects again after a while. */
@@ -189,7 +191,10 @@ final class Crowd {
     departure = leaving;
     stage.witness().backUpTo(leaving);
     posts.saveTo(leaving);
-    all().forEach(leaving::enrol);
+    // On a node whose cores are full, one thread does not get through a million clients in time.
+    try (var savers = new ForkJoinPool(SAVERS)) {
+      savers.submit(() -> all().parallel().forEach(leaving::enrol)).join();
+    }
     leaving.enrolledAll();
   }
 
@@ -237,10 +242,9 @@ final class Crowd {
   Stream<Recorder> misinformed() {
     return all()
         .filter(recorder -> recorder.device() == 0)
-        .filter(
-            recorder ->
-                world.watchedBy(recorder.userNumber()).stream()
-                    .anyMatch(watched -> world.sessions(watched) != recorder.watchedSessions()));
+        .filter(recorder ->
+            world.watchedBy(recorder.userNumber()).stream()
+                .anyMatch(watched -> world.sessions(watched) != recorder.watchedSessions()));
   }
 
   /** The clients that are here. */
