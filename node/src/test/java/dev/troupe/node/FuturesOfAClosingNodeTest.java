@@ -133,6 +133,7 @@ class FuturesOfAClosingNodeTest {
         state.flag("flag").subscribe(_ -> {}),
         state.presence("presence", String.class),
         state.group("group", String.class),
+        node.durableTopics("listed", String.class, Durability.DEFAULT),
         node.topics("topics", String.class).get("id"),
         node.durableTopics("durable", String.class, Durability.DEFAULT).get("id"),
         node.entityTopics("entities", String.class, _ -> MUTE, KeepAliveOptions.DEFAULT).get("id"),

@@ -59,8 +59,7 @@ public interface Subscribable<E> {
    * @param readThrough the last position that does not count, or null if all messages do
    * @param joinedAt as for {@link #history}
    * @return fails with {@link TopicUnavailableException} if the disks, or an owner that is needed,
-   *     are out of reach
-   * @throws IllegalStateException if the kind is not durable
+   *     are out of reach, and with {@link IllegalStateException} if the kind is not durable
    */
   CompletableFuture<Summary<E>> summary(
       @Nullable Position readThrough, @Nullable Position joinedAt);

@@ -38,8 +38,8 @@ public interface TopicKind<E> {
    * call, and maybe one that is not accepted yet.
    *
    * @return has no entry for a topic without messages. It fails with {@link
-   *     TopicUnavailableException} within 5 s if the disks of any are out of reach
-   * @throws IllegalStateException if the kind is not durable
+   *     TopicUnavailableException} within 5 s if the disks of any are out of reach, and with {@link
+   *     IllegalStateException} if the kind is not durable
    */
   CompletableFuture<Map<String, Long>> latestTimes(Collection<String> ids);
 

@@ -1,7 +1,6 @@
 package dev.troupe.topics.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.topics.EntityTopics;
@@ -112,9 +111,9 @@ class SummariesTest {
 
   @Test
   void aKindInMemoryHasNone() {
-    assertThatIllegalStateException()
-        .isThrownBy(() -> nodes.rooms(0, false).latestTimes(List.of("hall")))
-        .withMessageContaining("durableTopics");
+    assertThat(nodes.rooms(0, false).latestTimes(List.of("hall")).exceptionNow())
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("durableTopics");
   }
 
   private String brief(String id, @Nullable Position read, @Nullable Position joinedAt) {
