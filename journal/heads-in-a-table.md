@@ -39,14 +39,16 @@ The writer never waits for another thread's disk. It shares only a lock for each
 | and one scan for many rows, and a longer round; twice | 0.90, 0.80 | 0.11, 0.10 | 0.39, 0.35 | 3.5, 3.4 | 0.24, 0.23 | 1.46, 1.43 | 1.29, 1.21 | 38; 613. 16; 277 | 3.2, 3.0 |
 | and copies of rows, and the prefetch | 0.68 | 0.10 | 0.26 | 1.9 | 0.18 | 1.19 | 0.09 | 3.6; 51 | 2.7 |
 
-So no thread is over a third busy, and reads no longer wait for seconds. **The store as a whole is no cheaper in calm.** In the gate's `busy` it took 31% of a node's CPU before, and 30 to 32% before the copies.
+So no thread is over a third busy, and reads no longer wait for seconds. **The store as a whole is no cheaper in calm.** In the gate's `busy` it took 31% of a node's CPU before, and 30 to 32% before the copies. With those, its threads took 0.62 cores where they had taken 0.72, and 0.53 in the old store, whose RocksDB had taken 0.15 more. On thirty machines a commit waited 4 ms for the store in calm where it had waited 70, with other changes too.
 
 | Change | By itself |
 | --- | --- |
 | One scan for up to 64 rows, in place of a read of each | No gain above, where half of the rows in a range are wanted. In `busy` the reads fell from 5.3 to 3.6% of the CPU |
+| Copies of rows | The last two rows above. In `five`'s recovery, reads of records fell from 7.0 to 0.8% of the CPU |
 | The prefetch on the writer | 1.85 to 1.48 µs a commit, in turns within one run |
 | Slices that follow the way between batches | With other changes, `five`'s oldest read fell from 1.6 to 0.3 s. A later run on a noisy host had 1.6 s again |
 | The second page of a topic's keys follows their rate | By calculation, 36 records in place of 80 for `thirty`'s average room. Not measured |
+| Scans that seal nothing | Four nodes of two cores with 266,000 rooms were all back 28 s after a restart, as before (27 to 30 s), on a busy machine and with no trained cache. The aim is 20 s |
 | No search for the blocks of a log that has none | Not measured |
 
 `bin/micro` in turn with `9946d3e8`, once, before the copies: 8,060 saves a second for 7,670, and 8.6 µs for a seat's commit for 8.3, of which 2.4 on the writer for 4.8. Reading all back took 5.0 s for 4.0.
