@@ -55,6 +55,10 @@ So no thread is over a third busy, and reads no longer wait for seconds. **The s
 
 An empty node of two cores fetched the heads and blocks of about 135,000 rooms in 50 s, beside the load. That was the first build, and took 25 s of its CPU. The run failed its audit for late signals of the death before it, on full cores, which was not traced.
 
+### A dead node's seats on thirty machines
+
+With this store, on cores that were full, the heirs' urgent merges had ended about 60 s after the death on the median node, and 75 to 80 s after it on the worst. That is read from `Merges.copying`, since the votes were not sampled. The repair as a whole had not ended after 90 s. Hedges made 900 repairs of spares a second, and each waited for its slowest home. Two starved nodes answered after 2 s, so all 512 places were always taken. An heir's shard had one turn in thirty, which by calculation is 30 of its 4,000 names a second. Homes and spares now have a line each. That change was not measured before this page was written.
+
 ## Options that were not built
 
 - **Reading unsealed changes from the journal's files,** as first planned. Those are written past the page cache, so each change of a room would be a read of the disk.
