@@ -8,7 +8,12 @@ A seat ran a batch on one helper, went back to the log's thread, synced on anoth
 
 Answers to a part of a message still go through the log's thread. Otherwise a refusal of the rest could overtake them, and the holder would drop it.
 
-This landed together with the new store, and was not measured by itself.
+**By itself it gains only in the tail of the commit queue.** It was swapped every four seconds in one run of three nodes on eight cores, at 32,000 posts a second, five times each, on a busy machine. It was made for machines with dear changes of thread, and was not compared there. If such a run shows nothing either, delete `Rounds` and `Host.Replier`.
+
+| | µs a post | A commit's wait for the writer, p99 of each phase, ms | A post: median second's p99, ms |
+| --- | --- | --- | --- |
+| Back through the log's thread after each batch | 98 to 102 | 3.2 to 6.0 | 10.9 |
+| The writer stays, and answers | 102 to 105 | 2.1 to 4.4 | 13.4 |
 
 ## Commits begin just before the beat
 
