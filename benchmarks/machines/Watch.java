@@ -161,10 +161,11 @@ public final class Watch {
   private Map<String, Long> row() throws IllegalAccessException {
     Map<String, Long> row = new HashMap<>();
     synchronized (noted) {
-      noted.forEach((name, values) -> {
-        row.put(name + ".mean", Math.round(values.getAverage()));
-        row.put(name + ".max", values.getMax());
-      });
+      noted.forEach(
+          (name, values) -> {
+            row.put(name + ".mean", Math.round(values.getAverage()));
+            row.put(name + ".max", values.getMax());
+          });
       noted.clear();
     }
     for (var kind : found.entrySet()) {
@@ -312,14 +313,15 @@ public final class Watch {
       var values = new StringJoiner(",");
       Map<String, Long> whole = new TreeMap<>(row);
       last.keySet().forEach(name -> whole.putIfAbsent(name, 0L));
-      whole.forEach((name, value) -> {
-        if (numbers.putIfAbsent(name, numbers.size()) == null) {
-          names.add('"' + name + '"');
-        }
-        if (!value.equals(last.put(name, value))) {
-          values.add(numbers.get(name) + "," + value);
-        }
-      });
+      whole.forEach(
+          (name, value) -> {
+            if (numbers.putIfAbsent(name, numbers.size()) == null) {
+              names.add('"' + name + '"');
+            }
+            if (!value.equals(last.put(name, value))) {
+              values.add(numbers.get(name) + "," + value);
+            }
+          });
       out.write(
           "{%s\"t\":%d,\"names\":[%s],\"v\":[%s]}\n"
               .formatted(first, System.currentTimeMillis(), names, values));

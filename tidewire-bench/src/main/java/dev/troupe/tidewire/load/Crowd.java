@@ -169,10 +169,11 @@ final class Crowd {
     }
     closeOld.run();
     connect(successor)
-        .exceptionally(failure -> {
-          successor.onFailure(reason(failure), false);
-          return null;
-        });
+        .exceptionally(
+            failure -> {
+              successor.onFailure(reason(failure), false);
+              return null;
+            });
   }
 
   /** As a real client would, one whose session was given up connects again after a while. */
@@ -242,9 +243,10 @@ final class Crowd {
   Stream<Recorder> misinformed() {
     return all()
         .filter(recorder -> recorder.device() == 0)
-        .filter(recorder ->
-            world.watchedBy(recorder.userNumber()).stream()
-                .anyMatch(watched -> world.sessions(watched) != recorder.watchedSessions()));
+        .filter(
+            recorder ->
+                world.watchedBy(recorder.userNumber()).stream()
+                    .anyMatch(watched -> world.sessions(watched) != recorder.watchedSessions()));
   }
 
   /** The clients that are here. */

@@ -160,14 +160,15 @@ public final class NodeAdmission implements AdmissionControl {
 
   /** From the network's thread. */
   public void onPong(Link from, TopicMessage.Pong pong) {
-    lock.run(() -> {
-      window.onPeersCalm(pong.calmPerSecond());
-      if (pong.round() == round && firstPingAt instanceof Long sent) {
-        long now = engine.nanoTime();
-        answeredLast = from;
-        end(now, quickest.merge(from.node().name(), now - sent, Math::min));
-      }
-    });
+    lock.run(
+        () -> {
+          window.onPeersCalm(pong.calmPerSecond());
+          if (pong.round() == round && firstPingAt instanceof Long sent) {
+            long now = engine.nanoTime();
+            answeredLast = from;
+            end(now, quickest.merge(from.node().name(), now - sent, Math::min));
+          }
+        });
   }
 
   /** Probes also wait behind these loops' tasks. Run the result once the loops have ended. */
@@ -193,11 +194,12 @@ public final class NodeAdmission implements AdmissionControl {
       rest.next().pass(() -> passLoops(rest, since));
       return;
     }
-    lock.run(() -> {
-      firstPingAt = engine.nanoTime();
-      forgiven = (firstPingAt - since) / LOOPS_MAY_WAIT_TIMES * (LOOPS_MAY_WAIT_TIMES - 1);
-      ping(answeredLast != null ? answeredLast : nextPeer(), firstPingAt);
-    });
+    lock.run(
+        () -> {
+          firstPingAt = engine.nanoTime();
+          forgiven = (firstPingAt - since) / LOOPS_MAY_WAIT_TIMES * (LOOPS_MAY_WAIT_TIMES - 1);
+          ping(answeredLast != null ? answeredLast : nextPeer(), firstPingAt);
+        });
   }
 
   private void ping(@Nullable Link peer, long now) {
