@@ -82,7 +82,7 @@ Four tests had held a room up by blocking in `mayPost`, and now do so in `checkP
 
 Who was offline is worked out in the export, which already has every post at least once. Presence alone would miss the users of a node that has just died, so each session's node must vouch for it. In a room of 3,000 the backend had all 2,900 offline members after 0.7 s. It costs a read for each member and batch, which was not measured under load.
 
-The first version went by a list of members that might be incomplete, which a separate review found as W1640.
+The first version went by a list of members that might be incomplete, which a separate review found as [W1640](bugs/W1640-a-push-trusts-an-incomplete-list.md). A room now waits for a complete list, so a death can delay its push and its export by a minute. Telling the known members first, and the rest later, would shorten that.
 
 ## The Java client
 
