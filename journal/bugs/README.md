@@ -703,4 +703,5 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1462](W1462-a-join-after-its-own-leave-needs-a-pong.md). A join after the session's own leave needs another pong
 - [T1580](T1580-a-slow-node-refuses-its-own-posts-for-good.md). A slow node that has seen no calm refuses its own posts for good
 - [W1550](W1550-a-slow-check-collapses-its-room.md). A check of 200 ms collapses its room
+- [D1430](D1430-a-dead-nodes-seats-are-repaired-too-late.md). On full cores, a dead node's seats are repaired too late (*open*)
 - [D1400](D1400-a-late-home-is-passed-over.md). A home that is a little late is passed over, and must fetch it all
