@@ -76,6 +76,9 @@ class FolderUpgradeTest {
   void aNodeThatFindsNoClusterLeavesItsFormatViewAndStoreAlone(String commit) throws IOException {
     OldFolders.unpack(commit, folder);
     Map<Path, Bytes> before = filesOfFirst();
+    // Each start writes these, as did the builds that have them.
+    before.remove(data(0).resolve("membership/starts"));
+    before.remove(data(0).resolve("probe"));
 
     try (Node node = first().start()) {
       assertThatThrownBy(() -> node.awaitReady(Duration.ofSeconds(3)))
