@@ -44,6 +44,30 @@ Each run was made once, with a profiler, on a machine whose other cores were bus
 - **Windows.** On thirty machines a read took 1.2 s after a zone's loss, so 2,048 at once made 1,600 a second. There 42,000 topics also stood in line to read their keys, in calm, four at a time.
 - **Suspensions begin after 2.25 s of silence,** and not at the stream's end. They took the workers for 0.8 s just when the recovery began, and a node has little to do before that. In `death`, survivors were then told after 2.4 s. At first a reader whose fetch was open on that link was never told, which `ReaderStoriesTest` caught.
 
+- **The share.** Only the upper half of the workers owed recovery half of their time, so a node without idle time gave it a quarter. After a second of backlog every worker now does. Live work that cannot fit is refused either way, and this way for a shorter time.
+- **After the last run of `five`,** and so not measured: 256 reads of keys are open at once and not 1,024, since a reader's page waits behind them at the seats; and presence also waits for the overload that follows a crowd.
+
+## What the cache costs
+
+On three nodes of two cores at 110,000 messages a second, a minute after the start, a node used 1.29 and 1.30 cores with it, and 1.20 and 1.23 without. The trained profiles are the cause: with `-XX:-AOTReplayTraining` it used 1.21. We guessed at the JVM's delay before it profiles such code again, but without that delay it used 1.45. At full size `busy` took 71.5 µs a post with the cache and 70.8 without, in one pair, so it stays on. Whether a small node's cost passes with time is not known.
+
+## At full size
+
+Single runs with a trained cache, and most with a profiler. The builds also have the new store and the new options of the JVM, so no gain here is that of one change.
+
+| Row | At first, s | With the cache and the wider windows | With quiet rooms and the tail | With all but the last two changes | Target | Audit of the last run |
+| --- | --- | --- | --- | --- | --- | --- |
+| `five` | 17.7; 22 to 24 with plain clients | 16.2 | 15.4, on a noisy host | **9.9**; worst second 3.4 s | 7; 0.5 s | **Fails:** 2,260 posts were refused 10.2 s after the death |
+| `death` | 6.0 | | 5.3 | 5.2 without the share; worst second 404 ms | 4.5; 150 ms | Passes |
+| `zone` | 14.0 | | | 12.2 | 8 | Passes |
+| `partition`, from the heal | 9.9 | | | 5.5 | 5 | Passes |
+| `quiet-rooms` | 18.6 | | | 17.0 | 12 | |
+| `dense-death` | 17.6 | | 13.3, and 83% carried | Not run | 8 | Failed on the benchmark's own saving of clients |
+
+One death through WebSockets, with six nodes on six cores of a busy machine, was over in 11.2 s and passed its audit. The [drill](../experiments/recovery) of a restart of all took 27.4 s cold, and 30.5 s with the cache and a profiler, against a target of 20. The store's threads were 19 of a node's 48 CPU-seconds, and it has been changed since.
+
+**What stands in the way is CPU.** In their recoveries `five` uses 5.6 of 6 cores, `zone` 2.85 of 3 and `quiet-rooms` 7.7 of 8. The calm load takes most of that, and the recovery's own profile is flat. `quiet-rooms` has 3 million suspensions, and its surviving clients are the last to be live, so a death as a move has most to gain there. Its scaled-down form took 6.7 s, and we had wrongly expected 10.5 s at full size. A tenth of `five`'s surviving clients wait until the end too. We suspect pages from disk, and have not traced it.
+
 ## Not built
 
 - **A death as a move** needs leases of 1.9 s. Staggered full collections of 1 s have already caused signals, and starved nodes could not be compared in the time. A grace without shorter leases would leave under a second of the promised five, which the signals of a zone have used up before.

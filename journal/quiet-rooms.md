@@ -18,6 +18,8 @@ Rooms that have run lately are in those lists, and the others come back when a r
 - An exporter needs no process. After a restart of all, `ExportScanner` finds the topics that have something left.
 - After a restart of all, every node asks for the same unheld names at once. A search of a recovery now asks the name's next owner by hash, so that they do not race.
 
+In a scaled-down death a survivor opened 12,500 logs and read the keys of 1,100 within 3.5 s of the lease's end, and asked the ledger nothing. The full `quiet-rooms` only went from 18.6 s to 17.0 s, since [its time is in its subscribers](a-recovery-that-does-less.md#at-full-size).
+
 ## A restarted node's share
 
 A node that had restarted stayed empty, since only a new name in the view was owed a share. Now a new incarnation is. The fair share is worked out at each round: at the view of a quick restart the lost processes run nowhere, and the node got 38 of its 50. Sleeping rooms are not counted and not moved.

@@ -2,6 +2,8 @@
 
 **Found by** the search for bugs at `fd9fed19`, under the benchmark's load.
 
+**Still open.** [A recovery that does less](../a-recovery-that-does-less.md) has the newest figures.
+
 **Not fixed** for a lost zone on nodes of 3 cores. `zone-loss` [took 12.9 to 14.5 s](../what-is-left-for-a-recovery.md) after the door had been mended ([L440](L440-refusals-outlast-a-shortage.md)), and passed one run of three. The other two, on a starved host, failed on 10 refused posts and on 14 gaps, all in the last seconds of the recovery. Nothing was lost.
 The slowness shows only in real time and at full size. The false signal to plain subscribers is fixed.
 
