@@ -112,6 +112,8 @@ Sending its clients away too was not built. That is a crowd of sign-ins for all 
 
 Four nodes of two cores were offered six times their rate for 30 s, with the code of this page. The audit passed. They accepted **89.3%** of their best rate, at a p99 of 1.4 s for accepted posts. Refusals ended within a second of the surge, and their retries within five. The report said calm after **13 s**, since one later second passed twice the calm p99. Nodes of that size keep their pauses of about 50 ms, which would explain it.
 
+At full size, `four-in-a-surge` is now carried whole, and the first second after it had a p99 of 21 ms. So that row no longer tests admission, and would need a larger factor to do so.
+
 ## Presence
 
 A presence write lingered only while another was in flight. At everyday rates each had ended before the next began, so none lingered, and any join flushed those for all peers. In the simulator, 200 writes at intervals of 15 ms took 213 syncs of a home, and now take fewer than 80.
@@ -121,5 +123,6 @@ A presence write lingered only while another was in flight. At everyday rates ea
 - **CPU, in a flat profile.** On thirty machines a calm node has workers at 30% of its samples, the store at 25%, the network at 11 to 15%, the log's thread at 8% and state at 7%. Switching threads is a fifth of all that. `dense-death` uses 5.7 of 8 cores in calm, so three survivors cannot carry four nodes' load. It carried 83% in its last run, which was before the longer beat.
 - **The network's thread is over a third busy:** 0.46 cores in `five`, and 0.54 on thirty machines before the longer beat. Half of it is TLS and system calls, and half is decoding and handing over.
 - **The guest kernel leaves cores idle while threads wait.** Workers waited 0.4 to 0.8 s a second on nodes that used half of their cores. A worker for each core, pinned, might end that, but the JVM chooses a virtual thread's carrier.
+- **`empty-return-with-past-members`,** whose signals took 5.9 s, was not run again, and nothing here was aimed at signals.
 - **The heap's shares still sum to over 100%.** Cutting the tables of keys to fit would lower documented limits, and no run has filled them together with the queues.
 - **No further check of admission was deleted.** Each that [was kept](slowness-makes-no-work.md#one-decision-at-each-end) guards a topic or a link that the node's figures do not show.
