@@ -61,7 +61,7 @@ Single runs with a trained cache, and most with a profiler. The builds also have
 | `death` | 6.0 | | 5.3 | 5.2 without the share; worst second 404 ms | 4.5; 150 ms | Passes |
 | `zone` | 14.0 | | | 12.2 | 8 | Passes |
 | `partition`, from the heal | 9.9 | | | 5.5 | 5 | Passes |
-| `quiet-rooms` | 18.6 | | | 17.0 | 12 | |
+| `quiet-rooms` | 18.6 | | | 17.0 | 12 | **Fails:** one join was unconfirmed in calm |
 | `dense-death` | 17.6 | | 13.3, and 83% carried | Not run | 8 | Failed on the benchmark's own saving of clients |
 
 One death through WebSockets, with six nodes on six cores of a busy machine, was over in 11.2 s and passed its audit. The [drill](../experiments/recovery) of a restart of all took 27.4 s cold, and 30.5 s with the cache and a profiler, against a target of 20. The store's threads were 19 of a node's 48 CPU-seconds, and it has been changed since.
