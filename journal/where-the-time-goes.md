@@ -274,3 +274,18 @@ Why the last were last (cores, rooms owned, and pauses in 1 s):
 **The lost zone no longer collapses the cluster.** The 19 survivors carried about half of the posts, and half of them had their clients live after 63 s. They were out of CPU: the collector took 1.05 cores of each, reading missed posts 0.49, and looking up names 0.28.
 
 Five starved nodes handed over their rooms in calm. One of them then refused nearly all its own posts, which the first fix of T1580 had been meant to prevent. The preload took 183 s instead of 66, with half of the cores idle. We suspect that it went at the pace of a clerk on a starved node, since all windows fill with the slowest clerk's users. Threads of their own for the sockets had switched on at the first burst and stayed on, which raised the network's CPU from 0.54 to 0.79 cores.
+
+## Every counted loss
+
+The ledgers were kept until each kind had been looked at. For runs 2 to 4, a copy of the audit printed every lost case, and those were grouped by the client's state.
+
+| Run | Counted | Trace |
+| --- | --- | --- |
+| 2, 3 | 20,293 and 166 lost | **The benchmark's.** Of the 20,227 and 166 that were printed, every one was a client of a killed node, and the post lay ahead of it. A dying node sent its clients' positions through the streams under test. In run 2 some of those had ended seconds before the kill, so the heir's copy was old, and the audit took it for a client that had stayed live without posts. The positions now have connections of their own, and no later run has such a case |
+| 2 | 7 missed "as its user left" | Two clients, each of which was still signing in at its user's leave. The benchmark enters a room as left once `signed_in` omits it, though the session still owes its posts. So they were **probably only late.** The ledger cannot tell |
+| 4 | 1,590 lost | **Late signals.** All were on nodes 8 and 13, which had lost the most time to their hosts. A client stayed live for over 5 s with no post and no signal, signed in again, and had not caught up when the run ended |
+| 4, 6 | 16 and 48 repeats; 2 and 1 `rejoined` | **Probably the benchmark's.** We followed three. Each was a client of a killed node that had left the room, and whose last state had not been saved in time. At a sign-in without that `left`, it got the stay again, as the protocol says |
+| 6 | 6,151 missed, none lost | All that were read back are stored. The one that we followed was a client of a killed node that had not been saved, so nothing shows what it got |
+| 6 | 845 posts gone from the survivors | **Real:** [D1581](bugs/D1581-a-death-and-a-zone-lose-posts-that-a-slow-home-missed.md). 1,984,279 of 2,000,010 rooms were read, after an operator's `accept-loss`. The rest were cut off when we stopped a slow machine |
+
+No run counted a gap or a wrong order. Clients that were not saved left 22, 5, 132 and 190 million deliveries unaudited in runs 2, 3, 4 and 6, of 1.2 to 1.4 billion each.

@@ -1,4 +1,6 @@
-# L763. Thirty machines collapsed, and their counted losses are not traced
+# L763. Thirty machines fail their audit
+
+**Where it stands.** They no longer collapse, and the losses that later runs counted [are traced](../where-the-time-goes.md#every-counted-loss). One kind was real, and is [D1581](D1581-a-death-and-a-zone-lose-posts-that-a-slow-home-missed.md). This stays **open** because no run has passed: the machines run out of CPU, so signals and sign-ins are late. The rest of this page is about the first collapse.
 
 **Found by** a model's [run on thirty machines](../thirty-machines.md), at `0d5451cd`.
 
@@ -6,7 +8,7 @@
 
 **Cause.** That run cannot be traced. Three bugs that were found on one machine fit parts of it: S810 the collapse, T811 the gaps, and W812 the repeats. The last run below shows one way to count lost deliveries with no post lost.
 
-**Fix.** **Open,** until a run of that size is traced. The audit now reads back each room in which it has counted a loss, a gap or a repeat. These runs were each made once, with the chat of `0c4e54b5` and about half a core for each node. A fifth, with 8,000 users a node, did not get through its set-up.
+**What was tried on one machine.** The audit now reads back each room in which it has counted a loss, a gap or a repeat. These runs were each made once, with the chat of `0c4e54b5` and about half a core for each node. A fifth, with 8,000 users a node, did not get through its set-up.
 
 | Run | Counted | Read back |
 | --- | --- | --- |

@@ -541,7 +541,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D760](D760-a-command-asks-for-a-garbled-name.md). Without a UTF-8 locale, a command asks for a garbled name
 - [N761](N761-a-supervisor-waits-for-each-outbox-in-turn.md). Beside a cut, a supervisor waits 3.5 s for each child in turn
 - [N762](N762-a-close-retires-linked-entities.md). A closing node retires entities that pass its shutdown on
-- [L763](L763-thirty-machines-counted-losses.md). Thirty machines collapsed, and their counted losses are not traced (*open*)
+- [L763](L763-thirty-machines-counted-losses.md). Thirty machines fail their audit (*open*)
 - [W765](W765-an-unseen-removal-is-never-told.md). A client is told nothing of a room that its user was added to and removed from while it was away
 - [W766](W766-a-join-under-way-undoes-a-ban.md). A join that is under way undoes a ban
 - [T767](T767-a-second-restore-sends-a-subscriber-back.md). After a second restore a subscriber with a limit is sent back to it
@@ -705,3 +705,4 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1550](W1550-a-slow-check-collapses-its-room.md). A check of 200 ms collapses its room
 - [D1430](D1430-a-dead-nodes-seats-are-repaired-too-late.md). On full cores, a dead node's seats are repaired too late (*open*)
 - [D1400](D1400-a-late-home-is-passed-over.md). A home that is a little late is passed over, and must fetch it all
+- [D1581](D1581-a-death-and-a-zone-lose-posts-that-a-slow-home-missed.md). A death and a zone lose posts that a slow home has missed (*open*)

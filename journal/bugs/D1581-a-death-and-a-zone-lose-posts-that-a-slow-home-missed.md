@@ -1,0 +1,13 @@
+# D1581. A death and a zone lose posts that a slow home has missed
+
+**Found by** a model's [sixth run on thirty machines](../where-the-time-goes.md#every-counted-loss), whose 19 survivors were restarted alone and read back.
+
+**How it showed.** 845 of 69.8 million accepted posts were not in their rooms' histories. They were one to four posts from the middle of each of 682 rooms, and 832 were made between seconds 30 and 45. No client was told while the run lasted. At the restart, 61 shards recorded a loss and waited for `accept-loss`, so it was not silent then.
+
+**Cause.** By the founding placement, all 682 rooms are in shard 12. Its homes were nodes 16, 17 and 12, and its first spare was node 9. Node 16 lost 2.7 cores to its host in those seconds. So we infer that it was passed over, and that the three copies went to 17, 12 and 9. Node 17 died at second 60, and 12 and 9 with their zone at 150. In those 110 s neither node 16 nor node 17's heir had fetched the blocks, since [repairs were starved](D1430-a-dead-nodes-seats-are-repaired-too-late.md). The disks were not kept, so no copy was looked at.
+
+A hedge that chose by zone would not be enough: five seats in three zones leave one home with no spare in its own.
+
+**Why it is open.** Homes' repairs now have a line of their own. But nothing bounds how long a passed-over home may lack a block, and blocks with fewer than three living copies do not go first.
+
+**Test.** None on one machine. To try: starve one home under load, kill a second, and 90 s later kill the third and the first spare. `bench --read-all-rooms` would count the posts.
