@@ -28,3 +28,5 @@ Judged (a): `DiskFaults.look`, which now demands an excuse for each loss; the au
 The changelog lacked these changes of behaviour, and now has them: the abstract method `Saved.saveAside`, the slower writes, the 20 s, the 30 s, the niceness of -10, the tools' folder `lib/tools`, and the plain clients. A plain topic's entity now starts on demand, which has no line, since it keeps nothing.
 
 Not read: most new tests and the cases that were only added to old ones, the context of the planted patches, the new verdict `Unread`, `verify/encodings.txt`, the checkers outside the repository, and nearly all of the product's code. So the changes of behaviour come from the documents, the commits' subjects and the authors' notes, and may be incomplete.
+
+Afterwards the first settings of the first two rows were put back as marked tests of [D1670](bugs/D1670-a-burst-on-very-slow-disks-costs-names.md), and both fail. `refuses-every-write` applies again, and was not run.

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.Saved;
 import dev.troupe.names.Kept;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -55,6 +56,13 @@ class OverloadStoriesTest {
   void norDoesItWhileCommitsWaitForRoomInMemory() {
     memoryBytes = 0;
     bytesASecond = 2 * BYTES_A_SECOND;
+    aBurstOfSavesCostsNoEntityItsName();
+  }
+
+  @Test
+  @KnownBug("D1670")
+  void norDoesItIfTheirDisksAreAsSlowAsTheOthers() {
+    memoryBytes = 16 << 10;
     aBurstOfSavesCostsNoEntityItsName();
   }
 

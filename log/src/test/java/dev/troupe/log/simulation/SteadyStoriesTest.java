@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.protocol.HedgeBudget;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.View;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
@@ -91,9 +92,19 @@ class SteadyStoriesTest extends RecordsStories {
   /** A round may wait longer than a commit's own limit, as long as enough seats work on it. */
   @Test
   void aSeatThatFallsSilentWhileRoundsAreSlowCostsNoName() {
+    silenceASeatBesideDisksOf(200_000);
+  }
+
+  @Test
+  @KnownBug("D1670")
+  void norDoesItOnDisksThatAreHalfAsFast() {
+    silenceASeatBesideDisksOf(100_000);
+  }
+
+  private void silenceASeatBesideDisksOf(int bytesASecond) {
     start(5);
     List<HeldLog> logs = openMany(300);
-    simulation.machines().forEach(machine -> LogDisk.limit(machine, 200_000));
+    simulation.machines().forEach(machine -> LogDisk.limit(machine, bytesASecond));
     postWheneverStored(logs, 1_000, ofSeconds(15));
     Predicate<HeldLog> isSlow = log -> log.backlogNanos() > ofMillis(750).toNanos();
     for (int second = 0; second < 15 && logs.stream().noneMatch(isSlow); second++) {
