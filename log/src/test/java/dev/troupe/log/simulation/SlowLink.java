@@ -11,8 +11,10 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -24,6 +26,7 @@ final class SlowLink {
   private final Simulation simulation;
   private final Lane lane;
   private final Map<NodeId, Long> liveBacklogs = new HashMap<>();
+  private final Map<String, Duration> paces = new HashMap<>();
   private int bytesASecond;
   private long busyUntil;
   private long carried;
@@ -40,6 +43,15 @@ final class SlowLink {
 
   void limit(int bytesASecond) {
     this.bytesASecond = bytesASecond;
+  }
+
+  /** From now on a machine needs so long for each message to a peer, in any lane. */
+  void starve(Machine machine, Duration aMessage) {
+    paces.put(machine.name(), aMessage);
+  }
+
+  void feed(Machine machine) {
+    paces.remove(machine.name());
   }
 
   /** It sees what is sent from now on, in any lane. */
@@ -74,7 +86,8 @@ final class SlowLink {
       @Override
       public <M, P extends Protocol<M>> P install(
           String name, Class<M> messages, Function<Host<M>, P> make) {
-        return hosts.install(name, messages, host -> make.apply(new End<>(SlowLink.this, host)));
+        return hosts.install(
+            name, messages, host -> make.apply(new End<>(SlowLink.this, host, new HashMap<>())));
       }
 
       @Override
@@ -96,10 +109,35 @@ final class SlowLink {
     return Duration.ofNanos(busyUntil - simulation.now());
   }
 
-  private record End<M>(SlowLink link, Host<M> host) implements Host<M> {
+  private record End<M>(SlowLink link, Host<M> host, Map<NodeId, Queue<Runnable>> unsent)
+      implements Host<M> {
     @Override
     public boolean send(NodeId to, Lane lane, M message) {
       link.watcher.accept(to, message);
+      if (!unsent.containsKey(to) && (pace().isZero() || to.equals(self().id()))) {
+        return carry(to, lane, message);
+      }
+      Queue<Runnable> queue = unsent.computeIfAbsent(to, _ -> new ArrayDeque<>());
+      if (queue.isEmpty()) {
+        schedule(pace(), () -> sendNext(to, queue));
+      }
+      return queue.add(() -> carry(to, lane, message));
+    }
+
+    private Duration pace() {
+      return link.paces.getOrDefault(self().id().name(), Duration.ZERO);
+    }
+
+    private void sendNext(NodeId to, Queue<Runnable> queue) {
+      queue.remove().run();
+      if (queue.isEmpty()) {
+        unsent.remove(to);
+      } else {
+        schedule(pace(), () -> sendNext(to, queue));
+      }
+    }
+
+    private boolean carry(NodeId to, Lane lane, M message) {
       if (link.bytesASecond == 0 || lane != link.lane || to.equals(self().id())) {
         return host.send(to, lane, message);
       }
