@@ -1,5 +1,7 @@
 # Where the time goes on thirty machines
 
+**[The last run](#run-7-the-last) carries the load in calm, misses every target of time, and fails its audit.** After a death and a zone, [accepted posts were lost](#every-counted-loss). The machines are short of CPU, and [the budget](#what-stands-in-the-way) says by how much. The seven runs took 461 core-hours. `full-scale.json` on 120 machines was not run, since this has not passed.
+
 ## The questions, written before any machine was borrowed
 
 One machine holds only four nodes of `thirty.json`'s size, so each has three peers there instead of 29.
@@ -275,9 +277,105 @@ Why the last were last (cores, rooms owned, and pauses in 1 s):
 
 Five starved nodes handed over their rooms in calm. One of them then refused nearly all its own posts, which the first fix of T1580 had been meant to prevent. The preload took 183 s instead of 66, with half of the cores idle. We suspect that it went at the pace of a clerk on a starved node, since all windows fill with the slowest clerk's users. Threads of their own for the sockets had switched on at the first burst and stayed on, which raised the network's CPU from 0.54 to 0.79 cores.
 
+## Run 7: the last
+
+At `45b6e109`, without the cache, which for a few minutes was suspected of costing CPU. It has the doubled beat, the peers' calm rate, fewer hedges, and a line of their own for homes' repairs. Of 37 machines, the seven that trained slowest were left out.
+
+Seconds until so many of the machines had finished:
+
+| | Limit | Half | 90% | The last |
+| --- | --- | --- | --- | --- |
+| Set-up: memberships | 2.1 | 90.0 | 90.3 | 90.3 |
+| Set-up: rooms | 0.1 | 4.6 | 5.2 | 6.6 |
+| Set-up: sessions | 0.4 | 46.3 | 50.8 | 53.8 |
+| One death: noticed | 3.0 | 3.4 | 3.8 | 4.1 |
+| One death: rooms run | 3.0 | 4.0 | 5.0 | 6.0 |
+| One death: clients live | 3.0 | 6.0 | 10.0 | 11.0 |
+| One death: repair | 60.7 | not in time | not in time | not in time |
+| 10 deaths: noticed | 3.0 | 4.0 | 5.9 | 6.2 |
+| 10 deaths: rooms run | 3.1 | 8.0 | 11.0 | 11.0 |
+| 10 deaths: clients live | 3.6 | 52.0 | 75.0 | not in time |
+| 10 deaths: repair | 75.6 | not in time | not in time | not in time |
+
+Requests, in milliseconds, as typical/slowest 1%:
+
+| | Posts back at their authors, a second | µs of CPU a post (limit 17) | A post | Its limit: two echoes and a sync | An echo | A sign-in | A join or leave |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Calm | 393,718 | 333 | 72.7/856 | 8.39 | 3.69/38.2 | 45.6/455 | 340/2.16k |
+| One death: until clients are live | 347,748 | 410 | 195/8.09k | 9.53 | 4.27/73.9 | 885/3.33k | 1.3k/3.1k |
+| One death: afterwards | 351,118 | 391 | 119/6.16k | 8.92 | 3.96/64.1 | 85/3.39k | 803/2.95k |
+| 10 deaths: until clients are live | 169,456 | 662 | 782/10.5k | 11.3 | 5.15/50.2 | 1.13k/8.36k | 2.39k/3.8k |
+| 10 deaths: afterwards | 251,393 | 446 | 684/1.99k | 11.6 | 5.3/50.5 | 489/4.08k | 2.61k/3.83k |
+
+The cores' time, up to the 90%:
+
+| | Computing | Collecting | Compiling | Disk | Sending | Outside the JVM | Stolen | Idle, disk awaited | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up: memberships | 22% | 1% | 3% | 2% | 4% | 12% | 4% | 6% | 46% |
+| Set-up: rooms | 26% | 2% | 4% | 7% | 4% | 11% | 3% | 2% | 41% |
+| Set-up: sessions | 25% | 3% | 2% | 3% | 3% | 10% | 4% | 2% | 48% |
+| Calm | 41% | 2% | 1% | 7% | 4% | 15% | 4% | 4% | 22% |
+| One death: until clients are live | 42% | 4% | 3% | 9% | 4% | 13% | 5% | 3% | 17% |
+| One death: afterwards | 41% | 4% | 1% | 10% | 4% | 14% | 4% | 3% | 19% |
+| 10 deaths: until clients are live | 45% | 13% | 1% | 12% | 4% | 11% | 4% | 1% | 9% |
+| 10 deaths: afterwards | 42% | 12% | 0% | 16% | 5% | 13% | 3% | 1% | 9% |
+
+Milliseconds that work waited on the median machine, for:
+
+| | A worker | The network's loop | The log's thread | The names' thread | The state's thread | The store's commit | The store's read | A sync | A core, summed over threads, in 1 s | Pauses, in 1 s | The longest pause |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up: memberships | 0.32 | 0.82 | 0.11 | 0.03 | 0.12 | 2.17 | 0 | 0.46 | 839 | 10.7 | 25.4 |
+| Set-up: rooms | 0.33 | 0.76 | 0.77 | 0.53 | 0 | 6.2 | 0 | 0.2 | 1.15k | 23.3 | 32.4 |
+| Set-up: sessions | 0.16 | 0.89 | 0.22 | 0.22 | 0.47 | 0 | 0.04 | 0 | 2.1k | 41.4 | 838 |
+| Calm | 1.52 | 1.88 | 1.2 | 0.43 | 0.46 | 2.78 | 2.92 | 0.57 | 8.44k | 20.7 | 39.1 |
+| One death: until clients are live | 20.7 | 3.25 | 4.11 | 1.47 | 1.17 | 3.12 | 11.8 | 0.6 | 11.6k | 33.6 | 60.3 |
+| One death: afterwards | 6.17 | 2.06 | 3.82 | 0.76 | 1.06 | 4.53 | 17.3 | 0.57 | 12.8k | 24.5 | 61.6 |
+| 10 deaths: until clients are live | 104 | 8.04 | 13.5 | 1.42 | 2.44 | 17.5 | 78.7 | 0.53 | 17.8k | 64.2 | 119 |
+| 10 deaths: afterwards | 63.8 | 7.26 | 18.2 | 0.8 | 3.19 | 16.1 | 97 | 0.45 | 18.7k | 62.1 | 108 |
+
+Why the last were last (cores, rooms owned, and pauses in 1 s):
+
+| | The last tenth | They had | All had |
+| --- | --- | --- | --- |
+| Set-up: memberships | 9, 17, 14 | 0.2 stolen, 2.5 busy, 3.8 idle, 5.45k rooms, 10 ms paused | 0.2 stolen, 2.5 busy, 3.7 idle, 7.55k rooms, 11 ms paused |
+| Set-up: rooms | 17, 10, 19 | 0.6 stolen, 3.9 busy, 2.7 idle, 58.5k rooms, 29 ms paused | 0.0 stolen, 3.4 busy, 3.3 idle, 66.7k rooms, 23 ms paused |
+| Set-up: sessions | 9, 19, 13 | 0.6 stolen, 2.9 busy, 3.2 idle, 66.7k rooms, 34 ms paused | 0.2 stolen, 2.9 busy, 3.8 idle, 66.7k rooms, 41 ms paused |
+| One death: rooms run | 27, 19, 23 | 0.8 stolen, 5.2 busy, 0.7 idle, 73.7k rooms, 56 ms paused | 0.1 stolen, 5.2 busy, 1.2 idle, 73.7k rooms, 34 ms paused |
+| One death: clients live | 0, 27, 26 | 2.2 stolen, 4.7 busy, 0.5 idle, 73.6k rooms, 92 ms paused | 0.1 stolen, 4.9 busy, 1.4 idle, 73.7k rooms, 34 ms paused |
+| 10 deaths: rooms run | 20, 23 | 2.0 stolen, 4.8 busy, 0.5 idle, 66.8k rooms, 91 ms paused | 0.1 stolen, 5.9 busy, 0.8 idle, 116k rooms, 63 ms paused |
+| 10 deaths: clients live | 7, 20 | 2.0 stolen, 4.9 busy, 0.5 idle, 84k rooms, 94 ms paused | 0.1 stolen, 6.0 busy, 0.7 idle, 116k rooms, 64 ms paused |
+| Calm: the typical post | 18, 27, 22 | 1.0 stolen, 4.4 busy, 1.1 idle, 71.3k rooms, 36 ms paused | 0.1 stolen, 4.4 busy, 1.8 idle, 71.3k rooms, 21 ms paused |
+
+Calm here includes the 10 s in which node 17 saves its clients. Seconds 15 to 45 had all 400,000 posts a second, at 64 to 72 ms and a p99 of 203 to 317, beside the echo's 18 to 21. The audit, which waits for the very last client, has the sessions back after 139 s and 101 s.
+
+**The last were last because of their hosts.** Six nodes handed over their rooms. Node 0 lost three to four cores from second 75 on, its streams ended, and most of its clients were not live until it died with its zone. Nodes 20 and 7 lost two cores after the zone.
+
+## What stands in the way
+
+A node uses 5.6 cores in calm, with its tunnel. Nineteen survivors would need 8.9 each, and the machines give about 6.7. If a recovery is to have 1.6 of those, **calm must fall to 3.2.** That would also end the queues for a core, which are most of a post's 70 ms. The cores are run 7's medians. The aims and the ways are guesses.
+
+| Stage | Calm | After the zone | Aim for calm | How |
+| --- | --- | --- | --- | --- |
+| Outside the JVM: the tunnel, the loop device and the samplers | 1.26 | 0.9 | 0.7 | It should follow the bytes. A post is 3.3 kB on the network and 4.8 kB on disk. Send less with each commit and frame, and write each post once. Real machines would not pay most of it |
+| Workers, without the benchmark | 1.28 | 1.5 | 0.85 | Submitting takes 0.16, the room and its log 0.18, relays 0.11 and deliveries 0.17. No step is large. They wait for a core four times as long as they run, so wake fewer |
+| The store, with RocksDB's own threads | 0.92 | 1.05 | 0.45 | The writer needs only 0.17. Sealing, rows and compaction take 0.41, and repairs and reads 0.2, which follow the hedges |
+| The network's loop | 0.52 | 0.40 | 0.35 | Fewer bytes, and one frame for many rooms |
+| The log's thread | 0.41 | 0.36 | 0.25 | Packed answers, and no object for each round |
+| Shared state | 0.34 | 0.38 | 0.1 | That is for only 1,600 writes of presence a second. Write a node's presence in batches, or not to disk |
+| Names | 0.20 | 0.28 | 0.05 | Each first post to a room looks it up, though the node's relay knows the owner |
+| The collector | 0.18 | 1.17 | 0.15 | Calm is fine. A recovery's cards and promotions are not |
+| The benchmark, its agent, compilers and timers | 0.5 | 0.8 | 0.3 | After the zone its retries take 0.15 |
+
+Four things are not matters of CPU alone:
+
+1. **Repair does not keep up, and that loses posts** ([D1581](bugs/D1581-a-death-and-a-zone-lose-posts-that-a-slow-home-missed.md)). No run finished repairing one death within 90 s. This comes first.
+2. **A node that loses three cores still falls over.** Handing over its rooms is not enough, since it keeps its clients and its seats.
+3. **The set-up is 70 times its limit, with half of the cores idle.** It waits on windows. So, it seems, does the return of the rooms after a power cut.
+4. **The benchmark does not save all of a dying node's clients.** Eight threads did not mend that, and the saving costs those nodes their last 10 s. No audit of this size can pass until it is mended.
+
 ## Every counted loss
 
-The ledgers were kept until each kind had been looked at. For runs 2 to 4, a copy of the audit printed every lost case, and those were grouped by the client's state.
+The ledgers were kept until each kind had been looked at, and are gone now. A copy of the audit printed every lost case, and those were grouped by the client's state.
 
 | Run | Counted | Trace |
 | --- | --- | --- |
@@ -287,5 +385,8 @@ The ledgers were kept until each kind had been looked at. For runs 2 to 4, a cop
 | 4, 6 | 16 and 48 repeats; 2 and 1 `rejoined` | **Probably the benchmark's.** We followed three. Each was a client of a killed node that had left the room, and whose last state had not been saved in time. At a sign-in without that `left`, it got the stay again, as the protocol says |
 | 6 | 6,151 missed, none lost | All that were read back are stored. The one that we followed was a client of a killed node that had not been saved, so nothing shows what it got |
 | 6 | 845 posts gone from the survivors | **Real:** [D1581](bugs/D1581-a-death-and-a-zone-lose-posts-that-a-slow-home-missed.md). 1,984,279 of 2,000,010 rooms were read, after an operator's `accept-loss`. The rest were cut off when we stopped a slow machine |
+| 7 | 2,886 posts gone from the survivors | **Real,** and D1581 again, in one shard. All 2,000,010 rooms were read |
+| 7 | 8,515 missed, none lost | All are stored. For 7,676 the client has no entry at all in that room, and for 833 its last is on a killed node, so these look like unsaved clients. Six were for clients that were still connected at the end |
+| 7 | 59 repeats; 3 `rejoined` | The one example has the form of runs 4 and 6. They were not followed |
 
-No run counted a gap or a wrong order. Clients that were not saved left 22, 5, 132 and 190 million deliveries unaudited in runs 2, 3, 4 and 6, of 1.2 to 1.4 billion each.
+No run counted a gap or a wrong order. Clients that were not saved left 22, 5, 132, 190 and 236 million deliveries unaudited in runs 2, 3, 4, 6 and 7, of 1.2 to 1.5 billion each. So **the new way to send positions has left more unaudited,** or else the serial threads' priority has, which came in the same run. Late signals and slow sign-ins failed every audit, and were not traced one by one.

@@ -6,6 +6,6 @@
 
 **Cause.** [The samples](../heads-in-a-table.md#a-dead-nodes-seats-on-thirty-machines) show that the repairs of spares held all 512 places, so an heir fetched few names. A group takes no further step until its new home has all blocks. The 61 shards are probably those that so kept the first dead node beside two of the zone. That was not traced.
 
-**Why it is open.** Homes and spares now have a line each, which has not been shown to be enough. Blocks with fewer than three live copies do not go first. Repairs get a quarter of each stripe by the clock, which on a starved node is far less work. An heir's merges also took up to 35 s on the slowest node.
+**Why it is open.** Homes and spares now have a line each, which [was not enough](D1581-a-death-and-a-zone-lose-posts-that-a-slow-home-missed.md). Blocks with fewer than three live copies do not go first. Repairs get a quarter of each stripe by the clock, which on a starved node is far less work. An heir's merges also took up to 35 s on the slowest node.
 
 **Test.** None. The simulator has no cost of CPU, and no story has a starved home beside an heir.

@@ -6,8 +6,10 @@
 
 **Cause.** By the founding placement, all 682 rooms are in shard 12. Its homes were nodes 16, 17 and 12, and its first spare was node 9. Node 16 lost 2.7 cores to its host in those seconds. So we infer that it was passed over, and that the three copies went to 17, 12 and 9. Node 17 died at second 60, and 12 and 9 with their zone at 150. In those 110 s neither node 16 nor node 17's heir had fetched the blocks, since [repairs were starved](D1430-a-dead-nodes-seats-are-repaired-too-late.md). The disks were not kept, so no copy was looked at.
 
+**It came again in the seventh run,** with the homes' own line of repairs. 2,886 of 71.8 million posts were gone, from 1,817 rooms, all in shard 243. Its homes were 9, 17 and 22, and its first spare 12. The posts were made in seconds 0 to 60, while node 22 was starved. That node had 110,000 repairs waiting by second 20. It had its cores back from second 80, and both its lines stayed full until the zone died. The loss was again on record at the restart.
+
 A hedge that chose by zone would not be enough: five seats in three zones leave one home with no spare in its own.
 
-**Why it is open.** Homes' repairs now have a line of their own. But nothing bounds how long a passed-over home may lack a block, and blocks with fewer than three living copies do not go first.
+**Why it is open.** Nothing bounds how long a passed-over home may lack a block, and blocks with fewer than three living copies do not go first. In both runs the first spare shared a zone with another home, and the second spare was in the zone of the node that died first. Choosing the second would have saved these posts, but only for this order of faults.
 
 **Test.** None on one machine. To try: starve one home under load, kill a second, and 90 s later kill the third and the first spare. `bench --read-all-rooms` would count the posts.
