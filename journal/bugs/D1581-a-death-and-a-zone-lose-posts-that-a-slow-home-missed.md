@@ -10,6 +10,6 @@
 
 A hedge that chose by zone would not be enough: five seats in three zones leave one home with no spare in its own.
 
-**Why it is open.** Nothing bounds how long a passed-over home may lack a block, and blocks with fewer than three living copies do not go first. In both runs the first spare shared a zone with another home, and the second spare was in the zone of the node that died first. Choosing the second would have saved these posts, but only for this order of faults.
+**Why it is open.** [A patch mends the rules of repairs](D1430-a-dead-nodes-seats-are-repaired-too-late.md) in the simulator only, and nothing bounds how long a passed-over home may lack a block. In both runs the first spare shared a zone with another home, and the second spare was in the zone of the node that died first. Choosing the second would have saved these posts, but only for this order of faults.
 
-**Test.** None on one machine. To try: starve one home under load, kill a second, and 90 s later kill the third and the first spare. `bench --read-all-rooms` would count the posts.
+**Test.** `PassedOverStoriesTest` starves one home, kills a second, and 90 s later kills the zone of the third and the first spare. It loses posts with the one line of repairs that those machines had. On real nodes, `bench --read-all-rooms` would count the posts.
