@@ -14,11 +14,13 @@
 | It fetches another shard from a starved node | 30 | Lost | Lost | Kept | A free place goes to the shard that holds fewest. By turns, the slowest came to hold all |
 | It copies long histories as an heir, on a full link | 30 | Lost | Lost | Kept | A gap of up to 2 KiB waits for no transfer, and has 512 further places |
 | The same | 90 | Not run | Lost | Kept | Without the further places this was kept, and the row above lost |
+| It is behind in all its shards, and a row takes 1 ms | 30 | Not run | Not run | Kept | A shard with a seat away gets 32 places for each of another's. With all rules but this, it was lost |
+| The same at 2 and 4 ms | 30 | Not run | Not run | **Lost** | Not traced, and not kept as a test. At 0.3 ms it needs no such rule |
 | Nothing: no later commit shows it the gap | 30 | Lost | Lost | Kept | When a home goes away, a spare offers once more what it took before. It had offered nothing until the heir came |
 | The same | 90 | Kept | Kept | Kept | The heir has come by then |
 
 **When a loss is signalled.** A read of a post whose three disks are away fails within 5 s, and skips nothing. The loss is recorded when an operator declares those nodes down, with no restart. Until then the disks may come back. Nobody who does not read is told.
 
-**Why it is open.** None of this was measured on real machines, and the simulator has no cost of CPU. A seat does not count a block's live copies: it takes a small gap for an urgent one, so a large gap still waits beside an heir's histories. Repairs get a quarter of each stripe by the clock, which on a starved node is far less work. An heir's merges also took up to 35 s on the slowest node.
+**Why it is open.** None of this was measured on real machines, and the simulator has no cost of CPU. The order of repairs is better, but their rate is the same: nothing slows the posts for a home that is far behind. A seat does not count a block's live copies. It judges by the gap's size and by whether a seat is away, so a large gap still waits beside an heir's histories. Repairs get a quarter of each stripe by the clock, which on a starved node is far less work. An heir's merges also took up to 35 s on the slowest node.
 
 **Test.** `PassedOverStoriesTest`, with nine nodes and one seed, has the first row, and the patch has the others. Its starved nodes send four messages a second to each peer, which is far slower than the real ones.
