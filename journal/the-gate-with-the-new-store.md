@@ -2,6 +2,29 @@
 
 Every run of [the gate's](../benchmarks/README.md#the-gate) rows while the log's own files, the table of heads, the trained cache and the shorter pauses were built. [The earlier runs](the-gate-with-durable-posts.md) are not like for like: a quarter of the clients now post without `after` and sign in without a cursor. The machine is a virtual one with 32 cores (an EPYC), and a fresh one for each build.
 
+## The last runs
+
+Each is a whole row of the gate with a fresh seed and no profiler, on `18c8d3ab` after `bin/tidewire train` unless it says otherwise. None was repeated, but for `death`. The first eight shared one machine and ran in this order, and its host was busy at first. No row holds.
+
+| Row | Seed | Wait, s | Calm p99, ms | Cores | Back, s | Worst second, ms | Failed posts | Audit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `four` | 13978956 | **753** | 42.8 | 3.9 | | 60 | 0 | **Fails:** 4 changes were unconfirmed in calm. No post was refused |
+| `partition` | 10715355 | **310** | 63 | 2.9 | 7.7 from the heal | | 122,953 | Passes |
+| `death`, on `9946d3e8` | 3756840 | 105 | 18.0 | 2.1 | 6.2 | 494 | 0 | Passes |
+| `death` | 8434622 | 48 | 19.3 | 1.9 | 5.1 | 222 | 0 | Passes |
+| `death`, on `9946d3e8` | 2236367 | 30 | 12.7 | 2.0 | 6.4 | 598 | 0 | Passes |
+| `death` | 4427731 | 0 | 13.2 | 1.5 | 4.6 | 217 | 0 | Passes |
+| `death`, on `9946d3e8` | 2571136 | 1 | 12.5 | 1.8 | 5.3 | 371 | 0 | Passes |
+| `death` | 3525065 | 0 | 14.2 | 1.6 | 4.5 | 182 | 0 | Passes |
+| `five` | 10157339 | 6 | 21.8 | 3.3 | 10.6 | 4,915 | 1,972 | **Fails:** 8,172 posts were refused over 10 s after the death |
+| `zone` | 14537675 | 3 | 37.9 | 2.0 | 10.0 | 1,417 | 3 | Passes |
+| `busy` | 3708117 | 0 | 22.7 | 2.6 | | 33 | 0 | Passes, at 80 µs a post |
+| `everyday` | 9104531 | 0 | 12.2 | 1.2 | | 16 | 0 | Passes |
+| `dense-death` | 5090645 | 4 | 42.5 | 5.9 | 10.8 | 9,634 | 114,606 | Passes, but above capacity |
+| `sick-machine`, on `b22121bd` with no cache | 10443874 | 31 | 14.9 | 1.4 | 39 for the rooms | 9,306 | 3,405 | Passes |
+
+`9946d3e8` has no cache, and no client without `after`. The host grew quieter during the pairs of `death`, which favours the later of each pair, so the last pair says most. `busy` took 72 µs on G, in a shorter run with another seed on another machine. Whether the 80 are a step back was not tried. Not run on the last build: `quiet-rooms`, `four-doubled`, `stadium`, `surge` and `zone-in-repair`. Not run on any of these builds: `starved`, which the audit now judges more strictly, both `empty-return` rows, `bad-evening` and `faults-in-a-surge`.
+
 ## The runs on the way
 
 Each was made once, so a difference of a tenth means little. They are **shorter than the gate's rows**: 15 to 55 s after the warm-up, with the fault moved forward. A *profiled* run sampled one or two nodes every 10 ms in a few windows, and read every node's meters each second. The *wait* is how long all cores together waited for their host. From C on, `bin/tidewire train` had been run.
@@ -71,12 +94,12 @@ In `everyday` on C, sockets take 38% of the samples, waking and parking threads 
 
 ## What was the benchmark's own
 
-- **The "busy host" was mostly fresh memory.** The first run on each fresh machine waited for its host for 25 to 513 s when its nodes were dense, and later runs for far less. From F on, 108 GB were touched before the first run, and `five` waited for 3 s. So the step from E to F is partly that.
+- **Some of the "busy host" may be fresh memory.** The first run on each fresh machine waited for its host for 25 to 513 s when its nodes were dense, and later runs for far less. From F on, 108 GB were touched before the first run, and `five` waited for 3 s. So part of the step from E to F is the quieter host. But the last `four` waited for 753 s after the same touching, so a host can also simply be busy.
 - **The 4 missed deliveries came again.** All four had no entry at all for one room, whose post from the warm-up is stored. The dying node had saved only a quarter of its clients in the 2 s before its kill. An unsaved client leaves no entry of the time before, and if its user leaves the room before it is back, it leaves none at all. That fits the four devices of one user, but the user's own entries were not read. The unsaved also signed in as new clients, which spared the recovery their catch-up. A node now saves for a second for each 50,000 users, and on several threads.
 - **Displaced clients came late.** All were taken in before the first was connected, which took 1.5 to 2 s in `five`. From C on they connect meanwhile.
 - **`everyday` carries what its seed draws.** A few large rooms make its messages vary by 1.5% in 30 s, so about one seed in ten falls below the gate's 98%. In six runs, the messages that were carried matched those of the ledgers' posts within 0.1%. One earlier run had 95%.
 
 ## Not traced
 
-- **A lone join or leave is unconfirmed after 3 s in calm,** on nodes of a million processes, while the p99 is 28 to 55 ms. The log says that the clerk has not answered, after no failed try.
+- **A lone join or leave is unconfirmed after 3 s in calm,** on nodes of a million processes, while the p99 is 28 to 55 ms. It failed `four-doubled`, `quiet-rooms` and the last `four`, the first two on quiet hosts. The log says that the clerk has not answered, after no failed try.
 - **3 and 7 timeouts were signalled in `five`'s warm-up,** 0.7 and 2 s after its start. None was seen from D on.
