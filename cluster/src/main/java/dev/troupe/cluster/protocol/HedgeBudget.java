@@ -32,11 +32,16 @@ public final class HedgeBudget {
 
   /** Returns whether one hedge may be sent. */
   public boolean trySpend() {
-    if (credit < successesAHedge) {
+    return trySpend(1);
+  }
+
+  /** The same for so many, which are of use only together. */
+  public boolean trySpend(int hedges) {
+    if (credit < hedges * successesAHedge) {
       return false;
     }
-    credit -= successesAHedge;
-    spent = spent + 1;
+    credit -= hedges * successesAHedge;
+    spent = spent + hedges;
     return true;
   }
 

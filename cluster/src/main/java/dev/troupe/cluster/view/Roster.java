@@ -33,7 +33,7 @@ public record Roster(
    * @param declared see {@link View#declared}
    * @param unconfirmed see {@link View#unconfirmed}
    */
-  public record Seat(NodeId node, long since, boolean declared, boolean unconfirmed) {}
+  public record Seat(NodeId node, String zone, long since, boolean declared, boolean unconfirmed) {}
 
   /** Makes the seats immutable. */
   public Roster {
@@ -53,6 +53,27 @@ public record Roster(
   /** So many seats must agree to anything that is done to a log. */
   public int quorum() {
     return Math.max(majority(), leastDisks);
+  }
+
+  /**
+   * How many of some seats are left if the zone with most of them is lost. With two left, a copy
+   * outlives that zone and any one node.
+   *
+   * @param some a bit for each seat, by its position
+   */
+  public int spreadOf(int some) {
+    int most = 0;
+    for (int rest = some; rest != 0; ) {
+      String zone = seats.get(Integer.numberOfTrailingZeros(rest)).zone();
+      int before = Integer.bitCount(rest);
+      for (int position = 0; rest >> position != 0; position++) {
+        if (seats.get(position).zone().equals(zone)) {
+          rest &= ~(1 << position);
+        }
+      }
+      most = Math.max(most, before - Integer.bitCount(rest));
+    }
+    return Integer.bitCount(some) - most;
   }
 
   /** So many seats overlap every majority, from before the group's last step or after it. */

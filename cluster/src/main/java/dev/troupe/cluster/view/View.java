@@ -170,9 +170,14 @@ public record View(
     long newest = Math.max(group.placedIn(), logs.lostIn(shard));
     for (String name : group.places()) {
       long since = Math.max(admittedIn(name), group.taken().get(seats.size()));
-      NodeId node = requireNonNull(members.get(name)).id();
+      Member member = requireNonNull(members.get(name));
       seats.add(
-          new Roster.Seat(node, since, declared.contains(name), unconfirmed.containsKey(name)));
+          new Roster.Seat(
+              member.id(),
+              member.zone(),
+              since,
+              declared.contains(name),
+              unconfirmed.containsKey(name)));
       newest = Math.max(newest, since);
     }
     int voting = seats.size() - (group.vacancy().isPresent() ? 1 : 0);

@@ -26,7 +26,7 @@ class RosterTest {
   private static Roster roster(int size, int formerSize) {
     var seats =
         IntStream.range(0, size)
-            .mapToObj(i -> new Roster.Seat(new NodeId("n" + i, 1), 1, false, false))
+            .mapToObj(i -> new Roster.Seat(new NodeId("n" + i, 1), "z" + i % 3, 1, false, false))
             .toList();
     return new Roster(1, seats, size, formerSize, 0, 1, size);
   }

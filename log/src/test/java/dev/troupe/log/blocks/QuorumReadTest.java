@@ -62,7 +62,9 @@ class QuorumReadTest {
               result.complete(replies);
             });
     var seats =
-        List.of(new Roster.Seat(SLOW, 1, false, false), new Roster.Seat(QUICK, 1, false, false));
+        List.of(
+            new Roster.Seat(SLOW, "a", 1, false, false),
+            new Roster.Seat(QUICK, "b", 1, false, false));
     var roster = new Roster(1, seats, 2, 2, 0, 0, 2);
     Bytes none = Bytes.copyOf(new byte[0]);
     var names = new LogQuestion.Names(none, none, false);

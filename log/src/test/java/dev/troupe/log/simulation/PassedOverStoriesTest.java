@@ -21,10 +21,12 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * D1581. A starved home is passed over, so commits lie on two homes and a spare. One of those homes
- * dies, and later the zone of the other and the spare. The first home must have them by then.
+ * D1581. A starved home is passed over. Another home dies, and later the zone of the third and of
+ * the first spare. No post may be lost, however slow the repairs are.
  */
 class PassedOverStoriesTest extends RecordsStories {
   private static final int SHARDS = 64;
@@ -52,6 +54,50 @@ class PassedOverStoriesTest extends RecordsStories {
     postToAll();
 
     loseAHomeAndThenAZone(ofSeconds(90));
+
+    assertThatAllPostsAreRead();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void postsOutliveBothWhileThatHomeIsFarBehindEverywhere(int millisARow) {
+    IntPredicate losesNoSeat = it -> isHome(passedOver, it) && !seatsOf(it).contains(firstToDie);
+    List<HeldLog> others = openAll(holder, idsIn(losesNoSeat, 4_000));
+    openRooms(400);
+    fallBehind();
+    LogDisk.slowRows(passedOver, ofMillis(millisARow), link);
+    leaveGaps(others);
+    simulation.runFor(ofSeconds(1));
+    link.feed(passedOver);
+
+    loseAHomeAndThenAZone(ofSeconds(30));
+
+    LogDisk.slowRows(passedOver, Duration.ZERO, link);
+    assertThatAllPostsAreRead();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void soDoPostsThatNoOtherFollows(int secondsBetween) {
+    openRooms(50);
+    fallBehind();
+    rooms.values().forEach(this::post);
+    simulation.runFor(ofMillis(100));
+    firstToDie.retire();
+    link.feed(passedOver);
+
+    loseAHomeAndThenAZone(ofSeconds(secondsBetween));
+
+    assertThatAllPostsAreRead();
+  }
+
+  @Test
+  void andThoseOfAHomeThatStaysStarvedUntilBothDieAtOnce() {
+    openRooms(5);
+    fallBehind();
+    leaveGaps(List.of());
+
+    loseAHomeAndThenAZone(Duration.ZERO);
 
     assertThatAllPostsAreRead();
   }
@@ -96,14 +142,15 @@ class PassedOverStoriesTest extends RecordsStories {
 
   private void passOver() {
     fallBehind();
-    leaveGaps();
+    leaveGaps(List.of());
     link.feed(passedOver);
     runBusily(ofSeconds(4));
   }
 
   /** A spare's offer brings the newest block, so these posts follow each other faster. */
-  private void leaveGaps() {
+  private void leaveGaps(List<HeldLog> others) {
     for (int post = 0; post < 3; post++) {
+      others.forEach(this::append);
       rooms.values().forEach(this::post);
       simulation.runFor(ofMillis(100));
     }
@@ -137,7 +184,9 @@ class PassedOverStoriesTest extends RecordsStories {
   }
 
   private void loseAHomeAndThenAZone(Duration between) {
-    firstToDie.retire();
+    if (!firstToDie.isRetired()) {
+      firstToDie.retire();
+    }
     runBusily(between);
     doomedZone.forEach(Machine::retire);
     simulation.machines().forEach(link::feed);

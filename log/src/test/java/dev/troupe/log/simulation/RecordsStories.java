@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 
 /** One log on simulated nodes, for tests of chosen faults. Each record holds a new number. */
@@ -43,6 +44,7 @@ abstract class RecordsStories {
   long keptBytes = Long.MAX_VALUE;
   int recordBytes = Long.BYTES;
   long lastNumber;
+  ObjLongConsumer<String> onAcknowledged = (_, _) -> {};
 
   /** By how much each machine's time of day is ahead. */
   final Map<Machine, Duration> clockErrors = new HashMap<>();
@@ -88,7 +90,8 @@ abstract class RecordsStories {
   }
 
   List<HeldLog> openAll(Machine machine, List<String> ids) {
-    List<Hold> holds = ids.stream().map(id -> new Hold(id, new CompletableFuture<>())).toList();
+    List<Hold> holds =
+        ids.stream().map(id -> new Hold(this, id, new CompletableFuture<>())).toList();
     List<HeldLog> logs = holds.stream().map(it -> kind(machine).open(it, START, it)).toList();
     holds.forEach(hold -> cluster.await(hold.opened()));
     return logs;
@@ -128,7 +131,7 @@ abstract class RecordsStories {
         .toList();
   }
 
-  private record Hold(String id, CompletableFuture<Tip> opened)
+  private record Hold(RecordsStories story, String id, CompletableFuture<Tip> opened)
       implements Ownership, HeldLog.Listener {
     @Override
     public void onOpened(Tip tip) {
@@ -136,7 +139,9 @@ abstract class RecordsStories {
     }
 
     @Override
-    public void onAcknowledged(long last) {}
+    public void onAcknowledged(long last) {
+      story.onAcknowledged.accept(id, last);
+    }
 
     @Override
     public boolean isValid() {

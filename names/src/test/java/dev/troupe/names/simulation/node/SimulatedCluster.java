@@ -2,6 +2,7 @@ package dev.troupe.names.simulation.node;
 
 import static dev.troupe.cluster.simulation.Violation.check;
 
+import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Scenario;
@@ -103,6 +104,12 @@ public final class SimulatedCluster implements Scenario {
   /** The node that runs on that machine now. */
   public WholeNode node(int index) {
     return WholeNode.of(machine(index).node());
+  }
+
+  /** An operator declares a machine down, by way of another. The judge of views is told too. */
+  public void declareDown(Machine dead, Machine through) {
+    membership.history().declared(dead.name());
+    var _ = through.node().part(Membership.class).declareDown(dead.name());
   }
 
   /** Lets time pass until all nodes are ready and agree on a settled view. All must be running. */

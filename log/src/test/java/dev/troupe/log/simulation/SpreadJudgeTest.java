@@ -1,0 +1,102 @@
+package dev.troupe.log.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.log.runtime.HeldLog;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * D1581. At the moment of each acknowledgement, the disks that have the record must outlive any
+ * zone and one more node. Any number of nodes are slow, and one at a time fails.
+ */
+class SpreadJudgeTest extends RecordsStories {
+  private static final int SHARDS = 16;
+  private static final int ROOMS = 24;
+
+  private final List<String> narrow = new ArrayList<>();
+  private int judged;
+  private int besideAHome;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void eachAcknowledgedRecordOutlivesAZoneAndANode(int seed) {
+    var random = new Random(seed);
+    cluster = new SimulatedCluster(simulation, SHARDS, ofSeconds(10), this::declare);
+    start(6 + random.nextInt(4));
+    List<Machine> others = new ArrayList<>(simulation.machines());
+    Machine holder = others.remove(random.nextInt(others.size()));
+    List<HeldLog> logs =
+        openAll(holder, IntStream.range(0, ROOMS).mapToObj(it -> "r" + it).toList());
+    onAcknowledged = (id, last) -> judge(holder, "room/" + id, last);
+
+    for (int fault = 0; fault < 6; fault++) {
+      Collections.shuffle(others, random);
+      others.subList(1, 1 + random.nextInt(4)).forEach(it -> slowDown(it, random));
+      fail(others.getFirst(), random, logs);
+      others.forEach(link::feed);
+      cluster.awaitReady();
+      simulation.runFor(ofSeconds(5));
+    }
+
+    assertThat(narrow).isEmpty();
+    assertThat(judged).isGreaterThan(200);
+    assertThat(besideAHome).isGreaterThan(20);
+  }
+
+  private void slowDown(Machine machine, Random random) {
+    link.starve(machine, ofMillis(random.nextInt(10, 60)));
+  }
+
+  private void fail(Machine machine, Random random, List<HeldLog> logs) {
+    Duration time = ofSeconds(random.nextBoolean() ? 3 : 15);
+    switch (random.nextInt(4)) {
+      case 0 -> link.starve(machine, ofMillis(random.nextInt(100, 3_000)));
+      case 1 -> machine.hangDisk(time);
+      case 2 -> machine.crash();
+      default -> slowDown(machine, random);
+    }
+    for (long end = simulation.now() + time.toNanos(); simulation.now() < end; ) {
+      HeldLog log = logs.get(random.nextInt(ROOMS));
+      log.append(0, new byte[1], 0, 1);
+      log.release();
+      simulation.runFor(ofMillis(random.nextInt(150)));
+    }
+    if (!machine.isRunning()) {
+      machine.start();
+    }
+  }
+
+  private void judge(Machine holder, String name, long last) {
+    List<Machine> disks =
+        simulation.machines().stream().filter(it -> lastOn(it, name) >= last).toList();
+    long inOneZone =
+        Collections.max(disks.stream().collect(groupingBy(Machine::zone, counting())).values());
+    if (disks.size() - inOneZone < 2) {
+      narrow.add(name + " at " + last + " is only on " + disks);
+    }
+    var view = holder.node().view().orElseThrow();
+    List<String> homes = view.group(view.shardOf(name)).homes();
+    besideAHome += disks.stream().map(Machine::name).toList().containsAll(homes) ? 0 : 1;
+    judged++;
+  }
+
+  private static long lastOn(Machine machine, String name) {
+    return LogDisk.of(machine).entry(name, SHARDS).head().chain() instanceof Chain chain
+        ? chain.newest().last()
+        : 0;
+  }
+}
