@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Upgrade implements AutoCloseable {
   /** Raise this with any change after which an earlier build would misread a folder. */
-  static final int FORMAT = 10;
+  static final int FORMAT = 11;
 
   /** The last format that came with a conversion of the store. */
   private static final int STORE_FORMAT = 7;

@@ -132,7 +132,8 @@ public final class ReadServer {
                     : new LogReply.Behind(),
             reply -> {
               reply(from, asked, reply);
-              if (reply instanceof LogReply.Whole(long whole) && whole < chain.newest().after()) {
+              if (reply instanceof LogReply.Whole(long whole)
+                  && (whole < chain.newest().after() || !seats.isHome(shard))) {
                 repairs.lookAt(shard, name);
               }
             },

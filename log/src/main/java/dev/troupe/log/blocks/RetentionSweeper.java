@@ -1,6 +1,7 @@
 package dev.troupe.log.blocks;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.log.store.Amender.Amended;
 import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.Cutoff;
@@ -22,13 +23,14 @@ public final class RetentionSweeper {
 
   private static final int LOOKS_IN_THE_JOURNAL = 60;
 
-  private record Result(boolean hasMore, boolean isFull) {}
+  private record Result(boolean hasMore, boolean isFull, List<Amended> amended) {}
 
   private final Host<?> host;
   private final StorePipeline store;
   private final Supplier<Cutoff> cutoff;
   private final LongPredicate isFullAt;
   private final Consumer<Boolean> onSpace;
+  private final Consumer<List<Amended>> onAmended;
 
   /** How far the journal had come at each of the last looks. */
   private final Deque<Long> changes = new ArrayDeque<>();
@@ -41,12 +43,14 @@ public final class RetentionSweeper {
       StorePipeline store,
       Supplier<Cutoff> cutoff,
       LongPredicate isFullAt,
-      Consumer<Boolean> onSpace) {
+      Consumer<Boolean> onSpace,
+      Consumer<List<Amended>> onAmended) {
     this.host = host;
     this.store = store;
     this.cutoff = cutoff;
     this.isFullAt = isFullAt;
     this.onSpace = onSpace;
+    this.onAmended = onAmended;
   }
 
   /** The cluster uses logs. */
@@ -81,12 +85,16 @@ public final class RetentionSweeper {
         .submitToAll(
             JobPriority.REPAIR,
             entries ->
-                new Result(entries.expiries().expireSome(now), isFullAt.test(entries.usedBytes())),
+                new Result(
+                    entries.expiries().expireSome(now),
+                    isFullAt.test(entries.usedBytes()),
+                    entries.blocks().amender().takeAmended()),
             this::onExpired,
             this::lookLater);
   }
 
   private void onExpired(List<Result> results) {
+    results.forEach(result -> onAmended.accept(result.amended()));
     onSpace.accept(results.getLast().isFull());
     if (results.stream().anyMatch(Result::hasMore)) {
       expire();

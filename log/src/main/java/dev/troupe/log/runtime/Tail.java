@@ -2,6 +2,7 @@ package dev.troupe.log.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.troupe.log.wire.Amendment;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Buffers;
@@ -10,6 +11,8 @@ import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,9 @@ final class Tail {
   /** The stamp of the last block with records, or 0 if that is not known. */
   private long recordsMillis;
 
+  /** Null until the log has an amendment or limits of its own. */
+  private @Nullable Amending amending;
+
   Tail(long start, KeptLimits kept, HeldLog.Listener listener) {
     this.kept = kept;
     this.listener = listener;
@@ -52,6 +58,9 @@ final class Tail {
     if (epoch.era() != era) {
       epoch = epoch.next(random.nextLong(), era, found.newest().last(), last);
     }
+    if (found.upkeep().isPending() || amending != null) {
+      amending().onProposed(found.upkeep());
+    }
     KeptLimits next = kept.inheriting(found.keptMillis(), found.keptBytes());
     return new Chain(
         epoch,
@@ -60,7 +69,29 @@ final class Tail {
         next.bytes(),
         found.bookmark(),
         found.newest(),
-        found.latestMillis());
+        found.latestMillis(),
+        found.upkeep());
+  }
+
+  Amending amending() {
+    if (amending == null) {
+      amending = new Amending();
+    }
+    return amending;
+  }
+
+  /** Whether the last commit has amendments, which the seats learn only with the next. */
+  boolean owesCommit() {
+    return amending != null && amending.isUntold();
+  }
+
+  boolean hasLimitsWaiting() {
+    return amending != null && amending.hasLimitsWaiting();
+  }
+
+  /** The callers who wait for the limits that the last commit has set. */
+  List<CompletableFuture<Boolean>> takeLimited() {
+    return amending == null ? List.of() : amending.takeLimited();
   }
 
   void onOpened(Chain chain) {
@@ -74,6 +105,12 @@ final class Tail {
     records = Buffers.withRoom(records, Block.RECORD_HEADER_BYTES + length);
     Block.putRecord(records, key, bytes, from, length);
     return ++last;
+  }
+
+  long amend(long key, Amendment amendment) {
+    byte[] payload = amendment.toPayload().toArray();
+    amending().onAppended(last + 1);
+    return append(key, 0, payload, 0, payload.length);
   }
 
   void release() {
@@ -101,17 +138,20 @@ final class Tail {
   /** Takes all that is released, as the block that follows the acknowledged ones. */
   Chain extend(Chain acknowledged, long nowMillis, long steadyMillis) {
     Bytes taken = Bytes.EMPTY;
-    if (records != null && releasedBytes > 0) {
+    boolean takes = !owesCommit(); // Or a row of amendments would never be acknowledged.
+    if (takes && records != null && releasedBytes > 0) {
       taken = Bytes.copyOf(records.array(), records.arrayOffset(), releasedBytes);
       records = bytes() == releasedBytes ? null : records.flip().position(releasedBytes).compact();
       releasedBytes = 0;
     }
     Block newest = acknowledged.newest();
-    int count = Math.toIntExact(released - newest.last());
+    int count = takes ? Math.toIntExact(released - newest.last()) : 0;
     long stamp = Stamps.after(recordsMillis, nowMillis, steadyMillis, kept.keyMillis());
     if (count > 0) {
       recordsMillis = stamp;
     }
-    return acknowledged.with(bookmark, newest.next(author, count, stamp, taken), releasedMillis);
+    long dated = takes ? releasedMillis : acknowledged.datedMillis();
+    Chain next = acknowledged.with(bookmark, newest.next(author, count, stamp, taken), dated);
+    return amending == null ? next : next.with(amending.upkeepOf(next));
   }
 }

@@ -3,6 +3,7 @@ package dev.troupe.log.runtime;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Mark;
+import dev.troupe.log.wire.Upkeep;
 import java.util.LinkedHashMap;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
@@ -14,6 +15,7 @@ import java.util.SequencedMap;
 public final class Tip {
   final Epoch epoch;
   final Mark end;
+  final Upkeep upkeep;
   private final long keySeed;
   private final long mark;
   private final long millis;
@@ -21,6 +23,7 @@ public final class Tip {
   Tip(Chain chain, Mark end) {
     epoch = chain.epoch();
     this.end = end;
+    upkeep = chain.upkeep();
     keySeed = chain.keySeed();
     mark = chain.bookmark();
     millis = chain.latestMillis();
@@ -29,6 +32,21 @@ public final class Tip {
   /** No record up to here has a later time. It is 0 for a log that never had one. */
   public long millis() {
     return millis;
+  }
+
+  /** The log's own age, or 0 if it has that of its kind. */
+  public long keptMillis() {
+    return upkeep.keptMillis();
+  }
+
+  /** The same for its size. */
+  public long keptBytes() {
+    return upkeep.keptBytes();
+  }
+
+  /** No record above this offset has amended another, or has been amended. */
+  public long amended() {
+    return upkeep.isPending() ? last() : upkeep.amended() == 0 ? 0 : shown(upkeep.amended());
   }
 
   /** A random number, which changes only after a restore or a loss of logs. */

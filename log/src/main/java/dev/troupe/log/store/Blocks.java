@@ -1,6 +1,7 @@
 package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Buffers;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Epoch;
@@ -12,10 +13,12 @@ import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,10 +70,16 @@ public final class Blocks {
 
   private final Entries entries;
   private final Draft draft;
+  private final Amender amender;
 
   Blocks(Entries entries, Draft draft) {
     this.entries = entries;
     this.draft = draft;
+    amender = new Amender(entries, this);
+  }
+
+  public Amender amender() {
+    return amender;
   }
 
   /** Gives a slot its next entry. */
@@ -136,6 +145,7 @@ public final class Blocks {
     LogSlot slot = entries.slot(shard, asked.name());
     if (isOf(slot, asked.epoch())) {
       slot.writeRun(draft);
+      Amender.doubtAbove(slot, asked.after());
       slot.whole = Math.max(slot.whole, Math.min(goneThrough, asked.through()));
       found.stream().filter(it -> it.last() > slot.whole).forEach(it -> file(slot, it));
       entries.write(slot);
@@ -171,6 +181,7 @@ public final class Blocks {
     if (chain.newest().count() > 0 && chain.newest().end().equals(block.end())) {
       setNewest(slot, chain, block);
     } else {
+      Amender.doubtAbove(slot, block.after());
       slot.floor = Math.min(slot.floor, block.after());
       slot.whole = Math.min(slot.whole, block.after());
       slot.onKept(block); // Its run may still be here, with only the floor above it.
@@ -256,7 +267,8 @@ public final class Blocks {
   public Fetched read(int shard, Fetch fetch, Cutoff cutoff, boolean isOfRoster) {
     LogSlot slot = entries.slot(shard, fetch.name());
     expire(slot, cutoff);
-    if (!(slot.entry.head().chain() instanceof Chain chain)) {
+    if (!(slot.entry.head().chain() instanceof Chain chain)
+        || Math.max(fetch.after(), slot.amended) < fetch.amended()) {
       return new Fetched(List.of(), 0, isOfRoster);
     }
     long after = Math.max(fetch.after(), slot.floor);
@@ -327,7 +339,8 @@ public final class Blocks {
   }
 
   void expire(LogSlot slot, Cutoff cutoff) {
-    if (!(slot.entry.head().chain() instanceof Chain chain)) {
+    if (!(slot.entry.head().chain() instanceof Chain chain)
+        || !amender.catchUp(slot, chain.upkeep())) {
       return;
     }
     slot.notDueBefore = 0;
@@ -420,6 +433,40 @@ public final class Blocks {
     return isDone;
   }
 
+  /** Gives each filed block that has a record in the range the records of its image. */
+  void rewrite(LogSlot slot, long after, long through, UnaryOperator<Block> change) {
+    slot.writeRun(draft);
+    UnaryOperator<Block> within =
+        block -> block.last() > after && block.after() < through ? change.apply(block) : block;
+    List<Runnable> writes = new ArrayList<>();
+    slot.scan(
+        draft,
+        LogLayout.runKey(slot.shard, slot.name, after + 1),
+        LogLayout.runKey(slot.shard, slot.name, Long.MAX_VALUE),
+        (key, row) -> {
+          byte[] next = rewritten(row, within);
+          if (!Arrays.equals(next, row)) {
+            writes.add(() -> draft.put(key, next));
+            draft.count(next.length - row.length);
+          }
+          return LogLayout.block(ByteBuffer.wrap(row)).after() < through;
+        });
+    writes.forEach(Runnable::run);
+  }
+
+  private static byte[] rewritten(byte[] run, UnaryOperator<Block> change) {
+    var out = ByteBuffer.allocate(run.length);
+    for (var in = ByteBuffer.wrap(run); in.hasRemaining(); ) {
+      Block block = change.apply(LogLayout.block(in));
+      out = LogLayout.put(Buffers.withRoom(out, block.weight()), block);
+    }
+    return LogLayout.written(out);
+  }
+
+  void deleteNeedlessStrays(LogSlot slot) {
+    deleteStrays(slot, stray -> stray.last() <= slot.whole);
+  }
+
   private void deleteStrays(LogSlot slot, Predicate<Block> isUnwanted) {
     List<Block> strays = new ArrayList<>();
     slot.scan(
@@ -456,13 +503,14 @@ public final class Blocks {
         });
     keys.forEach(draft::delete);
     deleteStrays(slot, stray -> stray.last() > offset);
+    Amender.doubtAbove(slot, offset);
     slot.floor = Math.min(slot.floor, offset);
     slot.whole = Math.min(slot.whole, offset);
     slot.top = Math.min(slot.top, offset);
   }
 
   /** The first filed block with records in the range, and those that follow it without a gap. */
-  private List<Block> consecutive(LogSlot slot, long after, long through, int enoughBytes) {
+  List<Block> consecutive(LogSlot slot, long after, long through, int enoughBytes) {
     List<Block> found = new ArrayList<>();
     if (after >= Math.min(through, slot.top)) {
       return found;

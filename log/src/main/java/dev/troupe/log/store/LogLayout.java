@@ -9,6 +9,7 @@ import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.Mark;
 import dev.troupe.log.wire.Reminder;
 import dev.troupe.log.wire.SeatEntry;
+import dev.troupe.log.wire.Upkeep;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.StorageException;
@@ -58,6 +59,9 @@ final class LogLayout {
 
   /** A bit beside the number of a chain's epochs: its {@link Chain#datedMillis} ends the entry. */
   private static final int DATED = 0x40;
+
+  /** Another: its {@link Upkeep} follows that. */
+  private static final int UPKEPT = 0x20;
 
   private LogLayout() {}
 
@@ -176,7 +180,7 @@ final class LogLayout {
   private static int sizeOf(Chain chain) {
     int earlier = chain.epoch().earlier().size();
     int longs = (earlier == 0 ? 0 : 1 + 3 * earlier) + (chain.datedMillis() == 0 ? 0 : 1);
-    return CHAIN_BYTES + longs * Long.BYTES;
+    return CHAIN_BYTES + longs * Long.BYTES + (chain.upkeep().isNone() ? 0 : Upkeep.BYTES);
   }
 
   static int sizeOf(Bytes bytes) {
@@ -215,11 +219,16 @@ final class LogLayout {
       if (chain.datedMillis() != 0) {
         out.putLong(chain.datedMillis());
       }
+      if (!chain.upkeep().isNone()) {
+        chain.upkeep().put(out);
+      }
     }
   }
 
   private static int shapeOf(Chain chain) {
-    return (1 + chain.epoch().earlier().size()) | (chain.datedMillis() == 0 ? 0 : DATED);
+    return (1 + chain.epoch().earlier().size())
+        | (chain.datedMillis() == 0 ? 0 : DATED)
+        | (chain.upkeep().isNone() ? 0 : UPKEPT);
   }
 
   static ByteBuffer put(ByteBuffer out, Block block) {
@@ -245,9 +254,12 @@ final class LogLayout {
     var reminders = new Reminder[in.getShort()];
     Arrays.setAll(reminders, _ -> new Reminder(bytes(in), in.getLong(), in.getLong(), bytes(in)));
     int shape = in.get();
-    Chain chain = shape == 0 ? null : chain(in, shape & ~DATED);
+    Chain chain = shape == 0 ? null : chain(in, shape & ~(DATED | UPKEPT));
     if (chain != null && (shape & DATED) != 0) {
       chain = chain.dated(in.getLong());
+    }
+    if (chain != null && (shape & UPKEPT) != 0) {
+      chain = chain.with(Upkeep.read(in));
     }
     return new SeatEntry(name, promise, new Head(version, state, chain, List.of(reminders)));
   }

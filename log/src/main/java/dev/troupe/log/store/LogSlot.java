@@ -50,6 +50,12 @@ final class LogSlot {
 
   long oldestBytes = NEVER;
 
+  /** It has applied the amendments up to this offset; see {@link Amender}. */
+  long amended;
+
+  /** Up to this offset its records have lost their payloads to a cut. */
+  long cleared;
+
   /** Until then a block is kept for its keys. It is not stored, but found out again. */
   long notDueBefore;
 
@@ -98,12 +104,20 @@ final class LogSlot {
     oldestMillis = in.getLong();
     oldestBytes = in.getLong();
     expiry = in.getLong();
-    return LogLayout.entry(name, in);
+    SeatEntry stored = LogLayout.entry(name, in);
+    if (in.hasRemaining()) {
+      amended = in.getLong();
+      cleared = in.getLong();
+    }
+    return stored;
   }
 
   private void put(ByteBuffer out) {
     out.putLong(writtenBelow).putLong(floor).putLong(whole).putLong(top);
     LogLayout.put(out.putLong(oldestMillis).putLong(oldestBytes).putLong(expiry), entry);
+    if (out.hasRemaining()) {
+      out.putLong(amended).putLong(cleared);
+    }
   }
 
   /** Whether the run, which is not in a row yet, has the record after that offset. */
@@ -143,7 +157,10 @@ final class LogSlot {
       row = null;
       draft.delete(LogLayout.headKey(shard, name));
     } else {
-      var out = ByteBuffer.allocate(HEADER_BYTES + LogLayout.sizeOf(entry)).put(LogLayout.COUNTED);
+      int ofAmender = amended == 0 && cleared == 0 ? 0 : 2 * Long.BYTES;
+      var out =
+          ByteBuffer.allocate(HEADER_BYTES + LogLayout.sizeOf(entry) + ofAmender)
+              .put(LogLayout.COUNTED);
       put(out);
       row = out.array();
       draft.put(LogLayout.headKey(shard, name), row);
@@ -168,9 +185,13 @@ final class LogSlot {
     if (!(entry.head().chain() instanceof Chain chain)) {
       return NEVER;
     }
+    if (Amender.hasWork(this, chain.upkeep())) {
+      return 0;
+    }
     Block newest = chain.newest();
     KeptLimits kept = by.keptOf(name, chain);
-    if (oldestBytes <= newest.bytesBefore() - withSlack(kept.bytes())) {
+    if (oldestBytes <= chain.upkeep().cutBytes()
+        || oldestBytes <= newest.bytesBefore() - withSlack(kept.bytes())) {
       return notDueBefore;
     }
     long oldest = oldestMillis == NEVER && newest.hasRecords() ? newest.timeMillis() : oldestMillis;

@@ -2,6 +2,7 @@ package dev.troupe.log.wire;
 
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
+import java.util.function.BiFunction;
 
 /**
  * The records of one commit. Its offsets and its author identify it, and all blocks before it.
@@ -93,6 +94,18 @@ public record Block(
     var keys = ByteBuffer.allocate(count * RECORD_HEADER_BYTES);
     forEach((_, key, bytes, from, _) -> putRecord(keys, key, bytes, from, 0));
     return withRecords(Bytes.copyOf(keys.array()));
+  }
+
+  /** With what a function makes of each record's offset and payload. */
+  public Block withPayloads(BiFunction<Long, Bytes, Bytes> change) {
+    var out = new ByteBuffer[] {ByteBuffer.allocate(records.length())};
+    forEach(
+        (offset, key, bytes, from, length) -> {
+          byte[] next = change.apply(offset, Bytes.copyOf(bytes, from, length)).toArray();
+          out[0] = Buffers.withRoom(out[0], RECORD_HEADER_BYTES + next.length);
+          putRecord(out[0], key, next, 0, next.length);
+        });
+    return withRecords(Bytes.copyOf(out[0].array(), out[0].arrayOffset(), out[0].position()));
   }
 
   public void forEach(Visitor visitor) {

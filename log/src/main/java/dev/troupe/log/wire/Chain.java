@@ -19,7 +19,20 @@ public record Chain(
     long keptBytes,
     long bookmark,
     Block newest,
-    long datedMillis) {
+    long datedMillis,
+    Upkeep upkeep) {
+  /** One that has no limits of its own and no amendments. */
+  public Chain(
+      Epoch epoch,
+      long keySeed,
+      long keptMillis,
+      long keptBytes,
+      long bookmark,
+      Block newest,
+      long datedMillis) {
+    this(epoch, keySeed, keptMillis, keptBytes, bookmark, newest, datedMillis, Upkeep.NONE);
+  }
+
   /** One whose records have no times of their own. */
   public Chain(
       Epoch epoch, long keySeed, long keptMillis, long keptBytes, long bookmark, Block newest) {
@@ -32,11 +45,15 @@ public record Chain(
   }
 
   public Chain dated(long millis) {
-    return new Chain(epoch, keySeed, keptMillis, keptBytes, bookmark, newest, millis);
+    return new Chain(epoch, keySeed, keptMillis, keptBytes, bookmark, newest, millis, upkeep);
   }
 
   public Chain with(Epoch other) {
-    return new Chain(other, keySeed, keptMillis, keptBytes, bookmark, newest, datedMillis);
+    return new Chain(other, keySeed, keptMillis, keptBytes, bookmark, newest, datedMillis, upkeep);
+  }
+
+  public Chain with(Upkeep next) {
+    return new Chain(epoch, keySeed, keptMillis, keptBytes, bookmark, newest, datedMillis, next);
   }
 
   public Chain with(Block next) {
@@ -48,7 +65,8 @@ public record Chain(
   }
 
   public Chain with(long nextBookmark, Block next, long nextDatedMillis) {
-    return new Chain(epoch, keySeed, keptMillis, keptBytes, nextBookmark, next, nextDatedMillis);
+    return new Chain(
+        epoch, keySeed, keptMillis, keptBytes, nextBookmark, next, nextDatedMillis, upkeep);
   }
 
   public Chain withoutRecords() {
@@ -57,6 +75,8 @@ public record Chain(
 
   /** What the next commit builds on, once this one is acknowledged. */
   public Chain acknowledged() {
-    return with(newest.next(Block.NOBODY, 0, newest.timeMillis(), Bytes.EMPTY));
+    Block next = newest.next(Block.NOBODY, 0, newest.timeMillis(), Bytes.EMPTY);
+    return new Chain(
+        epoch, keySeed, keptMillis, keptBytes, bookmark, next, datedMillis, upkeep.after(newest));
   }
 }

@@ -25,9 +25,11 @@ public record Cutoff(long millis, List<Rule> rules) {
   public KeptLimits keptOf(Bytes name, Chain chain) {
     for (Rule rule : rules.reversed()) {
       if (name.startsWith(rule.prefix)) {
-        return rule.isOfAll
-            ? rule.kept.inheriting(chain.keptMillis(), chain.keptBytes())
-            : rule.kept.max(new KeptLimits(chain.keptMillis(), chain.keptBytes()));
+        KeptLimits ofKind =
+            rule.isOfAll
+                ? rule.kept.inheriting(chain.keptMillis(), chain.keptBytes())
+                : rule.kept.max(new KeptLimits(chain.keptMillis(), chain.keptBytes()));
+        return chain.upkeep().over(ofKind);
       }
     }
     return KeptLimits.ALL;
@@ -37,6 +39,7 @@ public record Cutoff(long millis, List<Rule> rules) {
   public boolean covers(Bytes name, Chain chain, long timeMillis, long bytesThrough) {
     KeptLimits kept = keptOf(name, chain);
     return timeMillis <= millis - kept.millis()
+        || bytesThrough <= chain.upkeep().cutBytes()
         || bytesThrough <= chain.newest().bytesBefore() - kept.bytes();
   }
 

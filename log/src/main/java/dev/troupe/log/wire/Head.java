@@ -63,6 +63,7 @@ public record Head(Version version, Bytes state, @Nullable Chain chain, List<Rem
   /** Whether it is empty, and its records' age has passed by then since its last commit. */
   public boolean isSpentAt(long millis, long keptMillis) {
     return isEmpty()
+        && (chain == null || !chain.upkeep().hasLimits())
         && (chain == null
             || Math.max(version.ballot().millis(), chain.newest().timeMillis()) + keptMillis
                 <= millis);

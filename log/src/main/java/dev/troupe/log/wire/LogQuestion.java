@@ -10,6 +10,8 @@ public sealed interface LogQuestion {
    * first that you have.
    *
    * @param known is acknowledged in {@code epoch}, and not below {@code through}
+   * @param amended return none below this offset, unless you have applied the {@link Amendment}s up
+   *     to it
    */
   record Fetch(
       Bytes name,
@@ -18,10 +20,23 @@ public sealed interface LogQuestion {
       long after,
       long through,
       int enoughBytes,
-      boolean keysOnly)
+      boolean keysOnly,
+      long amended)
       implements LogQuestion {
+    /** For one who applies the amendments itself. */
+    public Fetch(
+        Bytes name,
+        Epoch epoch,
+        Mark known,
+        long after,
+        long through,
+        int enoughBytes,
+        boolean keysOnly) {
+      this(name, epoch, known, after, through, enoughBytes, keysOnly, 0);
+    }
+
     public Fetch above(long offset) {
-      return new Fetch(name, epoch, known, offset, through, enoughBytes, keysOnly);
+      return new Fetch(name, epoch, known, offset, through, enoughBytes, keysOnly, amended);
     }
   }
 

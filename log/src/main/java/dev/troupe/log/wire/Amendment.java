@@ -1,0 +1,94 @@
+package dev.troupe.log.wire;
+
+import dev.troupe.process.Bytes;
+import java.nio.ByteBuffer;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * A record that gives earlier records other payloads, or erases them all. It travels and is
+ * repaired like any other, so every seat that has the log's records knows what to change. Readers
+ * see only its message.
+ *
+ * <p>Its payload is the byte {@link #TAG}, whether it cuts, the number of replacements, each with
+ * its offset and length, and then the message. In a log that has amendments, no other payload may
+ * begin with that byte.
+ *
+ * @param cuts whether all earlier records are erased
+ * @param replacements the new payloads, by their offsets
+ */
+public record Amendment(boolean cuts, NavigableMap<Long, Bytes> replacements, Bytes message) {
+  private static final byte TAG = (byte) 0xFF;
+
+  /** Those of a block, by their offsets. */
+  public static NavigableMap<Long, Amendment> allIn(Block block) {
+    var all = new TreeMap<Long, Amendment>();
+    block.forEach(
+        (offset, _, bytes, from, length) -> {
+          if (isAt(bytes, from, length)) {
+            all.put(offset, read(bytes, from, length));
+          }
+        });
+    return all;
+  }
+
+  /** What a reader sees of any record of a log that has amendments. */
+  public static Bytes messageOf(byte[] bytes, int from, int length) {
+    return isAt(bytes, from, length)
+        ? read(bytes, from, length).message
+        : Bytes.copyOf(bytes, from, length);
+  }
+
+  public Bytes toPayload() {
+    int size = 2 + Integer.BYTES + message.length();
+    for (Bytes payload : replacements.values()) {
+      size += Long.BYTES + Integer.BYTES + payload.length();
+    }
+    var out = ByteBuffer.allocate(size).put(TAG).put((byte) (cuts ? 1 : 0));
+    out.putInt(replacements.size());
+    replacements.forEach(
+        (offset, payload) -> out.putLong(offset).putInt(payload.length()).put(payload.asBuffer()));
+    return Bytes.copyOf(out.put(message.asBuffer()).array());
+  }
+
+  /** The block with its replacements made. To make them twice changes nothing. */
+  public Block applyTo(Block block) {
+    return block.withPayloads(
+        (offset, old) ->
+            replacements.get(offset) instanceof Bytes next ? replacing(old, next) : old);
+  }
+
+  /**
+   * A seat may get an earlier amendment only in its replaced form, and must still learn from that
+   * what this one does not repeat.
+   */
+  private Bytes replacing(Bytes old, Bytes next) {
+    byte[] bytes = old.toArray();
+    if (!isAt(bytes, 0, bytes.length)) {
+      return next;
+    }
+    Amendment earlier = read(bytes, 0, bytes.length);
+    earlier.replacements.keySet().removeAll(replacements.keySet());
+    return new Amendment(earlier.cuts, earlier.replacements, next).toPayload();
+  }
+
+  private static boolean isAt(byte[] bytes, int from, int length) {
+    return length > 0 && bytes[from] == TAG;
+  }
+
+  private static Amendment read(byte[] bytes, int from, int length) {
+    var in = ByteBuffer.wrap(bytes, from + 1, length - 1);
+    boolean cuts = in.get() != 0;
+    var replacements = new TreeMap<Long, Bytes>();
+    for (int left = in.getInt(); left > 0; left--) {
+      replacements.put(in.getLong(), take(in, in.getInt()));
+    }
+    return new Amendment(cuts, replacements, take(in, in.remaining()));
+  }
+
+  private static Bytes take(ByteBuffer in, int length) {
+    Bytes taken = Bytes.copyOf(in.array(), in.position(), length);
+    in.position(in.position() + length);
+    return taken;
+  }
+}
