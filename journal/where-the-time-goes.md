@@ -390,3 +390,8 @@ The ledgers were kept until each kind had been looked at, and are gone now. A co
 | 7 | 59 repeats; 3 `rejoined` | The one example has the form of runs 4 and 6. They were not followed |
 
 No run counted a gap or a wrong order. Clients that were not saved left 22, 5, 132, 190 and 236 million deliveries unaudited in runs 2, 3, 4, 6 and 7, of 1.2 to 1.5 billion each. So **the new way to send positions has left more unaudited,** or else the serial threads' priority has, which came in the same run. Late signals and slow sign-ins failed every audit, and were not traced one by one.
+
+## The next questions, written before any machine was borrowed
+
+1. On five machines: why are a dying node's clients not saved? In run 7 the saving thread had 0.16 s of a core in 9 s. We suspect the disk: its logs are mapped files, and the ledger is written through, beside a journal that syncs all the time. Also, does the tunnel's cost follow packets or bytes?
+2. On thirty, as the changes land: is a post still lost after a death and a zone, how many cores does calm take, and what limits the zone's recovery then?
