@@ -395,3 +395,4 @@ No run counted a gap or a wrong order. Clients that were not saved left 22, 5, 1
 
 1. On five machines: why are a dying node's clients not saved? In run 7 the saving thread had 0.16 s of a core in 9 s. We suspect the disk: its logs are mapped files, and the ledger is written through, beside a journal that syncs all the time. Also, does the tunnel's cost follow packets or bytes?
 2. On thirty, as the changes land: is a post still lost after a death and a zone, how many cores does calm take, and what limits the zone's recovery then?
+3. On six machines: why do workers wait for a core four times as long as they run, while 1.6 cores are idle? We suspect the protocol threads' niceness of -10, since the kernel balances cores by weight.
