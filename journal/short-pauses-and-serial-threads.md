@@ -65,6 +65,17 @@ Three nodes of 4 cores had 13,500 posts a second each. *Waits* are seconds in a 
 
 **Here that only moves the waiting,** since no serial thread was near its limit. It was kept for thirty machines, where one was. On thirty machines the loop's wait fell from 6 ms, and over 100 on the slowest, to between 2 and 5. A loop on its own thread from two busy workers on cost the gate's `busy` 4% more CPU, so it now takes 3.5. Only a node of 8 cores favours its protocols: on fewer that showed no gain, and such threads could starve the workers in a recovery, when signals are due.
 
+**The niceness was taken back.** Linux balances cores by weight, and one such thread weighs as much as nine workers. On six machines at 20,000 posts a second each, it was switched in one run, for 13 s at a time in three rounds. The waits are those of the median and the worst machine.
+
+| | A task waits for a worker, ms | Posts' p50/p99, ms |
+| --- | --- | --- |
+| Niceness -10 | 0.8/2.6, 1.1/129, 1.7/5.6 | 28/161, 89/2,610, 60/465 |
+| -3 | 0.5/0.9, 1.4/15, 0.9/2.8 | 27/99, 131/2,980, 58/228 |
+| 0, with short slices | 0.5/1.3, 0.5/8.8, 0.7/1.2 | 43/155, 95/8,320, 56/228 |
+| Neither | 0.5/0.8, 0.6/2.0, 0.6/0.9 | 33/110, 77/375, 50/157 |
+
+The second round had two starved machines, and the order was fixed, so one setting's backlog falls to the next. The code is in `d9cf6ba9`.
+
 **Lost: [socket threads whenever that thread is full](../experiments/stream-tuning/sockets-by-load.patch).** On thirty machines the first burst switched them on for good. The network's thread fell from 0.54 to 0.32 cores, but they took 0.47, on machines that had none to spare.
 
 Several loops, each with some peers, were not built. Streams, handshakes and their receivers rest on one thread, and so does the simulator.

@@ -8,9 +8,8 @@ import org.slf4j.LoggerFactory;
  * Tells Linux which threads should get a core first. After a fault about a dozen want one, and the
  * network's thread, which most messages pass, would wait twice as long as it runs.
  *
- * <p>Only a larger share needs a privilege. On other systems, and without native access, it does
- * nothing. Nor does it on a single core, which is never idle in a recovery: the compiler would
- * starve.
+ * <p>It needs no privilege. On other systems, and without native access, it does nothing. Nor does
+ * it on a single core, which is never idle in a recovery: the compiler would starve.
  */
 public final class ThreadPriorities {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriorities.class);
@@ -21,12 +20,7 @@ public final class ThreadPriorities {
    */
   private static final int COMPILERS_NICENESS = 1;
 
-  /** This gives nine times an ordinary thread's share. */
-  private static final int SERIAL_NICENESS = -10;
-
-  /** On fewer cores such threads could take all of them from the workers, whose signals are due. */
-  private static final int CORES_FOR_A_LARGER_SHARE = 8;
-
+  private static final int CORES_OF_A_LARGE_NODE = 8;
   private static final long SHORTEST_SLICE_NANOS = 100_000;
   private static final AtomicBoolean COMPILERS_LOWERED = new AtomicBoolean();
 
@@ -52,30 +46,20 @@ public final class ThreadPriorities {
   /**
    * For a platform thread whose work no other can take over, so that its wait for a core is that of
    * all. It asks for short time slices, which let it go ahead whenever it wakes, and which kernels
-   * before 6.12 ignore. With 8 cores and {@code CAP_SYS_NICE} it also gets most of a core that it
-   * has to share. Threads that it starts inherit neither.
+   * before 6.12 ignore. Threads that it starts do not inherit them.
+   *
+   * <p>It gets no larger share: Linux balances cores by their threads' weights, so the workers
+   * would queue beside idle cores (journal/short-pauses-and-serial-threads.md).
    */
   public static void wakeCallerFirst() {
-    wakeCallerFirst(Runtime.getRuntime().availableProcessors());
+    ifSupported(() -> LinuxThreads.setSliceOfCaller(SHORTEST_SLICE_NANOS));
   }
 
   /** The same, but only on 8 cores or more. On fewer it gained nothing, and made more switches. */
   public static void wakeCallerFirstOnALargeNode() {
-    if (Runtime.getRuntime().availableProcessors() >= CORES_FOR_A_LARGER_SHARE) {
+    if (Runtime.getRuntime().availableProcessors() >= CORES_OF_A_LARGE_NODE) {
       wakeCallerFirst();
     }
-  }
-
-  static void wakeCallerFirst(int cores) {
-    ifSupported(
-        () -> {
-          int id = LinuxThreads.idOfCaller();
-          LinuxThreads.setSliceOfCaller(SHORTEST_SLICE_NANOS);
-          // Any other niceness than 0 was asked for by the operator.
-          if (cores >= CORES_FOR_A_LARGER_SHARE && LinuxThreads.niceness(id) == 0) {
-            LinuxThreads.setNiceness(id, SERIAL_NICENESS);
-          }
-        });
   }
 
   private static void ifSupported(Runnable change) {
