@@ -194,7 +194,11 @@ final class Crowd {
     posts.saveTo(leaving);
     // On a node whose cores are full, one thread does not get through a million clients in time.
     try (var savers = new ForkJoinPool(SAVERS)) {
-      savers.submit(() -> all().parallel().forEach(leaving::enrol)).join();
+      savers
+          .submit(
+              () ->
+                  rows().forEach(row -> in(Arrays.stream(row).parallel()).forEach(leaving::enrol)))
+          .join();
     }
     leaving.enrolledAll();
   }
@@ -251,10 +255,15 @@ final class Crowd {
 
   /** The clients that are here. */
   Stream<Recorder> all() {
-    return IntStream.range(0, clients.length())
-        .mapToObj(clients::get)
-        .filter(Objects::nonNull)
-        .flatMap(Arrays::stream)
+    return in(rows().flatMap(Arrays::stream));
+  }
+
+  private Stream<Recorder[][]> rows() {
+    return IntStream.range(0, clients.length()).mapToObj(clients::get).filter(Objects::nonNull);
+  }
+
+  private Stream<Recorder> in(Stream<Recorder[]> devicesOfUsers) {
+    return devicesOfUsers
         .filter(Objects::nonNull)
         .flatMap(Arrays::stream)
         .filter(Objects::nonNull)

@@ -12,9 +12,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This node's part in the kills and drains of a run: clients come from others, and leave it. */
 final class Moves {
+  private static final Logger LOG = LoggerFactory.getLogger(Moves.class);
+
   /** At least so many seconds before a kill the node begins to save its clients. */
   private static final double LEAD = 2;
 
@@ -167,7 +171,10 @@ final class Moves {
     for (var log : toSend(departure)) {
       background.start("sending clients", () -> courier.send(log.getKey(), log.getValue()));
     }
+    double began = stage.clock().seconds();
     crowd.prepare(departure);
+    LOG.info(
+        "All clients were saved in {} ms", Math.round((stage.clock().seconds() - began) * 1000));
     return departure;
   }
 

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -92,9 +93,9 @@ final class SavedClients {
             numbers[1] < 0 ? null : new Cursor(numbers[0], numbers[1], List.of());
         saved(client).whole = true;
       }
-      case SLOT -> replaceSlot(saved(client), Slots.room(numbers, 0), numbers);
+      case SLOT -> putSlot(saved(client), numbers);
       case LEFT -> {
-        replaceSlot(saved(client), (int) numbers[0], new long[0]);
+        removeSlot(saved(client), (int) numbers[0]);
         if (numbers[2] > 0) {
           saved(client).left.put((int) numbers[0], new Position(numbers[1], numbers[2]));
         }
@@ -129,15 +130,27 @@ final class SavedClients {
     return saved;
   }
 
-  private static void replaceSlot(Saved client, int room, long[] replacement) {
-    LongArrayList slots = LongArrayList.wrap(client.slots);
-    for (int slot = 0; slot < client.slots.length; slot += Slots.WIDTH) {
-      if (Slots.room(client.slots, slot) == room) {
-        slots.removeElements(slot, slot + Slots.WIDTH);
-        break;
-      }
+  private static void putSlot(Saved client, long[] numbers) {
+    int slot = find(client.slots, Slots.room(numbers, 0));
+    if (slot == client.slots.length) {
+      client.slots = Arrays.copyOf(client.slots, slot + Slots.WIDTH);
     }
-    slots.addElements(slots.size(), replacement);
+    System.arraycopy(numbers, 0, client.slots, slot, Slots.WIDTH);
+  }
+
+  private static void removeSlot(Saved client, int room) {
+    int slot = find(client.slots, room);
+    LongArrayList slots = LongArrayList.wrap(client.slots);
+    slots.removeElements(slot, Math.min(slot + Slots.WIDTH, slots.size()));
     client.slots = slots.toLongArray();
+  }
+
+  /** Where the room's slot is, or else the end. */
+  private static int find(long[] slots, int room) {
+    int slot = 0;
+    while (slot < slots.length && Slots.room(slots, slot) != room) {
+      slot += Slots.WIDTH;
+    }
+    return slot;
   }
 }
