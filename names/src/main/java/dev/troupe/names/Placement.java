@@ -11,6 +11,12 @@ public sealed interface Placement {
   /** On a node that has few processes of the kind. */
   Placement BY_LOAD = Rule.BY_LOAD;
 
+  /**
+   * For a few busy processes whose ids are the numbers from 0 on. They are dealt out to the nodes
+   * in turn, so no node gets two more than another. Any other id is placed {@link #BY_LOAD}.
+   */
+  Placement IN_TURN = Rule.IN_TURN;
+
   /** On the node of that name. */
   static Placement on(String node) {
     return new OnNode(node);
@@ -21,7 +27,9 @@ public sealed interface Placement {
     /** See {@link Placement#NEAR_CALLER}. */
     NEAR_CALLER,
     /** See {@link Placement#BY_LOAD}. */
-    BY_LOAD
+    BY_LOAD,
+    /** See {@link Placement#IN_TURN}. */
+    IN_TURN
   }
 
   /** See {@link #on}. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Which nodes offer to host which kinds, and the choice among them. */
@@ -41,6 +42,8 @@ final class HostSelector {
 
   /** As long as a process may take to finish, and half of what a node has after SIGTERM. */
   private static final long TO_COME_BACK = Duration.ofSeconds(30).toNanos();
+
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,9}");
 
   private final NamesRpc rpc;
   private final LockHolder holder;
@@ -105,6 +108,7 @@ final class HostSelector {
         switch (placement) {
           case Placement.Rule.NEAR_CALLER -> rpc.self().name();
           case Placement.Rule.BY_LOAD -> null;
+          case Placement.Rule.IN_TURN -> whoseTurn(name);
           case Placement.OnNode(String node) -> node;
         };
     for (Stall stall : stalls(name)) {
@@ -113,6 +117,15 @@ final class HostSelector {
       }
     }
     return byLoad(name);
+  }
+
+  private @Nullable String whoseTurn(String name) {
+    List<String> hosts =
+        stalls(name).stream().filter(it -> it.open).map(it -> it.node.name()).sorted().toList();
+    String id = Keys.id(name);
+    return hosts.isEmpty() || !NUMBER.matcher(id).matches()
+        ? null
+        : hosts.get(Integer.parseInt(id) % hosts.size());
   }
 
   /** The less loaded of the two nodes that the name favours. */
