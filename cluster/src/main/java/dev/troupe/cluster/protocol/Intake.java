@@ -29,6 +29,11 @@ public final class Intake {
     ensureDue();
   }
 
+  /** The same, but it waits for the next {@link #add}, which the caller must see to. */
+  public void addWithoutWaking(Runnable request) {
+    waiting.add(request);
+  }
+
   private void step() {
     Runnable request;
     for (int i = 0; i < PER_STEP && (request = waiting.poll()) != null; i++) {

@@ -8,6 +8,7 @@ public final class OnDemandTimer {
   private final Host<?> host;
   private final Duration delay;
   private final Runnable task;
+  private boolean keepsABeat;
   private boolean isSet;
 
   /** The task sets the alarm again if it is to be repeated. */
@@ -17,12 +18,19 @@ public final class OnDemandTimer {
     this.task = task;
   }
 
+  /** One that rings at a multiple of the period, and so together with all others of that period. */
+  public static OnDemandTimer onTheBeat(Host<?> host, Duration period, Runnable task) {
+    var timer = new OnDemandTimer(host, period, task);
+    timer.keepsABeat = true;
+    return timer;
+  }
+
   /** Has the task run within the delay. */
   public void set() {
     if (!isSet) {
       isSet = true;
       host.schedule(
-          delay,
+          keepsABeat ? delay.minusNanos(Math.floorMod(host.nanoTime(), delay.toNanos())) : delay,
           () -> {
             isSet = false;
             task.run();

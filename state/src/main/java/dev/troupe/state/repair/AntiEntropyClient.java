@@ -62,6 +62,7 @@ public final class AntiEntropyClient {
   private final RepairTraffic traffic;
   private final CatchUp catchUp;
   private final Outliner outliner;
+  private final FlowingShards flowing;
   private final Map<NodeId, Source> sources = new LinkedHashMap<>();
   private final List<Source> active = new ArrayList<>();
   private boolean isChoiceDue;
@@ -83,11 +84,12 @@ public final class AntiEntropyClient {
     this.traffic = traffic;
     this.catchUp = catchUp;
     outliner = new Outliner(peers);
+    flowing = new FlowingShards(host, peers, reach, catchUp);
   }
 
   /** Confirms the offers that this node has already, and pulls the others. */
   public void onOffers(NodeId from, Offers offers) {
-    compare(from, 0, offers.holdings());
+    compare(from, 0, flowing.worthComparing(from, offers.holdings()));
   }
 
   /** The same, for the answer to a census. */
@@ -157,6 +159,7 @@ public final class AntiEntropyClient {
 
   /** What was wanted from it is offered again when it is back. */
   public void onPeerDown(NodeId peer) {
+    flowing.onPeerDown();
     active.remove(sources.remove(peer));
     startPulls();
   }

@@ -58,6 +58,10 @@ public final class JobQueue {
     return waiting.isEmpty();
   }
 
+  int weight() {
+    return weight;
+  }
+
   boolean hasChanges() {
     return hasChanges;
   }

@@ -13,6 +13,7 @@ import dev.troupe.state.store.FactStore;
 import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.store.StoreStamp;
 import dev.troupe.state.store.StoreStamp.Content;
+import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,9 @@ public final class StoreQueue {
 
   /** The weight of repair that shares one sync. */
   public static final int REPAIR_PER_TURN = 16_384;
+
+  private static final int WORTH_A_TURN = 256;
+  private static final long FLOW_LASTS = StateTiming.PRESENCE_BEAT.toNanos();
 
   private static final Duration BEFORE_ASKING_AGAIN = Duration.ofMillis(50);
   private static final Duration BEFORE_REOPENING = Duration.ofSeconds(2);
@@ -76,6 +80,7 @@ public final class StoreQueue {
   private final BatchTimer nextSync;
   private final OnDemandTimer hangCheck;
   private boolean isTurnDue;
+  private long flowEndsAt;
   private List<Job<?>> running = List.of();
   private boolean opening;
   private int secondsRunning;
@@ -100,6 +105,7 @@ public final class StoreQueue {
     this.hasOtherCopies = hasOtherCopies;
     this.listener = listener;
     nextSync = new BatchTimer(host, this::hurry);
+    flowEndsAt = host.nanoTime();
     hangCheck = new OnDemandTimer(host, Duration.ofSeconds(1), this::checkForHang);
   }
 
@@ -219,9 +225,24 @@ public final class StoreQueue {
       host.execute(job.failed());
     } else if (line == overtaking) {
       startTurnIfIdle();
-    } else if (nextSync.add(urgency)) {
+    } else if (nextSync.add(urgencyAtThisStore(line, urgency))) {
       hurry();
     }
+  }
+
+  /**
+   * A turn costs as much as fifty writes. So while lingering writes keep coming, whose turns are
+   * due anyway, all but a long line wait for those.
+   */
+  private WriteUrgency urgencyAtThisStore(JobQueue line, WriteUrgency asked) {
+    long now = host.nanoTime();
+    if (asked == WriteUrgency.LINGERING) {
+      flowEndsAt = now + FLOW_LASTS;
+    }
+    if (line.weight() >= WORTH_A_TURN) {
+      return asked == WriteUrgency.LINGERING ? WriteUrgency.PACED : asked;
+    }
+    return flowEndsAt - now > 0 ? WriteUrgency.LINGERING : asked;
   }
 
   private void hurry() {

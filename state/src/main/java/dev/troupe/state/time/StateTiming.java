@@ -36,6 +36,9 @@ public final class StateTiming {
   /** A member that misses an announcement misses the write, so it has as long as a stream lasts. */
   public static final Duration ANNOUNCE = Duration.ofSeconds(3);
 
+  /** So often a node sends the changes of presence for which nobody waits. */
+  public static final Duration PRESENCE_BEAT = Duration.ofMillis(200);
+
   /** How long a read waits for a home. */
   public static final Duration READ = Duration.ofSeconds(5);
 
@@ -53,6 +56,9 @@ public final class StateTiming {
 
   /** So often a node offers the homes what they may lack. */
   public static final Duration BETWEEN_OFFERS = Duration.ofMillis(750);
+
+  /** In calm, a shard that keeps changing is compared with a home's first offer after so long. */
+  public static final Duration BETWEEN_FULL_COMPARISONS = Duration.ofMillis(1_875);
 
   /** After this long an unanswered pull no longer keeps its shards from being pulled elsewhere. */
   public static final Duration PULL = Duration.ofMillis(500);

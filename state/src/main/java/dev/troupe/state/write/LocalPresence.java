@@ -10,7 +10,9 @@ import dev.troupe.state.crdt.Delta;
 import dev.troupe.state.crdt.DotAllocator;
 import dev.troupe.state.crdt.Dots;
 import dev.troupe.state.crdt.PresenceOwner;
+import dev.troupe.state.peer.OnDemandTimer;
 import dev.troupe.state.peer.StatePeers;
+import dev.troupe.state.time.StateTiming;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +36,9 @@ public final class LocalPresence {
 
   /** More are removed in several deltas, so that no replica stalls on them. */
   private static final int DOTS_PER_REMOVAL = 4096;
+
+  /** So many removals in a beat leave at once. More are a flow, which waits for the beats. */
+  private static final int FEW_IN_A_BEAT = 8;
 
   private static final int TABLES = 61;
   private static final int SERIAL_BITS = 48;
@@ -67,6 +72,9 @@ public final class LocalPresence {
 
   private final Map<Integer, Dots> toRemove = new HashMap<>();
   private final Map<Integer, Dots> removing = new HashMap<>();
+  private final OnDemandTimer nextBeat;
+  private int inThisBeat;
+  private int inTheLastBeat;
 
   /** {@code watch} is called once for each process, and must lead to {@link #onDeath}. */
   public LocalPresence(
@@ -75,6 +83,7 @@ public final class LocalPresence {
     this.peers = peers;
     this.writer = writer;
     this.watch = watch;
+    nextBeat = OnDemandTimer.onTheBeat(host, StateTiming.PRESENCE_BEAT, this::onBeat);
     secret = host.random().nextLong();
     dotAllocator = new DotAllocator(secret, true);
   }
@@ -180,8 +189,22 @@ public final class LocalPresence {
   /** At most one delta a shard is in flight, so that a mass death costs few writes. */
   private void ensureRemoved(int shard, Dots dots) {
     toRemove.computeIfAbsent(shard, _ -> new Dots()).addAll(dots);
-    if (!removing.containsKey(shard)) {
+    nextBeat.set();
+    if (Math.max(++inThisBeat, inTheLastBeat) <= FEW_IN_A_BEAT && !removing.containsKey(shard)) {
       sendRemovals(shard);
+    }
+  }
+
+  private void onBeat() {
+    inTheLastBeat = inThisBeat;
+    inThisBeat = 0;
+    if (inTheLastBeat > 0) {
+      nextBeat.set();
+    }
+    for (int shard : List.copyOf(toRemove.keySet())) {
+      if (!removing.containsKey(shard)) {
+        sendRemovals(shard);
+      }
     }
   }
 

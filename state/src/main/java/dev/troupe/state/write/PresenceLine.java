@@ -2,7 +2,7 @@ package dev.troupe.state.write;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.state.peer.OnDemandTimer;
-import java.time.Duration;
+import dev.troupe.state.time.StateTiming;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,10 +13,9 @@ import java.util.SequencedMap;
 
 /**
  * The writes of presence that wait to start. They leave a shard at a time, to share a {@linkplain
- * Bundler delta}, and those of one shard keep their order. Recovery first waits for company.
+ * Bundler delta}, and those of one shard keep their order. Recovery waits for the next beat.
  */
 final class PresenceLine {
-  private static final Duration GATHERING = Duration.ofMillis(100);
   private static final int WEIGHT_AT_A_TIME = 256;
 
   // A shard is in at most one of these.
@@ -27,9 +26,9 @@ final class PresenceLine {
   /** {@code onDue} is run when some have waited for long enough. */
   PresenceLine(Host<?> host, Runnable onDue) {
     gathered =
-        new OnDemandTimer(
+        OnDemandTimer.onTheBeat(
             host,
-            GATHERING,
+            StateTiming.PRESENCE_BEAT,
             () -> {
               due.putAll(gathering);
               gathering.clear();

@@ -59,7 +59,7 @@ public final class WriteCoordinator {
    */
   private static final int MANY_PACED = 32;
 
-  private static final int MANY_LINGERING = 256;
+  private static final int MANY_LINGERING = 1024;
 
   /** For so long after two writes have overlapped, a lingering one is taken for part of a flow. */
   private static final long FLOW_LASTS = Duration.ofMillis(100).toNanos();
@@ -413,8 +413,8 @@ public final class WriteCoordinator {
       copy.delivery.checked = false;
       send(copy);
     }
-    if (copy.status != Status.AWAITED || link == null) {
-      return;
+    if (copy.status != Status.AWAITED || link == null || link.batches.isEmpty()) {
+      return; // A node that has yet to be sent anything is not silent.
     }
     long madeAt = copy.delivery.deadline - StateTiming.WRITE_ENDS_WITHIN.toNanos();
     boolean silent = now - link.quietSince > peers.patience().nanos(madeAt, now);

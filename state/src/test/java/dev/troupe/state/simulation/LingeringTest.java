@@ -3,6 +3,7 @@ package dev.troupe.state.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.process.WorkClass;
 import dev.troupe.state.Presence;
 import dev.troupe.state.Write;
 import java.util.ArrayList;
@@ -66,6 +67,30 @@ class LingeringTest {
     writes.forEach(story::await);
 
     assertThat(disk.version() - before).isLessThan(290);
+  }
+
+  /** Five nodes each replace 800 sessions a second, and make 80 writes for which somebody waits. */
+  @Test
+  void aChurnOfSessionsSharesItsSyncsWithOtherWrites() {
+    var story = new Story(1, 5);
+    List<Machine> all = story.simulation.machines();
+    SimulatedStorage disk = SimulatedStorage.of(all.getFirst());
+    var writes = new ArrayList<Write>();
+    long before = disk.version();
+
+    for (int i = 0; i < 8_000; i++) {
+      Machine writer = all.get(i % all.size());
+      Presence<Integer> presence = story.on(writer).presence("user " + i, Integer.class);
+      var session = writer.node().part(StandIns.class).spawn(_ -> {});
+      writes.add(WorkClass.RECOVERY.call(() -> presence.track(session, 1)));
+      if (i % 11 == 0) {
+        writes.add(story.on(writer).set("room " + i, Integer.class).add(i));
+      }
+      story.pass(i % 4 == 0 ? 1 : 0);
+    }
+    writes.forEach(story::await);
+
+    assertThat(disk.version() - before).isLessThan(200);
   }
 
   @Test
