@@ -23,6 +23,16 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [R17](R17-a-sender-stays-held-back-for-stuck-receivers.md). A sender stays held back although its receivers are stuck
 - [R18](R18-a-crowds-signals-are-late.md). The signals of a quarter of a million watchers are late
 
+**Operating**
+- [W1880](W1880-a-blocked-log-freezes-the-gateway.md). A blocked log freezes the gateway, and nothing shows it
+- [W1881](W1881-the-api-drops-its-129th-connection.md). The server API drops its 129th connection unanswered
+- [W1882](W1882-one-odd-key-stops-all-sign-ins.md). One odd key of a provider stops all sign-ins
+- [W1883](W1883-no-post-during-a-replay.md). A member cannot post while it catches up
+- [W1884](W1884-deadlines-end-slow-transfers.md). Deadlines end transfers that are making progress
+- [W1885](W1885-a-room-called-dot-dot.md). A member of the room `..` cannot be removed
+- [W1886](W1886-a-host-with-an-underscore.md). `--url` refuses a host with an underscore
+- [W1887](W1887-a-slow-clock-refreshes-too-late.md). A device with a slow clock refreshes its token too late
+
 **Ordinary deployments**
 - [C276](C276-equal-protobuf-messages-are-different-elements.md). Equal protobuf messages are different elements
 - [R270](R270-handlers-get-the-wrong-class-loader.md). Handlers get the wrong class loader

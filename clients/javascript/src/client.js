@@ -4,7 +4,7 @@ import {OpenPost} from "./open-post.js";
 import {Positions} from "./positions.js";
 import {Reads} from "./reads.js";
 import {RequestError, Requests} from "./requests.js";
-import {keepFresh} from "./tokens.js";
+import {keepFresh, serverClock} from "./tokens.js";
 
 /** @import {Accepted, Conversations, Draft, Ending, Events, History, Json, Mark, Members, Message, Options, Source} from "./protocol.js" */
 
@@ -238,7 +238,8 @@ export class Tidewire {
         return this.#close({reason: "another_user"});
       this.#failures = 0;
       this.#use(connection, notice.durable);
-      if (typeof this.#options.token === "function") keepFresh(connection, token, this.#options.token);
+      if (typeof this.#options.token === "function")
+        keepFresh(connection, token, this.#options.token, serverClock(notice.time));
     }
     if (this.#positions.skips(notice)) return;
     const gap = this.#positions.gapBefore(notice);

@@ -3,6 +3,7 @@
 const OPEN = 1;
 const MAX_MESSAGE_BYTES = 64 << 10;
 const ANSWER_MILLIS = 15_000;
+const CLEAR_LINK_MILLIS = 2000;
 const BEAT_MILLIS = 3000;
 const SILENT_BEATS_UNTIL_PING = 2;
 const SILENT_BEATS_UNTIL_LOST = 5;
@@ -31,7 +32,9 @@ export class Connection {
   #unanswered = new Map();
   /** @type {Set<ReturnType<typeof setTimeout>>} */
   #timers = new Set();
+  #pieces = "";
   #lastId = 0;
+  #lastPing = 0;
   #silentBeats = 0;
   #isWaitingForCredit = false;
   #hasEnded = false;
@@ -47,7 +50,7 @@ export class Connection {
     this.#rate = SHARE_OF_THE_RATE * framesPerSecond;
     this.#credit = SECONDS_SAVED_UP * this.#rate;
     socket.onopen = handlers.onOpen;
-    socket.onmessage = event => this.#receive(JSON.parse(event.data));
+    socket.onmessage = event => this.#receive(event.data);
     socket.onclose = ({code, reason}) => this.end({code, reason: reason || "no_connection"});
     socket.onerror = () => this.end({reason: "no_connection"});
     this.after(BEAT_MILLIS, () => this.#beat());
@@ -94,7 +97,7 @@ export class Connection {
         resolve(answer ?? {type: cancelTimeout ? "unconfirmed" : "refused", reason: "no_connection"});
       };
       const onTurn = () => {
-        cancelTimeout = this.after(ANSWER_MILLIS, () => settle({type: "unconfirmed", reason: "timeout"}));
+        cancelTimeout = this.#afterTimeToAnswer(() => settle({type: "unconfirmed", reason: "timeout"}));
       };
       if (this.#hasEnded) settle(null);
       else if (this.#enqueue(this.#requests, {...request, id}, onTurn)) this.#unanswered.set(id, settle);
@@ -146,6 +149,34 @@ export class Connection {
     return true;
   }
 
+  /**
+   * A request or its answer may still be on a slow link. So the time is up only if a ping has got
+   * through quickly at its end, and otherwise begins anew.
+   * @param {() => void} action
+   */
+  #afterTimeToAnswer(action) {
+    let cancel = this.after(ANSWER_MILLIS - CLEAR_LINK_MILLIS, () => {
+      const hasCome = this.#ping();
+      cancel = this.after(CLEAR_LINK_MILLIS, () => {
+        if (hasCome()) action();
+        else cancel = this.#afterTimeToAnswer(action);
+      });
+    });
+    return () => cancel();
+  }
+
+  /** Returns what tells whether its answer has come. Pings within a short time are one. */
+  #ping() {
+    if (!this.#lastPing) {
+      const id = (this.#lastPing = ++this.#lastId);
+      this.#unanswered.set(id, () => this.#unanswered.delete(id));
+      this.sendNow({type: "ping", id});
+      this.after(CLEAR_LINK_MILLIS / 2, () => (this.#lastPing = 0));
+    }
+    const id = this.#lastPing;
+    return () => !this.#unanswered.has(id);
+  }
+
   #flush() {
     const seconds = Math.max(0, Date.now() - this.#countedAt) / 1000;
     this.#countedAt = Date.now();
@@ -159,9 +190,16 @@ export class Connection {
     if (this.#isWaitingForCredit) this.after((1000 * (1 - this.#credit)) / this.#rate, () => this.#flush());
   }
 
-  /** @param {Message} message */
-  #receive(message) {
+  /**
+   * The server sends a long message in pieces, so that a slow link is not taken for a silent one.
+   * @param {string} text
+   */
+  #receive(text) {
     this.#silentBeats = 0;
+    if (text[0] === "+") return void (this.#pieces += text.slice(1));
+    /** @type {Message} */
+    const message = JSON.parse(text[0] === "=" ? this.#pieces + text.slice(1) : text);
+    this.#pieces = "";
     if (message.id === undefined) this.#handlers.onNotice(message);
     else this.#unanswered.get(message.id)?.(message);
   }
@@ -170,7 +208,7 @@ export class Connection {
   #beat() {
     if (++this.#silentBeats >= SILENT_BEATS_UNTIL_LOST) return this.end({reason: "silent"});
     if (this.#silentBeats === SILENT_BEATS_UNTIL_PING && this.#socket.readyState === OPEN) {
-      this.sendNow({type: "ping", id: ++this.#lastId});
+      this.#ping();
     }
     this.after(BEAT_MILLIS, () => this.#beat());
   }

@@ -80,6 +80,7 @@ export class Positions {
       yield {
         type: "sign_in",
         token,
+        pieces: true,
         positions: this.user === undefined ? undefined : Object.fromEntries(some),
         left: this.#cursor === undefined ? Object.fromEntries(someLeft) : undefined,
         cursor: this.#cursor,

@@ -146,6 +146,7 @@ export interface Events<Data = Json> {
 export interface Message {
   type: string;
   id?: number;
+  time?: number;
   user?: string;
   room?: string;
   rooms?: string[];

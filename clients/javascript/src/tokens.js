@@ -2,7 +2,7 @@
 
 const SHORTEST_WAIT_MILLIS = 1000;
 const LONGEST_WAIT_MILLIS = 86_400_000;
-/** For a token that the server has taken although it looks expired here, as with a wrong clock. */
+/** For a token that the server has taken although it looks expired, or does not say when it is. */
 const BLIND_WAIT_MILLIS = 30_000;
 
 /**
@@ -11,17 +11,27 @@ const BLIND_WAIT_MILLIS = 30_000;
  * @param {Connection} connection
  * @param {string} current
  * @param {() => string | Promise<string>} getToken
+ * @param {() => number} serverTime
  */
-export function keepFresh(connection, current, getToken) {
-  const left = expiryOf(current) - Date.now();
+export function keepFresh(connection, current, getToken, serverTime) {
+  const left = expiryOf(current) - serverTime();
   const wait = left > 0 ? Math.max(SHORTEST_WAIT_MILLIS, left / 2) : BLIND_WAIT_MILLIS;
   connection.after(Math.min(wait, LONGEST_WAIT_MILLIS), async () => {
     const token = await Promise.resolve()
       .then(getToken)
       .catch(() => current);
     const isTaken = token !== current && (await connection.ask({type: "refresh", token})).type === "done";
-    keepFresh(connection, isTaken ? token : current, getToken);
+    keepFresh(connection, isTaken ? token : current, getToken, serverTime);
   });
+}
+
+/**
+ * The device's own time of day may be wrong by any amount, and may be set meanwhile.
+ * @param {number} [now] What the server has just said.
+ */
+export function serverClock(now = Date.now()) {
+  const lead = now - performance.now();
+  return () => lead + performance.now();
 }
 
 /**

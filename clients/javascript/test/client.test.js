@@ -351,6 +351,54 @@ test("a token is replaced before it expires, although getting one fails at first
   assert.equal(stage.sockets.length, 1);
 });
 
+// W1887.
+for (const lead of [3_600_000, -3_600_000])
+  test(`a token is replaced at half its life although the device's clock is off by ${lead} ms`, async context => {
+    const stage = new Stage(context, {token: () => tokenUntil(Date.now() + lead + 16_000)});
+    stage.lead = lead;
+    await stage.pass(17_000);
+
+    assert.deepEqual(
+      stage.sentOf("refresh").map(each => each.at),
+      [8000, 16_000],
+    );
+  });
+
+// W1884.
+test("an answer that comes in pieces may take minutes", async context => {
+  const stage = new Stage(context);
+  await settle();
+  stage.answer = () => undefined;
+  const page = stage.chat.history("hall");
+  await settle();
+  const [{id}] = stage.sentOf("history");
+  const text = JSON.stringify({type: "history", room: "hall", posts: [], more: true, lost: false, id});
+  for (let at = 0; at < text.length; at += 6) {
+    await stage.pass(10_000);
+    stage.sockets[0].onmessage({data: (at + 6 < text.length ? "+" : "=") + text.slice(at, at + 6)});
+  }
+
+  assert.equal((await page).more, true);
+  assert.equal(stage.sentOf("sign_in")[0].pieces, true);
+  assert.equal(stage.sentOf("history").length, 1);
+  assert.deepEqual(stage.events, []);
+});
+
+test("a post is not given up while the server is still receiving it", async context => {
+  const stage = new Stage(context);
+  await settle();
+  stage.answer = () => undefined;
+  const posted = outcome(stage.chat.post("hall", "long"));
+  for (let seconds = 0; seconds < 60; seconds += 2) {
+    await stage.pass(2000);
+    stage.tell({type: "receiving"});
+  }
+  stage.tell({type: "accepted", id: stage.sentOf("post")[0].id});
+
+  assert.equal(await posted, "ok");
+  assert.equal(stage.sentOf("post").length, 1);
+});
+
 test("a refused token is replaced, and a source that hangs is asked again", async context => {
   const tokens = ["old", new Promise(() => {}), "new"];
   const stage = new Stage(context, {token: () => tokens.shift()});

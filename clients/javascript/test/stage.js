@@ -18,6 +18,8 @@ export class Stage {
   user = "ada";
   rooms = [];
   isDurable = false;
+  /** By how much the server's clock is ahead of the device's. */
+  lead = 0;
   /** Returns the server's answer to a request, or nothing for silence. */
   answer = ({type}) => ({type: type === "post" ? "accepted" : "done"});
 
@@ -27,6 +29,7 @@ export class Stage {
     this.#timers = context.mock.timers;
     this.#timers.enable({apis: ["setTimeout", "Date"]});
     context.mock.method(Math, "random", () => 0.5);
+    context.mock.method(performance, "now", () => Date.now());
     const stage = this;
     function WebSocket(url) {
       return stage.#open(url);
@@ -80,7 +83,13 @@ export class Stage {
     if (message.type !== "ping") this.sent.push(message);
     queueMicrotask(() => {
       if (message.type === "sign_in" && !message.more)
-        this.tell({type: "signed_in", user: this.user, rooms: this.rooms, durable: this.isDurable});
+        this.tell({
+          type: "signed_in",
+          user: this.user,
+          rooms: this.rooms,
+          durable: this.isDurable,
+          time: Date.now() + this.lead,
+        });
       const answer = message.id && this.answer(message);
       if (answer) this.tell({...answer, id: message.id});
     });

@@ -52,6 +52,14 @@ public interface Reader<E> {
   /** Whether the topic's last change of state was to {@link Event.Live}. */
   boolean isLive(String topic);
 
+  /**
+   * Whether the topic is live, or the reader is on its way there from a position and has no sign
+   * that the topic is out of reach. It will then come to whatever is published from now on.
+   */
+  default boolean isInReach(String topic) {
+    return isLive(topic);
+  }
+
   /** Whether the topic has been added, and not removed since. */
   boolean contains(String topic);
 

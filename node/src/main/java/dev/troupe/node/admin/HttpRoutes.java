@@ -110,6 +110,9 @@ final class HttpRoutes implements AutoCloseable {
    * overlap share one task, so however many come, they cannot fill the run queue.
    */
   private CompletableFuture<AdminReply> live() {
+    if (!subject.frozen().isEmpty()) {
+      return completedFuture(AdminReply.error(503, "Nothing runs in " + subject.frozen()));
+    }
     if (liveTask.isDone()) {
       liveTask = CompletableFuture.runAsync(() -> {}, subject.engine());
       liveReply =

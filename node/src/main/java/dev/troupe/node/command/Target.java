@@ -59,7 +59,12 @@ final class Target {
 
   URI url() {
     if (url != null) {
-      if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
+      // To a URI, a name such as stack_chat_1 is an authority without a host.
+      boolean hasHost =
+          url.getHost() != null
+              || (url.getRawAuthority() instanceof String authority
+                  && authority.matches("[^:@]+(:[0-9]{1,5})?"));
+      if (!hasHost || !String.valueOf(url.getScheme()).matches("https?")) {
         throw new IllegalArgumentException("Write --url as http://HOST:PORT, not '" + url + "'");
       }
       return url.toString().endsWith("/") ? url : URI.create(url + "/");

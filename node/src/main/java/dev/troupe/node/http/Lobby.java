@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It is the handler of a listening channel, which must share one thread with its connections.
  */
 public final class Lobby extends ChannelInboundHandlerAdapter {
+  /** The event that a connection gets just before it is closed, so that it can say why. */
+  public record Evicted() {}
+
   private static final long TO_SPEAK = MILLISECONDS.toNanos(200);
   private static final long TO_ACCEPT = MILLISECONDS.toNanos(5);
   private static final AttributeKey<Long> WAIT = AttributeKey.valueOf(Lobby.class, "wait");
@@ -113,7 +116,9 @@ public final class Lobby extends ChannelInboundHandlerAdapter {
         isLookDue = true;
         var _ = context.executor().schedule(() -> lookAgain(context), left, NANOSECONDS);
       } else {
-        var _ = arrivals.pollFirstEntry().getKey().close();
+        Channel oldest = arrivals.pollFirstEntry().getKey();
+        oldest.pipeline().fireUserEventTriggered(new Evicted());
+        var _ = oldest.close();
       }
     }
     offerFreePlaces(context.channel());

@@ -284,6 +284,9 @@ public final class ClusterSurvey {
     if (vitals.ailment() instanceof Ailment ailment) {
       ailments.add(" has " + ailment.inWords());
     }
+    if (!vitals.frozen().isEmpty()) {
+      ailments.add(" has run nothing in " + vitals.frozen() + " for seconds");
+    }
     if (!vitals.detoured().isEmpty()) {
       ailments.add(" reaches " + vitals.detoured() + " only through other nodes");
     }
@@ -362,6 +365,9 @@ public final class ClusterSurvey {
           Instant expiry = vitals.certificateExpiry();
           if (expiry != null && expiry.isBefore(Instant.now().plus(RENEW_WITHIN))) {
             warnings.add("The certificate of " + name + " ends at " + expiry);
+          }
+          if (vitals.logBlocked()) {
+            warnings.add("Nobody reads the log of " + name + ", so its lines will be dropped");
           }
           if (vitals.staleStore()) {
             warnings.add(

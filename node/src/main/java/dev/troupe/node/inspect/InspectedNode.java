@@ -48,6 +48,11 @@ public record InspectedNode(
     LEAVING
   }
 
+  /** The names of its queues and event loops that have run nothing for seconds. */
+  public List<String> frozen() {
+    return queues.get().stream().filter(QueueWatch::isFrozen).map(QueueWatch::name).toList();
+  }
+
   /** The node's name. */
   public String name() {
     return engine.id().name();

@@ -5,6 +5,7 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.log.runtime.LogStatus;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.health.Ailment;
+import dev.troupe.node.stall.Spool;
 import dev.troupe.state.StateMetrics;
 import dev.troupe.topics.owner.StuckExport;
 import java.time.Instant;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * @param diskInDoubt whether a crash or damage may have cost it a write that no home has
  * @param staleStore whether this start has set aside a store from before the horizon
  * @param givenUp its kept processes that are down after too many restarts, by kind
+ * @param frozen its queues and event loops that have run nothing for seconds
+ * @param logBlocked whether the reader of its console has stopped
  */
 public record Vitals(
     InspectedNode.Phase phase,
@@ -61,12 +64,15 @@ public record Vitals(
     boolean diskInDoubt,
     boolean staleStore,
     List<NamesService.GivenUp> givenUp,
-    @Nullable Instant certificateExpiry) {
+    @Nullable Instant certificateExpiry,
+    List<String> frozen,
+    boolean logBlocked) {
   private static final int EXPORTS_NAMED = 5;
 
   /** A node of an older version says nothing of what it has given up, or is behind on. */
   public Vitals {
     givenUp = Objects.requireNonNullElse(givenUp, List.of());
+    frozen = Objects.requireNonNullElse(frozen, List.of());
     detoured = Objects.requireNonNullElse(detoured, List.of());
     behind = Objects.requireNonNullElse(behind, Set.of());
     lagging = Objects.requireNonNullElse(lagging, Set.of());
@@ -105,7 +111,9 @@ public record Vitals(
         !subject.state().vouchesForDisk(),
         subject.state().hasStaleStore(),
         subject.names().givenUp(),
-        subject.certificateExpiry().get().orElse(null));
+        subject.certificateExpiry().get().orElse(null),
+        subject.frozen(),
+        Spool.isConsoleBlocked());
   }
 
   private static String inWords(StuckExport export) {

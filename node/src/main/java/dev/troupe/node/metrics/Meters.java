@@ -16,6 +16,7 @@ import dev.troupe.node.health.Ailment;
 import dev.troupe.node.inspect.InspectedNode;
 import dev.troupe.node.stall.Cause;
 import dev.troupe.node.stall.QueueWatch;
+import dev.troupe.node.stall.Spool;
 import dev.troupe.process.spi.InspectedEngine;
 import dev.troupe.state.StateMetrics;
 import dev.troupe.state.service.StateService;
@@ -95,6 +96,7 @@ public final class Meters implements MeterBinder {
   private void cluster(MeterRegistry registry) {
     var node = new Source<>(registry, () -> subject);
     node.gauge("ready", it -> it.phase().get() == InspectedNode.Phase.UP ? 1 : 0);
+    node.gauge("console.blocked", _ -> Spool.isConsoleBlocked() ? 1 : 0);
     node.gauge("resting", it -> it.health().isResting() ? 1 : 0);
     for (Ailment ailment : Ailment.values()) {
       node.gauge(

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How far behind one of a node's queues is. One task at a time goes through it, and is timed. */
 public final class QueueWatch {
+  private static final long UNTIL_FROZEN = Duration.ofSeconds(5).toNanos();
+
   private final String name;
   private final Executor tasks;
   private final @Nullable LongSupplier bytes;
@@ -32,6 +34,11 @@ public final class QueueWatch {
   public Duration lastWait() {
     long present = handedAt instanceof Long since ? System.nanoTime() - since : 0;
     return Duration.ofNanos(Math.max(lastWait, present));
+  }
+
+  /** Whether the present task has waited so long that the queue has probably stopped. */
+  public boolean isFrozen() {
+    return handedAt instanceof Long since && System.nanoTime() - since >= UNTIL_FROZEN;
   }
 
   void look() {

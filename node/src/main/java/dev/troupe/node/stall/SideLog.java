@@ -33,6 +33,7 @@ public final class SideLog {
     String name = Thread.currentThread().getName() + "-log";
     try {
       Thread.ofPlatform().daemon().name(name).start(writing).join(PATIENCE);
+      Spool.awaitConsole();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

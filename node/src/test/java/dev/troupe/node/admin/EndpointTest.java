@@ -3,6 +3,7 @@ package dev.troupe.node.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.OpenFiles;
 import dev.troupe.node.Node;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +78,26 @@ class EndpointTest {
     obstacle.set(Optional.empty());
     assertThat(send("GET", "ready", "").statusCode()).isEqualTo(200);
     assertThat(send("GET", "api/status", ADMIN).body()).doesNotContain("its migration");
+  }
+
+  /** W1880. */
+  @Test
+  void aNodeWhoseApplicationsEventLoopIsFrozenIsNeitherLiveNorWell() throws Exception {
+    var loops = node.newEventLoops("gateway", 1);
+    var thaw = new CompletableFuture<Boolean>();
+    try {
+      loops.execute(thaw::join);
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> send("GET", "live", "").statusCode() == 503);
+      assertThat(send("GET", "api/status", ADMIN).body())
+          .contains("has run nothing in [gateway-1]");
+    } finally {
+      thaw.complete(true);
+      var _ = loops.shutdownGracefully();
+    }
+    await().until(() -> send("GET", "live", "").statusCode() == 200);
   }
 
   @Test

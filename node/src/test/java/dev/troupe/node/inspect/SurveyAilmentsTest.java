@@ -68,6 +68,8 @@ class SurveyAilmentsTest {
             false,
             false,
             List.of(),
-            expiry));
+            expiry,
+            List.of(),
+            false));
   }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Connection implements Platform.Events {
   private static final int MAX_MESSAGE_BYTES = 64 << 10;
   private static final long ANSWER_MILLIS = 15_000;
+  private static final long CLEAR_LINK_MILLIS = 2000;
   private static final long BEAT_MILLIS = 3000;
   private static final int SILENT_BEATS_UNTIL_PING = 2;
   private static final int SILENT_BEATS_UNTIL_LOST = 5;
@@ -55,9 +57,14 @@ final class Connection implements Platform.Events {
 
   private final Map<Long, Question> unanswered = new LinkedHashMap<>();
   private final Map<Object, Runnable> timers = new HashMap<>();
+  private final List<String> pieces = new ArrayList<>();
   private double credit;
   private long countedAt;
   private long lastId;
+
+  /** The id of a ping that has just been sent, or 0. */
+  private long lastPing;
+
   private int silentBeats;
   private boolean isOpen;
   private boolean isWaitingForCredit;
@@ -96,7 +103,7 @@ final class Connection implements Platform.Events {
     Runnable onTurn =
         () ->
             question.cancelTimeout =
-                after(ANSWER_MILLIS, () -> settle(id, Message.failure("unconfirmed", "timeout")));
+                afterTimeToAnswer(() -> settle(id, Message.failure("unconfirmed", "timeout")));
     if (hasEnded) {
       settle(id, null);
     } else if (!enqueue(requests, request.copy().put("id", id), onTurn)) {
@@ -141,9 +148,16 @@ final class Connection implements Platform.Events {
       return;
     }
     silentBeats = 0;
+    // The server sends a long message in pieces, so that a slow link is not taken for a silent one.
+    if (text.startsWith("+")) {
+      pieces.add(text.substring(1));
+      return;
+    }
+    String whole = text.startsWith("=") ? String.join("", pieces) + text.substring(1) : text;
+    pieces.clear();
     Message message;
     try {
-      message = new Message(JsonParser.parseString(text).getAsJsonObject());
+      message = new Message(JsonParser.parseString(whole).getAsJsonObject());
     } catch (JsonParseException | IllegalStateException failure) {
       onEnd(new Ending("bad_frame", 0, failure)); // The next connection replays what it stood for.
       return;
@@ -198,6 +212,41 @@ final class Connection implements Platform.Events {
     return true;
   }
 
+  /**
+   * A request or its answer may still be on a slow link. So the time is up only if a ping has got
+   * through quickly at its end, and otherwise begins anew. Returns what cancels the action.
+   */
+  private Runnable afterTimeToAnswer(Runnable action) {
+    var cancel = new ArrayDeque<Runnable>();
+    cancel.add(
+        after(
+            ANSWER_MILLIS - CLEAR_LINK_MILLIS,
+            () -> {
+              long ping = ping();
+              Runnable judge =
+                  () -> {
+                    if (unanswered.containsKey(ping)) {
+                      cancel.add(afterTimeToAnswer(action));
+                    } else {
+                      action.run();
+                    }
+                  };
+              cancel.add(after(CLEAR_LINK_MILLIS, judge));
+            }));
+    return () -> cancel.getLast().run();
+  }
+
+  /** Returns its id. Pings within a short time are one. */
+  private long ping() {
+    if (lastPing == 0) {
+      lastPing = ++lastId;
+      unanswered.put(lastPing, new Question());
+      sendNow(Message.typed("ping").put("id", lastPing));
+      after(CLEAR_LINK_MILLIS / 2, () -> lastPing = 0);
+    }
+    return lastPing;
+  }
+
   private void flush() {
     long now = platform.steadyMillis();
     credit = Math.min(SECONDS_SAVED_UP * rate, credit + (now - countedAt) * rate / 1000);
@@ -223,7 +272,7 @@ final class Connection implements Platform.Events {
       return;
     }
     if (silentBeats == SILENT_BEATS_UNTIL_PING && isOpen) {
-      sendNow(Message.typed("ping").put("id", ++lastId));
+      ping();
     }
     after(BEAT_MILLIS, this::beat);
   }

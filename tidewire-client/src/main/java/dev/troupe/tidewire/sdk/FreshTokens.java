@@ -9,19 +9,21 @@ import java.util.function.Supplier;
 /**
  * Sends a new token whenever half of the last one's time has passed. If that fails until it has
  * expired, the server closes the connection, and the next one begins with a new token.
+ *
+ * @param lead the server's time of day less the steady clock's. The device's own may be wrong
  */
 record FreshTokens(
-    Platform platform, Connection connection, Supplier<CompletionStage<String>> source) {
+    Platform platform, Connection connection, Supplier<CompletionStage<String>> source, long lead) {
   private static final long SHORTEST_WAIT_MILLIS = 1000;
   private static final long LONGEST_WAIT_MILLIS = 86_400_000;
 
   /**
-   * For a token that the server has taken although it looks expired here, as with a wrong clock.
+   * For a token that the server has taken although it looks expired, or does not say when it is.
    */
   private static final long BLIND_WAIT_MILLIS = 30_000;
 
   void follow(String current) {
-    long left = expiryOf(current) - platform.millisSince1970();
+    long left = expiryOf(current) - (lead + platform.steadyMillis());
     long wait = left > 0 ? Math.max(SHORTEST_WAIT_MILLIS, left / 2) : BLIND_WAIT_MILLIS;
     connection.after(
         Math.min(wait, LONGEST_WAIT_MILLIS),

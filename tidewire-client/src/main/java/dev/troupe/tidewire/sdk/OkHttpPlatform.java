@@ -60,11 +60,6 @@ final class OkHttpPlatform implements Platform {
   }
 
   @Override
-  public long millisSince1970() {
-    return System.currentTimeMillis();
-  }
-
-  @Override
   public double random() {
     return ThreadLocalRandom.current().nextDouble();
   }

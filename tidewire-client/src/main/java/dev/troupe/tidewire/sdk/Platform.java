@@ -27,8 +27,6 @@ interface Platform {
   /** By a clock that is never set. */
   long steadyMillis();
 
-  long millisSince1970();
-
   /** From 0 up to 1. */
   double random();
 

@@ -103,6 +103,7 @@ final class Positions {
       parts.add(
           Message.typed("sign_in")
               .put("token", token)
+              .put("pieces", true)
               .put("positions", hasResumed ? some : null)
               .put("left", cursor == null ? someLeft : null)
               .put("cursor", cursor)

@@ -121,7 +121,8 @@ final class Session {
       failures = 0;
       use(from, notice.flag("durable"));
       if (!options.isTokenFixed()) {
-        new FreshTokens(platform, from, options.tokens()).follow(token);
+        long lead = notice.number("time") - platform.steadyMillis();
+        new FreshTokens(platform, from, options.tokens(), lead).follow(token);
       }
     }
     return !isClosed;

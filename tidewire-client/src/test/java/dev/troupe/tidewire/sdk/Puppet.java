@@ -185,11 +185,6 @@ final class Puppet implements Platform, Listener {
   }
 
   @Override
-  public long millisSince1970() {
-    return now;
-  }
-
-  @Override
   public double random() {
     return random;
   }

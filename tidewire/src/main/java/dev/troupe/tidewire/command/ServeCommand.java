@@ -2,6 +2,7 @@ package dev.troupe.tidewire.command;
 
 import dev.troupe.cluster.view.Address;
 import dev.troupe.node.Node;
+import dev.troupe.node.StandardStreams;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.gateway.Limits;
@@ -84,6 +85,7 @@ final class ServeCommand implements Callable<Integer> {
     if (keepPostsSeconds != null && keepPostsSeconds < 0) {
       throw new IllegalArgumentException("--keep-posts takes 0 or more seconds");
     }
+    StandardStreams.neverBlock();
     Duration keepPosts = keepPostsSeconds == null ? null : Duration.ofSeconds(keepPostsSeconds);
     Hooks hooks = hooks();
     Server server =
@@ -152,5 +154,6 @@ final class ServeCommand implements Callable<Integer> {
         .completeOnTimeout(null, TO_STOP.toSeconds(), TimeUnit.SECONDS)
         .join();
     server.gateway().close();
+    StandardStreams.awaitWritten();
   }
 }

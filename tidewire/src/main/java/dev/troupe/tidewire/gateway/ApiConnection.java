@@ -69,6 +69,8 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private final ApiRoutes routes;
   private final LongPauses pauses;
   private final Arrivals arrivals;
+  private final Callers callers;
+  private final RefusalLog refusals;
   private final long openedAt = System.nanoTime();
   private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
 
@@ -78,7 +80,21 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   /** When the first bytes came of the request that is being read. */
   private @Nullable Long beganAt;
 
-  ApiConnection(byte[] key, ApiRoutes routes, LongPauses pauses, Arrivals arrivals) {
+  /** Those that have been read whole, and whose responses have not been written. */
+  private int openRequests;
+
+  /** Whether it has shown the key while the callers had no place for it. */
+  private boolean isSurplus;
+
+  ApiConnection(
+      byte[] key,
+      ApiRoutes routes,
+      LongPauses pauses,
+      Arrivals arrivals,
+      Callers callers,
+      RefusalLog refusals) {
+    this.callers = callers;
+    this.refusals = refusals;
     this.arrivals = arrivals;
     this.pauses = pauses;
     this.key = key;
@@ -94,6 +110,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
         // Some clients send an empty line after a request.
         int last = bytes.forEachByteDesc(ByteProcessor.FIND_NON_CRLF);
         if (last >= 0) {
+          callers.onBusy(context.channel());
           // This ends all requests but the one that the last byte belongs to.
           context.fireChannelRead(bytes.readRetainedSlice(last - bytes.readerIndex()));
           beganAt = beganAt != null ? beganAt : date(context);
@@ -113,13 +130,19 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
     return System.nanoTime() - openedAt < TO_ACCEPT ? Lobby.longestWaitOf(context.channel()) : 0;
   }
 
-  /** A handler that tells of each head with the key, however long its body may take. */
+  /**
+   * A handler that tells of each head with the key that has a place, however long its body may
+   * take.
+   */
   ChannelHandler onKey(Runnable listener) {
     return new ChannelInboundHandlerAdapter() {
       @Override
       public void channelRead(ChannelHandlerContext context, Object part) {
-        if (part instanceof HttpRequest head && hasKey(head)) {
-          listener.run();
+        if (part instanceof HttpRequest head && hasKey(head) && !isSurplus) {
+          isSurplus = !callers.admit(context.channel());
+          if (!isSurplus) {
+            listener.run();
+          }
         }
         if (context.channel().isOpen()) {
           context.fireChannelRead(part);
@@ -137,6 +160,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
     var sender =
         new ApiRequest.Sender(context.channel(), beganAt != null ? beganAt : date(context));
     beganAt = null;
+    openRequests++;
     lastWrite =
         lastWrite
             .thenCompose(_ -> answer(request, readAt, sender))
@@ -147,11 +171,21 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
       context.close();
+    } else if (event instanceof Lobby.Evicted) {
+      refusals.add(context.channel(), "no request in time, while others waited to connect");
+      if (openRequests == 0) {
+        FullHttpResponse refusal = ApiResponses.unavailable("The request has not come in time");
+        HttpUtil.setKeepAlive(refusal, false);
+        context.writeAndFlush(refusal);
+      }
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    if (!(failure instanceof IOException)) {
+      refusals.add(context.channel(), "a close, for " + failure.getClass().getSimpleName());
+    }
     context.close();
   }
 
@@ -168,6 +202,10 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
               "Send the text of the --api-key file as 'Authorization: Bearer KEY'");
       refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
       return last(refusal);
+    }
+    if (isSurplus) {
+      refusals.add(sender.channel(), "all " + callers.places() + " connections in use");
+      return last(ApiResponses.overloaded(new Receipt.Overloaded().retryAfterMillis()));
     }
     if (request.method().equals(HttpMethod.POST) && mayBeGivenUp(readAt)) {
       return last(ApiResponses.overloaded(new Receipt.Overloaded().retryAfterMillis()));
@@ -193,19 +231,28 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
       ChannelHandlerContext context, FullHttpResponse response) {
     long now = arrivals.now();
     answeredAt = hasUnreadBytes(context.channel()) ? answeredAt : Long.valueOf(now);
+    if (!isSurplus && response.status().code() >= HttpResponseStatus.BAD_REQUEST.code()) {
+      refusals.add(context.channel(), response.status().toString());
+    }
+    if (openRequests == 1 && beganAt == null && !callers.mayKeepAnother()) {
+      HttpUtil.setKeepAlive(response, false);
+    }
     var written = new CompletableFuture<Boolean>();
     context
         .writeAndFlush(response)
         .addListener(
             _ -> {
               if (context.channel().isActive()) {
+                if (--openRequests == 0 && beganAt == null) {
+                  callers.onIdle(context.channel());
+                }
                 written.complete(true);
               }
             });
     return written;
   }
 
-  private static boolean hasUnreadBytes(Channel channel) {
+  static boolean hasUnreadBytes(Channel channel) {
     var socket = (SocketChannel) ((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch();
     try {
       return socket.socket().getInputStream().available() > 0;

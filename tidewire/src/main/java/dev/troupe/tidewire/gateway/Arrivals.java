@@ -13,7 +13,7 @@ final class Arrivals {
   private static final long A_STANDSTILL = Duration.ofMillis(500).toNanos();
 
   /** Between two ticks the loop accepts 16 connections, and reads those that it has. */
-  private static final int TICKS_TO_CATCH_UP = ServerApi.MAX_CONNECTIONS / 16 + 4;
+  private static final int TICKS_TO_CATCH_UP = Callers.PLACES / 16 + 4;
 
   private final LongSupplier clock;
   private long tickedAt;

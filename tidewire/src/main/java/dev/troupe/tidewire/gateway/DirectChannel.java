@@ -44,8 +44,15 @@ final class DirectChannel extends NioSocketChannel {
   /** Whether the last read found neither a byte nor the end of the stream. */
   private boolean wasDry;
 
+  private int received;
+
   private DirectChannel(Channel listener, SocketChannel socket) {
     super(listener, socket);
+  }
+
+  /** How many bytes have been read, modulo 2^32. It is for the event loop. */
+  int received() {
+    return received;
   }
 
   /** Returns how many bytes the kernel has taken. Netty must have nothing left to write. */
@@ -93,6 +100,7 @@ final class DirectChannel extends NioSocketChannel {
   protected int doReadBytes(ByteBuf into) throws Exception {
     int count = super.doReadBytes(into);
     wasDry = count == 0;
+    received += Math.max(0, count);
     return count;
   }
 

@@ -1,7 +1,11 @@
 package dev.troupe.tidewire.gateway;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** A WebSocket frame that is ready for a socket. Many clients may be sent the same one. */
 final class Frame {
@@ -11,6 +15,9 @@ final class Frame {
   static final int CLOSE = 8;
   static final int PING = 9;
   static final int PONG = 10;
+
+  /** It takes 15 seconds at 4.4 kbit/s. */
+  static final int PIECE_BYTES = 8 << 10;
 
   /** The bit of a frame's first byte that says that its message ends with it. */
   private static final int FINAL = 0x80;
@@ -22,6 +29,9 @@ final class Frame {
 
   private final byte[] bytes;
   private final AtomicInteger backlogs = new AtomicInteger();
+
+  /** Made once for all clients that take them. Two threads may both make it. */
+  private volatile @Nullable List<Frame> pieces;
 
   private Frame(byte[] bytes) {
     this.bytes = bytes;
@@ -39,6 +49,30 @@ final class Frame {
       default -> frame.put((byte) EIGHT_BYTE_LENGTH).putLong(length);
     }
     return new Frame(frame.put(payload).array());
+  }
+
+  /**
+   * The text of a long frame as short messages, which each begin with {@code +}, and the last with
+   * {@code =}. A browser shows nothing of a message until it is whole.
+   */
+  List<Frame> pieces() {
+    if (pieces instanceof List<Frame> made) {
+      return made;
+    }
+    var all = new ArrayList<Frame>();
+    int from = 2 + (bytes[1] == TWO_BYTE_LENGTH ? Short.BYTES : Long.BYTES);
+    while (from < bytes.length) {
+      int to = Math.min(from + PIECE_BYTES, bytes.length);
+      while (to < bytes.length && (bytes[to] & 0xC0) == 0x80) {
+        to--; // It would split a character.
+      }
+      byte[] piece = Arrays.copyOfRange(bytes, from - 1, to);
+      piece[0] = (byte) (to < bytes.length ? '+' : '=');
+      all.add(of(TEXT, piece));
+      from = to;
+    }
+    pieces = all;
+    return all;
   }
 
   /** Both, for one write. */

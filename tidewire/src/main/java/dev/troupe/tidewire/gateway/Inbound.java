@@ -148,6 +148,11 @@ final class Inbound {
     return json.path("more").isBoolean() && json.path("more").booleanValue();
   }
 
+  /** Whether the client of this {@code sign_in} puts long messages together itself. */
+  boolean takesPieces() {
+    return json.path("pieces").isBoolean() && json.path("pieces").booleanValue();
+  }
+
   /** What it brings, added to the maps of a sign-in's earlier parts. */
   Resumption resumption(Resumption earlier) throws Invalid {
     return new Resumption(
@@ -211,7 +216,7 @@ final class Inbound {
 
   Request request(long now) throws Invalid {
     return switch (string("type")) {
-      case "join" -> new Request.Join(tag(), name("room"));
+      case "join" -> new Request.Join(tag(), checkNewName("room", string("room")));
       case "leave" -> new Request.Leave(tag(), name("room"));
       case "post" -> post(now);
       case "history" -> history(tag(), name("room"), optional("before"), limit());
@@ -343,6 +348,14 @@ final class Inbound {
 
   String name(String field) throws Invalid {
     return checkName(field, string(field));
+  }
+
+  /** For what would bring a user or a room into being. */
+  static String checkNewName(String field, String name) throws Invalid {
+    if (!Chat.fitsAPath(name)) {
+      throw new Invalid("'" + field + "' must not be . or .., which no URL can have in its path");
+    }
+    return checkName(field, name);
   }
 
   static String checkName(String field, String name) throws Invalid {

@@ -9,9 +9,18 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Holds a client to its pace: charges for its frames, pings too, and notices when it stops. */
 final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
+  /** So much counts as progress of an upload. */
+  private static final int PROGRESS_BYTES = 1 << 10;
+
+  private static final long BETWEEN_RECEIPTS = Duration.ofSeconds(2).toNanos();
+
+  /** How many bytes had come at that time. */
+  private record Upload(long at, int received) {}
+
   private final Outbox outbox;
   private final Allowance allowance;
   private final Sweep sweep;
@@ -23,6 +32,12 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   private boolean isPinged;
   private boolean isOpen = true;
+
+  /** Whether a whole frame has come since the socket was last read dry. */
+  private boolean hasHadFrame;
+
+  /** Null unless the last bytes have ended no frame. */
+  private @Nullable Upload upload;
 
   Meter(
       Outbox outbox, Allowance allowance, Sweep sweep, Connection connection, Duration maxSilence) {
@@ -41,6 +56,7 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
     }
     quietSince = now;
     isPinged = false;
+    hasHadFrame = true;
     outbox.onHeard(quietSince);
     if (frame instanceof PongWebSocketFrame && outbox.onPong(frame.content())) {
       return; // It is free, or a quick reader of much would be a flood.
@@ -57,6 +73,31 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
           outbox.send(Frame.of(Frame.PONG, ByteBufUtil.getBytes(ping.content())));
       case PongWebSocketFrame _ -> {}
       default -> passOn(context, frame);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (hasHadFrame && connection.isSignedIn()) {
+      upload = null;
+    } else if (context.channel() instanceof DirectChannel channel && !outbox.isClosing()) {
+      onPartOfAMessage(channel.received());
+    }
+    hasHadFrame = false;
+    context.fireChannelReadComplete();
+  }
+
+  /** A client cannot see how far its upload has got, and its pings and pongs wait behind that. */
+  private void onPartOfAMessage(int received) {
+    long now = System.nanoTime();
+    if (upload == null) {
+      upload = new Upload(now, received);
+    } else if (now - upload.at() >= BETWEEN_RECEIPTS
+        && received - upload.received() >= PROGRESS_BYTES) {
+      upload = new Upload(now, received);
+      quietSince = now;
+      isPinged = false;
+      outbox.send(Outbound.receiving());
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,11 +40,16 @@ final class ProviderKeys {
   static JWKSource<SecurityContext> at(URI address) {
     var http = new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES);
     var isDown = new AtomicBoolean();
+    var lastSkipped = new AtomicReference<List<String>>(List.of());
     ResourceRetriever retriever =
         url -> {
-          Resource fetched = http.retrieveResource(url);
+          UsableKeys usable = UsableKeys.in(http.retrieveResource(url).getContent());
           isDown.set(false);
-          return fetched;
+          List<String> skipped = usable.skipped();
+          if (!skipped.equals(lastSkipped.getAndSet(skipped)) && !skipped.isEmpty()) {
+            LOG.warn("These keys of {} cannot be used, and are skipped: {}", address, skipped);
+          }
+          return new Resource(usable.keys().toString(), "application/json");
         };
     JWKSource<SecurityContext> cached = cached(address, retriever, () -> isDown.set(true));
     return (selector, context) -> {
@@ -72,12 +78,15 @@ final class ProviderKeys {
             OUTAGE_MILLIS,
             _ -> {
               onOutage.run();
-              LOG.warn("Cannot fetch {}, so its last keys are used", address);
+              LOG.warn("Cannot get keys from {}, so its last ones are used", address);
             })
         .healthReporting(
             report -> {
               if (report.getException() instanceof Exception failure) {
-                LOG.warn("Cannot fetch {}, so nobody can sign in: {}", address, failure.toString());
+                LOG.warn(
+                    "Cannot get keys from {}, so nobody can sign in: {}",
+                    address,
+                    failure.toString());
               }
             })
         .build();
@@ -87,7 +96,7 @@ final class ProviderKeys {
   private static URL secure(URI address) {
     String problem =
         "The address of a key set must be https://, or http:// on loopback: " + address;
-    String host = address.getHost();
+    String host = StrictHosts.of(address);
     if (host == null
         || !("https".equals(address.getScheme())
             || ("http".equals(address.getScheme()) && LOOPBACK.contains(host)))) {

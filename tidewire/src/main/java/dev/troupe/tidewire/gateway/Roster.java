@@ -30,6 +30,9 @@ final class Roster {
   /** So few go at a time, since places may be freed by sign-ins meanwhile. */
   private static final int DROPPED_AT_ONCE = 16;
 
+  private static final int BYTES_FOR_MORE_TIME = 4 << 10;
+  private static final int MOST_BYTES_OF_A_SIGN_IN = 2 << 20;
+
   private final long maxSockets;
   private final long maxSignedIn;
   private final SequencedMap<Channel, Long> strangersSince = new LinkedHashMap<>();
@@ -62,9 +65,25 @@ final class Roster {
     strangersSince.put(channel, System.nanoTime());
   }
 
-  /** Tells a stranger to go, unless it has signed in by then. */
-  synchronized void setDeadline(Channel channel, Duration within) {
-    Runnable dismiss = () -> channel.pipeline().fireUserEventTriggered(Farewell.NOT_SIGNED_IN);
+  /**
+   * Tells a stranger to go, unless it has signed in by then. One whose sign-in is still coming in
+   * gets as long again.
+   */
+  void setDeadline(Channel channel, Duration within) {
+    setDeadline(channel, within, 0);
+  }
+
+  private synchronized void setDeadline(Channel channel, Duration within, int receivedBefore) {
+    Runnable dismiss =
+        () -> {
+          if (channel instanceof DirectChannel socket
+              && socket.received() - receivedBefore >= BYTES_FOR_MORE_TIME
+              && socket.received() < MOST_BYTES_OF_A_SIGN_IN) {
+            setDeadline(channel, within, socket.received());
+          } else {
+            channel.pipeline().fireUserEventTriggered(Farewell.NOT_SIGNED_IN);
+          }
+        };
     if (strangersSince.containsKey(channel)) {
       deadlines.put(
           channel, channel.eventLoop().schedule(dismiss, within.toNanos(), TimeUnit.NANOSECONDS));

@@ -17,8 +17,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -26,9 +24,6 @@ import java.util.concurrent.TimeUnit;
  * has a port and a key of its own.
  */
 public final class ServerApi implements AutoCloseable {
-  /** They come out of the node's reserve of open files. */
-  static final int MAX_CONNECTIONS = 128;
-
   /** Each can make the node hold a head and a body. */
   static final int MAX_STRANGERS = Lobby.placesFor(2 * Limits.MAX_MESSAGE_BYTES);
 
@@ -42,10 +37,8 @@ public final class ServerApi implements AutoCloseable {
           1, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
 
   private final Lobby strangers = new Lobby(MAX_STRANGERS);
-
-  /** The connections that have shown the key. Only the loop uses it. */
-  private final Set<Channel> callers = new HashSet<>();
-
+  private final Callers callers;
+  private final RefusalLog refusals = new RefusalLog();
   private final LongPauses pauses = new LongPauses(loop.next());
   private final byte[] key;
   private final ApiRoutes routes;
@@ -61,6 +54,11 @@ public final class ServerApi implements AutoCloseable {
    * @throws IllegalStateException if it cannot listen there
    */
   public ServerApi(Chat chat, Path keyFile, InetSocketAddress address) {
+    this(chat, keyFile, address, Callers.PLACES);
+  }
+
+  ServerApi(Chat chat, Path keyFile, InetSocketAddress address, int places) {
+    callers = new Callers(places);
     routes = new ApiRoutes(chat);
     arrivals = new Arrivals(chat::nanoTime);
     var _ =
@@ -98,26 +96,16 @@ public final class ServerApi implements AutoCloseable {
   }
 
   private void greet(Channel channel) {
-    var connection = new ApiConnection(key, routes, pauses, arrivals);
+    var connection = new ApiConnection(key, routes, pauses, arrivals, callers, refusals);
     channel
         .pipeline()
         .addLast(
-            new IdleStateHandler(0, IDLE_SECONDS, 0),
+            new IdleStateHandler(true, 0, 0, IDLE_SECONDS, SECONDS),
             connection.onBytes(),
             HttpRequests.codec(),
-            connection.onKey(() -> admit(channel)),
+            connection.onKey(() -> strangers.release(channel)),
             new HttpServerKeepAliveHandler(),
             new ApiConnection.Bodies(),
             connection);
-  }
-
-  private void admit(Channel channel) {
-    if (callers.add(channel)) {
-      strangers.release(channel);
-      channel.closeFuture().addListener(_ -> callers.remove(channel));
-      if (callers.size() > MAX_CONNECTIONS) {
-        channel.close();
-      }
-    }
   }
 }

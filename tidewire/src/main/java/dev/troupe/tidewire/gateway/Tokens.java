@@ -153,7 +153,9 @@ public final class Tokens {
     }
     if (!isName(user)) {
       throw new IllegalArgumentException(
-          "A name has 1 to " + Chat.MAX_NAME_LENGTH + " characters and no control characters");
+          "A name has 1 to "
+              + Chat.MAX_NAME_LENGTH
+              + " characters and no control characters, and is not . or ..");
     }
     var expiry = Date.from(Instant.now().plus(life));
     var claims = new JWTClaimsSet.Builder().subject(user).expirationTime(expiry).build();
@@ -258,6 +260,6 @@ public final class Tokens {
   }
 
   private static boolean isName(String user) {
-    return Chat.isName(user) && Inbound.isUnicode(user);
+    return Chat.isName(user) && Chat.fitsAPath(user) && Inbound.isUnicode(user);
   }
 }

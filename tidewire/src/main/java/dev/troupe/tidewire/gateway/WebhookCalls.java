@@ -39,7 +39,7 @@ final class WebhookCalls {
 
   WebhookCalls(URI address, byte[] secret) {
     if (!List.of("http", "https").contains(String.valueOf(address.getScheme()))
-        || address.getHost() == null) {
+        || StrictHosts.of(address) == null) {
       throw new IllegalArgumentException(
           "A webhook's address looks like https://backend.example.com/chat");
     }

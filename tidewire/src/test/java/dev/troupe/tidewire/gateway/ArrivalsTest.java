@@ -17,7 +17,7 @@ class ArrivalsTest {
     now += Duration.ofSeconds(2).toNanos();
 
     assertThat(arrivals.earliest()).isEqualTo(pausedAt - Arrivals.BETWEEN_TICKS.toNanos());
-    tick(ServerApi.MAX_CONNECTIONS / 16);
+    tick(Callers.PLACES / 16);
     assertThat(arrivals.earliest()).isEqualTo(pausedAt);
     tick(20);
     assertThat(arrivals.earliest()).isEqualTo(now - Arrivals.BETWEEN_TICKS.toNanos());

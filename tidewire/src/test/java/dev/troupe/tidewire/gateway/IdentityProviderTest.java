@@ -24,6 +24,8 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdentityProviderTest {
   private static final String ISSUER = "'iss':'" + MockProvider.NAME + "'";
@@ -58,6 +60,36 @@ class IdentityProviderTest {
     provider.keys = List.of(next);
     assertThat(tokens.check(token(next, GOOD)).user()).isEqualTo("u1");
     assertThatThrownBy(() -> tokens.check(token(rsa, GOOD))).isInstanceOf(Tokens.Refused.class);
+  }
+
+  /** W1882. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'kty':'EC','crv':'BP-256','use':'enc','kid':'odd','x':'AQ','y':'AQ'}",
+        "{'kty':'EC','crv':'P-256','kid':'odd','x':'AQ','y':'AQ'}",
+        "{'kty':'RSA','kid':'odd','e':'AQAB'}",
+        "{'kty':'RSA','kid':'odd','e':'AQAB','n':'AQAB'}",
+        "{'kty':'AKP','kid':'odd'}",
+        "{'kid':'odd'}"
+      })
+  void aKeyThatCannotBeUsedIsSkippedAndNamed(String odd) throws Exception {
+    provider.oddKeys = odd.replace('\'', '"') + ",null,7,";
+
+    assertThat(tokens.check(token(rsa, GOOD)).user()).isEqualTo("u1");
+    assertThat(UsableKeys.in("{\"keys\":[" + provider.oddKeys + rsa.toPublicJWK() + "]}").skipped())
+        .map(it -> it.substring(0, it.indexOf(" (")))
+        .containsExactly("'odd'", "number 2", "number 3");
+  }
+
+  /** W1886. */
+  @Test
+  void aHostThatJavaCannotCallIsExplained() {
+    var address = URI.create("https://stack_login_1:8443/keys");
+
+    assertThatThrownBy(() -> Tokens.fromProvider(address, "x")).hasMessageContaining("the '_'");
+    assertThatThrownBy(() -> new WebhookCalls(address, new byte[32]))
+        .hasMessageContaining("the '_'");
   }
 
   @Test

@@ -31,6 +31,9 @@ final class MockProvider implements AutoCloseable {
   volatile List<JWK> keys;
   volatile boolean isDown;
 
+  /** JSON that comes before the keys, with a comma after each value. */
+  volatile String oddKeys = "";
+
   /** A fetch waits for this. */
   volatile CompletableFuture<Boolean> gate = CompletableFuture.completedFuture(true);
 
@@ -70,7 +73,8 @@ final class MockProvider implements AutoCloseable {
     try (exchange) {
       fetches.incrementAndGet();
       gate.join();
-      byte[] body = new JWKSet(keys).toString().getBytes(UTF_8);
+      byte[] body =
+          new JWKSet(keys).toString().replace("\"keys\":[", "\"keys\":[" + oddKeys).getBytes(UTF_8);
       exchange.sendResponseHeaders(isDown ? 503 : 200, body.length);
       exchange.getResponseBody().write(body);
     }
